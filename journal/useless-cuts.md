@@ -22,5 +22,5 @@ KiB overflowed in a transfer of 4 MiB, least and most of 13 sizes of datagram, i
 | 5, 20 ms, 1 ms | 214 to 808 | 205 to 338 |
 | 20, 2 ms, 2 ms | 284 to 1,012 | 285 to 387 |
 
-The transfers took at most 5% longer, and up to 12% less. The cost is one more round at the cut window on a link that really is lossy. With 5, 10, 20 and 30% of random loss, the
+The transfers took at most 5% longer, and up to 11% less. The cost is one more round at the cut window on a link that really is lossy. With 5, 10, 20 and 30% of random loss, the
 mean of 12 transfers went from 53, 91, 343 and 3,619 ms to 53, 90, 345 and 3,664.

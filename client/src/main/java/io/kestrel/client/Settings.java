@@ -53,6 +53,7 @@ public record Settings(
         boolean catchUpPriority,
         Map<Long, Long> keyBytesPerSecond) {
     public static final long DEFAULT_BEHIND_AFTER_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MIN_BACKGROUND_TICK_NS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final int IP_AND_UDP_HEADER_BYTES = 28;
 
     /**
@@ -124,6 +125,14 @@ public record Settings(
 
     public SettingsBuilder toBuilder() {
         return new SettingsBuilder(this);
+    }
+
+    /**
+     * The unit of every timer that does not detect a failed leader or follower: retries, gossip between nodes, and the upload lease.
+     * A shorter election timeout leaves it alone. A longer one says that the network or the hosts are slow, so it follows that.
+     */
+    public long backgroundTickNs() {
+        return Math.max(MIN_BACKGROUND_TICK_NS, electionTimeoutNs);
     }
 
     public Geometry geometry() {

@@ -136,7 +136,7 @@ public final class Subscriber implements AutoCloseable {
         this.clock = host.clock();
         this.tick = host.ticks().get();
         Geometry geometry = cluster.settings().geometry();
-        this.standstillNs = 4 * cluster.settings().electionTimeoutNs();
+        this.standstillNs = 4 * cluster.settings().backgroundTickNs();
         this.from = from;
         this.createdNs = clock.nanoTime();
         this.polledNs = createdNs;

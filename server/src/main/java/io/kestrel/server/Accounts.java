@@ -52,7 +52,7 @@ public final class Accounts {
         this.answered = new long[cluster.size()];
         Arrays.fill(answered, nonce);
         this.clock = host.clock();
-        this.lifeNs = Challenges.lifeNs(cluster.settings().electionTimeoutNs());
+        this.lifeNs = Challenges.lifeNs(cluster.settings().backgroundTickNs());
         this.expiringNonce = nonce;
         this.expiryNs = clock.nanoTime() + lifeNs;
     }

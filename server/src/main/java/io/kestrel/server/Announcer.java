@@ -20,15 +20,15 @@ import java.util.stream.IntStream;
  * history, so nodes of different histories cannot work together. These are how they learn why.
  */
 final class Announcer {
-    private static final int TIMEOUTS_APART_WITH_LEADER = 8;
-    private static final int TIMEOUTS_UNTIL_ABSENT = 20;
+    private static final int TICKS_APART_WITH_LEADER = 8;
+    private static final int TICKS_UNTIL_ABSENT = 20;
 
     /** @param echo the nonce of this node that the sender had heard, which shows that it has heard this node as it is now */
     private record Heard(Announcement announcement, long sentNs, long echo, long atNs) {}
 
     private final Context node;
     private final Peers peers;
-    private final long timeoutNs;
+    private final long tickNs;
     private final Heard[] heard;
     private final AnnouncementEncoder out = new AnnouncementEncoder();
     private final AnnouncementDecoder in = new AnnouncementDecoder();
@@ -38,17 +38,17 @@ final class Announcer {
     Announcer(Context node, Peers peers) {
         this.node = node;
         this.peers = peers;
-        this.timeoutNs = node.settings().electionTimeoutNs();
+        this.tickNs = node.settings().backgroundTickNs();
         this.heard = new Heard[node.cluster().size()];
     }
 
     boolean isDue(boolean hasLeader, long nowNs) {
-        return sentNs <= nowNs - (hasLeader ? TIMEOUTS_APART_WITH_LEADER : 1) * timeoutNs;
+        return sentNs <= nowNs - (hasLeader ? TICKS_APART_WITH_LEADER : 1) * tickNs;
     }
 
     /** How long a peer may be silent and still count as present. */
     long absentAfterNs() {
-        return TIMEOUTS_UNTIL_ABSENT * timeoutNs;
+        return TICKS_UNTIL_ABSENT * tickNs;
     }
 
     void announceSoon() {

@@ -22,7 +22,7 @@ final class CatchUp {
     private static final double LEAST_GAIN = 1.0 / 8;
 
     /** Two rounds of accounts, so that a node which has just started or woken hears from every peer that runs. */
-    private static final int TIMEOUTS_TO_HEAR_PEERS = 6;
+    private static final int TICKS_TO_HEAR_PEERS = 6;
 
     /** A peer that says that it has what the leader lacks, but supplies none of it for so long, is not waited for. */
     private static final long STALLED_NS = TimeUnit.SECONDS.toNanos(3);
@@ -77,7 +77,7 @@ final class CatchUp {
                 : peers.firstUnstored(match.oldest(), match.freshStart());
         boolean mayBeEarlier = match.oldest() > 0 && start > replica.end() && !peers.allAnswer();
         listeningSinceNs = mayBeEarlier ? Math.min(listeningSinceNs, nowNs) : NEVER;
-        long patienceNs = TIMEOUTS_TO_HEAR_PEERS * node.settings().electionTimeoutNs();
+        long patienceNs = TICKS_TO_HEAR_PEERS * node.settings().backgroundTickNs();
         return mayBeEarlier && nowNs - listeningSinceNs < patienceNs ? UNDECIDED : start;
     }
 

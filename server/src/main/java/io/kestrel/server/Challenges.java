@@ -19,7 +19,7 @@ final class Challenges {
     /** Far longer than any round trip over which a cluster works, queues included. */
     private static final long MIN_LIFE_NS = TimeUnit.SECONDS.toNanos(3);
 
-    private static final int LIFE_TIMEOUTS = 20;
+    private static final int LIFE_TICKS = 20;
 
     private final Counters counters;
     private final long offset;
@@ -29,13 +29,13 @@ final class Challenges {
     Challenges(Context node) {
         this.counters = node.counters();
         this.offset = node.host().random().nextLong();
-        this.lifeNs = lifeNs(node.settings().electionTimeoutNs());
+        this.lifeNs = lifeNs(node.settings().backgroundTickNs());
         this.ofPeers = new AtomicLongArray(node.cluster().size());
     }
 
     /** How long after a question its answer still counts. */
-    static long lifeNs(long electionTimeoutNs) {
-        return MIN_LIFE_NS + LIFE_TIMEOUTS * electionTimeoutNs;
+    static long lifeNs(long backgroundTickNs) {
+        return MIN_LIFE_NS + LIFE_TICKS * backgroundTickNs;
     }
 
     long issue(long nowNs) {

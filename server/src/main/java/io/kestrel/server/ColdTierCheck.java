@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * takes none of their requests. That duty is passed on in heartbeats and votes, and kept in the witness.
  */
 final class ColdTierCheck {
-    private static final int TIMEOUTS_BEFORE_RETRY = 10;
+    private static final int TICKS_BEFORE_RETRY = 10;
     private static final long HISTORY_GAP_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long NOT_WANTED = -1;
 
@@ -176,7 +176,7 @@ final class ColdTierCheck {
     }
 
     private long retryNs() {
-        return node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
+        return node.nowNs() + TICKS_BEFORE_RETRY * node.settings().backgroundTickNs();
     }
 
     /**

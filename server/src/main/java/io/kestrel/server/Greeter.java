@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Greeter {
     private static final Logger LOG = LoggerFactory.getLogger(Greeter.class);
     private static final long MIN_RENEWAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final int TRIES_PER_TIMEOUT = 4;
+    private static final int TRIES_PER_TICK = 4;
     private static final long COMPLAINT_GAP_NS = TimeUnit.SECONDS.toNanos(10);
 
     private static final byte ASK = 0;
@@ -54,7 +54,7 @@ final class Greeter {
 
     Greeter(Context node, Peers peers, Vitals vitals, LongSupplier streamId) {
         this.streamId = streamId;
-        long timeoutNs = node.settings().electionTimeoutNs();
+        long tickNs = node.settings().backgroundTickNs();
         this.node = node;
         this.peers = peers;
         this.challenges = peers.challenges;
@@ -63,9 +63,9 @@ final class Greeter {
                 new Seal(node.key().root().derive("greetings", node.cluster().id()));
         this.members = node.cluster().membersChecksum();
         this.digests = new SettingDigests(node.settings());
-        this.retryNs = timeoutNs / TRIES_PER_TIMEOUT;
-        this.renewalNs = Math.max(MIN_RENEWAL_NS, timeoutNs);
-        this.lifeNs = Challenges.lifeNs(timeoutNs);
+        this.retryNs = tickNs / TRIES_PER_TICK;
+        this.renewalNs = Math.max(MIN_RENEWAL_NS, tickNs);
+        this.lifeNs = Challenges.lifeNs(tickNs);
         this.askDueNs = new long[node.cluster().size()];
         this.heardNs = new long[askDueNs.length];
         this.heardEchoes = new long[askDueNs.length];

@@ -20,7 +20,7 @@ final class Handover {
     private static final int SLOW_SAMPLES = 10;
     private static final long REPEAT_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final int TIMEOUTS_TO_LEARN_OF_ROOM = 20;
+    private static final int TICKS_TO_LEARN_OF_ROOM = 20;
     /** Longer than nodes usually differ in freeing a segment, and shorter than a publisher's timeout. */
     private static final long FULL_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
 
@@ -136,7 +136,9 @@ final class Handover {
             othersShortNs = nowNs;
         } else if ((isFull || isThrottled)
                 && nowNs >= retryDueNs
-                && (!hasColdTier || nowNs - othersShortNs > TIMEOUTS_TO_LEARN_OF_ROOM * timeoutNs)) {
+                && (!hasColdTier
+                        || nowNs - othersShortNs
+                                > TICKS_TO_LEARN_OF_ROOM * node.settings().backgroundTickNs())) {
             start(roomier, "its archive is short of room", nowNs);
         }
     }

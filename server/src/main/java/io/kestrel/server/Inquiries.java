@@ -38,7 +38,7 @@ final class Inquiries {
         this.vitals = vitals;
         this.ledger = ledger;
         this.checks = new TokenBucket(CHECKS_PER_SECOND, MAX_WAITING, node.nowNs());
-        this.patienceNs = 8 * node.settings().electionTimeoutNs();
+        this.patienceNs = 8 * node.settings().backgroundTickNs();
     }
 
     boolean isEmpty() {

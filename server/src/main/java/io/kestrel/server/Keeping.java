@@ -95,7 +95,7 @@ final class Keeping implements Retention.Custody {
     List<Worker> workers(DiskWriter writer, Retention retention) {
         Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size(), leads, writer::durable);
         UploadWindow window = new UploadWindow(
-                node.settings().cold().streams(), node.settings().electionTimeoutNs());
+                node.settings().cold().streams(), node.settings().backgroundTickNs());
         UploadLease lease = new UploadLease(node, peers, retention::isShort, window::isUploading);
         Notary.Parts parts =
                 new Notary.Parts(storage, writer, sealer, agreement, peers, expiryRule, lease, leads, tier, scrub);
@@ -195,7 +195,7 @@ final class Keeping implements Retention.Custody {
 
     private Chore chore(String name, Function<Network, BooleanSupplier> steps) {
         Network network = resources.network();
-        return new Chore(name, network, node.settings().electionTimeoutNs(), steps.apply(network));
+        return new Chore(name, network, node.settings().backgroundTickNs(), steps.apply(network));
     }
 
     @Override

@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 
 /** A step of the cold tier's upkeep. It backs off by itself when the store fails, and so holds up no other job on its thread. */
 final class ColdJob {
-    private static final int TIMEOUTS_BEFORE_RETRY = 10;
+    private static final int TICKS_BEFORE_RETRY = 10;
 
     private final Context node;
     private final ColdTier tier;
@@ -33,6 +33,6 @@ final class ColdJob {
     }
 
     void backOff() {
-        dueNs = node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
+        dueNs = node.nowNs() + TICKS_BEFORE_RETRY * node.settings().backgroundTickNs();
     }
 }

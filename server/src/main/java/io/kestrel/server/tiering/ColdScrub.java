@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  * Neither counts against this node's own failure to read it, even in an earlier process.
  */
 public final class ColdScrub {
-    private static final int TIMEOUTS_BEFORE_RETRY = 10;
+    private static final int TICKS_BEFORE_RETRY = 10;
 
     /** A segment stays fresh for once or twice this time after its arrival in the store. */
     private static final long FRESH_NS = TimeUnit.SECONDS.toNanos(3);
@@ -142,7 +142,7 @@ public final class ColdScrub {
             onSuspect(segment);
             // A store that fails is not slow, and may come back with damage.
             timedFromNs = node.nowNs();
-            retryDueNs = node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
+            retryDueNs = node.nowNs() + TICKS_BEFORE_RETRY * node.settings().backgroundTickNs();
         }
     }
 

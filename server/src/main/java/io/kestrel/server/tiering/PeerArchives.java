@@ -16,7 +16,7 @@ public final class PeerArchives {
     /** Well within the time for which clients and retries wait before they believe that something is missing. */
     private static final long OVERDUE_NS = 3 * MAX_QUERY_GAP_NS;
 
-    private static final int TIMEOUTS_UNTIL_SILENT = 20;
+    private static final int TICKS_UNTIL_SILENT = 20;
 
     private final Context node;
     private final Account[] accounts;
@@ -225,6 +225,6 @@ public final class PeerArchives {
     }
 
     private long silenceNs() {
-        return TIMEOUTS_UNTIL_SILENT * node.settings().electionTimeoutNs();
+        return TICKS_UNTIL_SILENT * node.settings().backgroundTickNs();
     }
 }

@@ -152,8 +152,8 @@ public final class ScrubSchedule {
         roundEnd -= stepBytes;
         isResting = segment < from;
         long restNs = Math.max(REST_PER_ROUND * (nowNs - roundStartNs), timeForNs(LEAST_REST_BYTES));
-        // Threads look for work once in an election timeout, so that much lateness is made up.
-        long pacedNs = Math.max(roundDueNs, nowNs - node.settings().electionTimeoutNs())
+        // Threads look for work once in a background tick, so that much lateness is made up.
+        long pacedNs = Math.max(roundDueNs, nowNs - node.settings().backgroundTickNs())
                 + timeForNs((long) nodes * chargeBytes);
         roundDueNs = isResting ? nowNs + Math.min(restNs, MAX_REST_NS) : pacedNs;
         return segment;

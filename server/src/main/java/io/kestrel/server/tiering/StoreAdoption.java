@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StoreAdoption {
     private static final Logger LOG = LoggerFactory.getLogger(StoreAdoption.class);
-    private static final int TIMEOUTS_FOR_PEERS = 20;
+    private static final int TICKS_FOR_PEERS = 20;
     private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
@@ -54,7 +54,7 @@ final class StoreAdoption {
         this.record = record;
         this.segments = segments;
         this.stores = stores;
-        this.patienceNs = TIMEOUTS_FOR_PEERS * node.settings().electionTimeoutNs();
+        this.patienceNs = TICKS_FOR_PEERS * node.settings().backgroundTickNs();
         this.startedNs = node.nowNs();
         this.probeBuffer = node.host().memory().allocate(StoreProbe.BYTES);
         this.peersProbes = new AtomicLongArray(node.cluster().size());
@@ -85,7 +85,7 @@ final class StoreAdoption {
         if (isSettled || node.nowNs() < dueNs) {
             return;
         }
-        dueNs = node.nowNs() + node.settings().electionTimeoutNs();
+        dueNs = node.nowNs() + node.settings().backgroundTickNs();
         // Read before the stores are, so that nodes which complete one claim at the same time give it the same
         // generation.
         long knownGeneration = record.generation();

@@ -24,12 +24,12 @@ public final class UploadLease {
     private static final long DEAF = -1;
 
     /** Two rounds of accounts, so that a node which has just woken or started hears of the holder before it claims. */
-    private static final int TIMEOUTS_BEFORE_CLAIM = 6;
+    private static final int TICKS_BEFORE_CLAIM = 6;
 
-    private static final int TIMEOUTS_UNTIL_CUT_OFF = 5;
-    private static final int TIMEOUTS_UNFIT_AFTER_FAILURE = 300;
+    private static final int TICKS_UNTIL_CUT_OFF = 5;
+    private static final int TICKS_UNFIT_AFTER_FAILURE = 300;
     /** Far longer than an upload should take. */
-    private static final int TIMEOUTS_UNTIL_HUNG = 1000;
+    private static final int TICKS_UNTIL_HUNG = 1000;
 
     private static final long PACE_WINDOW_NS = TimeUnit.SECONDS.toNanos(10);
     /** Uploads end in bursts, so fewer than this say little of their pace. */
@@ -125,7 +125,7 @@ public final class UploadLease {
     }
 
     void onUpload(boolean succeeded) {
-        failedUntilNs = succeeded ? Long.MIN_VALUE : node.nowNs() + timeoutsNs(TIMEOUTS_UNFIT_AFTER_FAILURE);
+        failedUntilNs = succeeded ? Long.MIN_VALUE : node.nowNs() + ticksNs(TICKS_UNFIT_AFTER_FAILURE);
     }
 
     /**
@@ -159,7 +159,7 @@ public final class UploadLease {
             hold(0);
         }
         boolean isNext = number == 0 && rival <= 0 && isFirst;
-        claimDueNs = isNext && isFit ? Math.min(claimDueNs, nowNs + timeoutsNs(TIMEOUTS_BEFORE_CLAIM)) : Long.MAX_VALUE;
+        claimDueNs = isNext && isFit ? Math.min(claimDueNs, nowNs + ticksNs(TICKS_BEFORE_CLAIM)) : Long.MAX_VALUE;
         if (nowNs >= claimDueNs || takesOver) {
             int nodes = node.cluster().size();
             highestNumber = (highestNumber / nodes + 1) * nodes + node.id();
@@ -174,8 +174,7 @@ public final class UploadLease {
         long segments = (storedEnd - windowBeganAt) / node.geometry().segmentBytes();
         boolean isVoid = lease <= 0 || lease != timedNumber || storedEnd >= agreedEnd || segments < 0;
         // The nodes' windows differ in length, so that their trials do not begin together, and the leader comes last.
-        boolean isLongEnough =
-                elapsedNs >= (leads ? 2 : 1) * PACE_WINDOW_NS + timeoutsNs(node.id() * TIMEOUTS_BEFORE_CLAIM);
+        boolean isLongEnough = elapsedNs >= (leads ? 2 : 1) * PACE_WINDOW_NS + ticksNs(node.id() * TICKS_BEFORE_CLAIM);
         // The first uploads of all the holder's streams may be just about to end.
         long atMost = Math.max(segments + 1, node.settings().cold().streams());
         holderNs = isVoid ? 0 : isLongEnough ? elapsedNs / atMost : holderNs;
@@ -212,7 +211,7 @@ public final class UploadLease {
         if (storedEnd != lastStoredEnd || !hasWork || (number == 0 && !isHung)) {
             storedNs = nowNs;
         }
-        isHung = nowNs - Math.max(storedNs, writtenNs) > timeoutsNs(TIMEOUTS_UNTIL_HUNG);
+        isHung = nowNs - Math.max(storedNs, writtenNs) > ticksNs(TICKS_UNTIL_HUNG);
         long behindBytes = peers.furthest(Account::agreedEnd) - agreedEnd;
         boolean isNear =
                 behindBytes <= (long) MAX_SEGMENTS_BEHIND * node.geometry().segmentBytes();
@@ -220,7 +219,7 @@ public final class UploadLease {
         if (behindBytes <= 0 || (isNear && ((hasWork && number > 0) || agreedEnd > lastAgreedEnd))) {
             keptUpNs = nowNs;
         }
-        boolean isCutOff = nowNs - keptUpNs > timeoutsNs(TIMEOUTS_UNTIL_CUT_OFF);
+        boolean isCutOff = nowNs - keptUpNs > ticksNs(TICKS_UNTIL_CUT_OFF);
         isFit = storedEnd >= 0 && nowNs >= failedUntilNs && !isHung && !isCutOff;
         lastStoredEnd = storedEnd;
         lastAgreedEnd = agreedEnd;
@@ -231,7 +230,7 @@ public final class UploadLease {
         node.counters().set(Counter.UPLOAD_LEASE_HELD, Long.signum(newNumber));
     }
 
-    private long timeoutsNs(int timeouts) {
-        return timeouts * node.settings().electionTimeoutNs();
+    private long ticksNs(int ticks) {
+        return ticks * node.settings().backgroundTickNs();
     }
 }

@@ -14,8 +14,8 @@ import java.util.function.LongPredicate;
  * with what the {@link ColdScrub} finds damaged. The rest needs the lease.
  */
 public final class Uploader {
-    private static final int TIMEOUTS_BEFORE_RETRY = 10;
-    private static final int TIMEOUTS_FOR_PEERS_ANCHOR = 20;
+    private static final int TICKS_BEFORE_RETRY = 10;
+    private static final int TICKS_FOR_PEERS_ANCHOR = 20;
 
     private final Context node;
     private final Tiering parts;
@@ -92,7 +92,7 @@ public final class Uploader {
         }
         dueNs = stored
                 ? Long.MIN_VALUE
-                : node.nowNs() + TIMEOUTS_BEFORE_RETRY * node.settings().electionTimeoutNs();
+                : node.nowNs() + TICKS_BEFORE_RETRY * node.settings().backgroundTickNs();
         return stored;
     }
 
@@ -116,8 +116,7 @@ public final class Uploader {
         // A node that is recovering publishes no commit position, and must have the chain from a peer before it has
         // standing.
         long segment = parts.terms().commit() > 0 ? parts.sealer().missingAnchor() : -1;
-        long laterNs =
-                node.nowNs() + TIMEOUTS_FOR_PEERS_ANCHOR * node.settings().electionTimeoutNs();
+        long laterNs = node.nowNs() + TICKS_FOR_PEERS_ANCHOR * node.settings().backgroundTickNs();
         anchorDueNs = segment < 0 ? Long.MAX_VALUE : Math.min(anchorDueNs, laterNs);
         if (node.nowNs() >= anchorDueNs) {
             anchorDueNs = laterNs;

@@ -37,8 +37,12 @@ class UploadLeaseTest {
         long trialEndsNs = Long.MAX_VALUE;
 
         Member(int id) {
+            this(id, SETTINGS);
+        }
+
+        Member(int id, Settings settings) {
             Host host = new Host(() -> nowNs, () -> nowNs, null, null, null);
-            Cluster cluster = new Cluster(1, List.of(1L << 16, 2L << 16, 3L << 16), List.of(), SETTINGS);
+            Cluster cluster = new Cluster(1, List.of(1L << 16, 2L << 16, 3L << 16), List.of(), settings);
             Context node = new Context(host, cluster, null, id, new Counters());
             this.id = id;
             this.peers = new PeerArchives(node);
@@ -80,8 +84,7 @@ class UploadLeaseTest {
     private double uploaded;
     private boolean roomIsShort = true;
     private boolean isUploading = true;
-    private final List<Member> members =
-            IntStream.range(0, 3).mapToObj(Member::new).toList();
+    private List<Member> members = IntStream.range(0, 3).mapToObj(Member::new).toList();
 
     @BeforeEach
     void settle() {
@@ -165,6 +168,20 @@ class UploadLeaseTest {
 
         pass(120);
         assertThat(uploaders()).containsExactly(2);
+    }
+
+    @Test
+    void shortElectionTimeoutDoesNotMakeASlowUploadCountAsHung() {
+        Settings quick = SETTINGS.toBuilder()
+                .electionTimeoutNs(SETTINGS.electionTimeoutNs() / 6)
+                .build();
+        members = IntStream.range(0, 3).mapToObj(id -> new Member(id, quick)).toList();
+        pass(30);
+        List<Integer> first = uploaders();
+
+        pass(300);
+
+        assertThat(uploaders()).hasSize(1).isEqualTo(first);
     }
 
     @Test
