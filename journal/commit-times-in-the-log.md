@@ -49,6 +49,8 @@ The stricter rule and the scripted tests found these mistakes in the first versi
 - A deposed leader woke, found reports in its socket, and dated as new what its successor had committed 3 s before. Its readers now wait until a majority confirms it.
 - A restart took the checkpoint's date for a reading, and found an age of 0 (seeds 106 and 279 of 500). Each segment now begins with a reading of its own.
 
+All of them missed one more: an offer's position was still dated by the monotonic clock, so a source that had ever slept caused needless notices. `offerFromAHostThatOnceSlept...` now shows it.
+
 ## The two stale messages of 9d93624e
 
 [An independent check](checks-of-the-fixes.md) saw two, and we have no record of them, so we looked for their kind. Three real nodes took about 450 messages a second

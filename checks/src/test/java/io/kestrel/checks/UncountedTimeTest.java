@@ -35,6 +35,23 @@ class UncountedTimeTest {
     }
 
     @Test
+    void offerFromAHostThatOnceSleptMakesNoNewMessageLookOld() {
+        Machine source = rig.hosts.get(follower);
+        source.pause();
+        rig.world.runFor(3 * SECOND);
+        source.wakeFromSleep();
+        Notices reader = new Notices(rig, rig.fabric.addMachine(), rig.cluster.feedAddress(follower));
+
+        // The message is lost on its way, so the reader first learns of it from an offer.
+        rig.fabric.cut(source, reader.program.machine());
+        sender.publish(1);
+        rig.world.runFor(50 * MS);
+        rig.fabric.mend(source, reader.program.machine());
+
+        assertThat(reader.awaitMessage()).containsExactly("message");
+    }
+
+    @Test
     void subscriberOfARelayWhoseHostSleptIsToldOfAStaleMessageButNotOfANewOne() {
         Machine host = startRelay().machine();
         requireOneNoticeAfterSleepOf(host, new Notices(rig, rig.fabric.addMachine(), host.address(7600)));

@@ -256,9 +256,11 @@ final class CommitDater {
                 || readingNs < Math.max(clock.gapNs(), ledger.time().gapNs());
     }
 
-    /** 0 if the log's clock is not running here. */
+    /** 0 if the reading is unknown, or the log's clock is not running here. */
     private long ageNs(long readingNs, long nowNs) {
         long presentNs = clock.readingAt(nowNs);
-        return presentNs == LogClock.UNKNOWN ? 0 : Math.clamp(presentNs - readingNs, 0, CommitTimes.MAX_AGE_NS);
+        return presentNs == LogClock.UNKNOWN || readingNs == LogClock.UNKNOWN
+                ? 0
+                : Math.clamp(presentNs - readingNs, 0, CommitTimes.MAX_AGE_NS);
     }
 }
