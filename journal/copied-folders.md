@@ -28,6 +28,7 @@ folder fail on a vanished file, and leave that backup with no anchor at all.
 
 Marking a copy as lost would make moving three folders to larger disks an accepted loss, with a jump. So there is a new mark, *copied*. Like *lost*, it does not help
 to make the majority that a unanimous election needs, it cannot be vouched for, and rejoining clears it. Unlike *lost*, the operator can lift it, with `--moved`.
+At first `--trust-disk` on a copy refused the start. That broke the documented way to move one node, which needs no trust while the others run, so the flag is now ignored with a warning.
 A witness that bears the copy out lifts it too. The mark is saved before the evidence is removed; a test cuts the power at each step between.
 
 The rules were spread over four methods of `Storage`. They are now `Standing.decide`, a pure function with a table of 44 cases. `Storage` was split into

@@ -178,8 +178,9 @@ class CopiedFolderTest extends LossScenario {
 
         for (int attempt = 0; attempt < 2; attempt++) {
             site(0).start(cluster.cluster, StartMode.TRUST_DISK);
-            assertThat(site(0).lastWords).contains("is a copy", "--moved");
+            cluster.requireNoLeaderForAWhile();
         }
+        assertThat(cluster.trace).anyMatch(line -> line.contains("--trust-disk is ignored"));
 
         site(0).start(cluster.cluster, StartMode.TRUST_DISK.moved());
         requireStreamGoesOn();

@@ -33,7 +33,6 @@ class CopiedFolderIT {
             assertThat(cluster.run("status").succeeds().stdout()).contains("is a copy", "--moved", "--accept-loss");
 
             cluster.kill(cluster.ids());
-            cluster.start(0, "--trust-disk").failsWith(1, "is a copy");
             cluster.ids().forEach(id -> cluster.start(id, "--moved"));
             cluster.awaitHealthy();
 

@@ -64,9 +64,7 @@ record Standing(HardState state, boolean isWitnessed, Vouching vouching, Cut cut
         CANNOT_TRUST_EMPTY("An empty disk cannot be trusted; start without --trust-disk to copy from the peers."),
         CANNOT_TRUST_LOST("This disk is known to lack what the node once had, so it cannot be trusted; start"
                 + " without --trust-disk to copy from the peers, or see `kestrel status`."),
-        CANNOT_TRUST_COPY(
-                "This folder is a copy, and may be an old one, so it cannot be trusted; start without --trust-disk,"
-                        + " or add --moved if you are sure that it was copied after the node last ran.");
+        CANNOT_TRUST_COPY("--trust-disk is ignored, as this folder is a copy; add --moved only if you are sure that it was copied after the node last ran");
 
         final String text;
 
@@ -75,7 +73,7 @@ record Standing(HardState state, boolean isWitnessed, Vouching vouching, Cut cut
         }
 
         boolean refusesStart() {
-            return this == CANNOT_TRUST_EMPTY || this == CANNOT_TRUST_LOST || this == CANNOT_TRUST_COPY;
+            return this == CANNOT_TRUST_EMPTY || this == CANNOT_TRUST_LOST;
         }
     }
 
