@@ -64,7 +64,8 @@ record Standing(HardState state, boolean isWitnessed, Vouching vouching, Cut cut
         CANNOT_TRUST_EMPTY("An empty disk cannot be trusted; start without --trust-disk to copy from the peers."),
         CANNOT_TRUST_LOST("This disk is known to lack what the node once had, so it cannot be trusted; start"
                 + " without --trust-disk to copy from the peers, or see `kestrel status`."),
-        CANNOT_TRUST_COPY("--trust-disk is ignored, as this folder is a copy; add --moved only if you are sure that it was copied after the node last ran");
+        CANNOT_TRUST_COPY(
+                "--trust-disk is ignored, as this folder is a copy; add --moved only if you are sure that it was copied after the node last ran");
 
         final String text;
 
