@@ -100,12 +100,9 @@ public final class StoreReader {
             return index.signature().pieceHashes();
         }
         var id = new ProvenObjects.ObjectId(index.imprint(), Arrays.hashCode(index.checksums()));
-        List<Hash> hashes = seals.proven.pieceHashes.get(id);
-        if (hashes == null && shared.object.download(store, index) && shared.object.matchesSeal(index)) {
-            hashes = shared.object.pieceHashes(index);
-            seals.proven.pieceHashes.put(id, hashes);
-        }
-        return hashes;
+        ObjectBuffer object = shared.object;
+        return seals.proven.pieceHashes(
+                id, () -> object.download(store, index) && object.matchesSeal(index) ? object.pieceHashes(index) : null);
     }
 
     private boolean readPiece(Index index, int piece, UnsafeBuffer into) {
