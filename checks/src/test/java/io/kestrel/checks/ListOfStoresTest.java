@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import io.kestrel.client.Settings;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,6 +81,18 @@ class ListOfStoresTest extends ColdScenario {
         publish(1000);
         assertThat(segmentsIn(cluster.mirror)).isEqualTo(segmentsIn(cluster.bucket));
         requireWholeStream();
+    }
+
+    @Test
+    void lostObjectIsFoundByTheListingsThoughTheScrubIsOff() {
+        publish(1200);
+        Cluster file = cluster.cluster;
+        Settings settings = file.settings().toBuilder().cold(new Settings.Cold(file.settings().cold().stores(), 2, 0)).build();
+        cluster.sites.forEach(site -> site.start(new Cluster(file.id(), file.nodes(), file.relays(), settings), StartMode.NORMAL));
+        damage(cluster.bucket, 3, ObjectDamage.OBJECT_IS_LOST);
+        damage(cluster.mirror, 5, ObjectDamage.INDEX_IS_LOST);
+
+        cluster.await("both are mended", () -> total(Counter.COLD_COPIES_MENDED) == 2);
     }
 
     @Test
