@@ -51,4 +51,7 @@ With a planted bug that uses only the first store, 25 of 40 such seeds fail, so 
 
 On real processes, with two folders as stores, 300,000 messages a second and a kill of the leader and of a follower, all 9.0 million messages were acknowledged, and both stores had all 82 segments. The peak rate has not been measured with a list.
 
+**A wrong test.** `nothingIsRecycledWhileOneStoreLacksIt` first published at full speed from the instant of the store's return, and allowed no refusal. When other changes moved its timing, it failed. The first guess, that the outage itself had filled the disks, was wrong.
+The trace showed that the last room went in 125 ms, while the nodes, which retry every 300 ms, uploaded after 160 ms and recycled after 290. That refusal is as documented. The test now requires that every node recycles within a second, and no refusal after that.
+
 **Tests.** `ListOfStoresTest`, `StoreScrubTest`, `ScrubScheduleTest`, `ListOfStoresIT`, and `StoreRot` in the random simulator. `ColdRotTest.whatHasLeftEveryDiskOutlives...` now has two stores, as no system can pass it with one.

@@ -1,12 +1,12 @@
 package io.kestrel.checks;
 
-import io.kestrel.client.Settings;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
+import io.kestrel.client.Settings;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
@@ -78,6 +78,12 @@ class ListOfStoresTest extends ColdScenario {
                 .hasSizeGreaterThan(10);
 
         cluster.mirror.heal();
+        assertThat(cluster.world.runUntil(
+                        () -> cluster.sites.stream()
+                                .allMatch(site -> site.state().oldest() > stored),
+                        SECOND))
+                .as("every node recycles within a second of the store's return")
+                .isTrue();
         publish(1000);
         assertThat(segmentsIn(cluster.mirror)).isEqualTo(segmentsIn(cluster.bucket));
         requireWholeStream();
@@ -87,8 +93,11 @@ class ListOfStoresTest extends ColdScenario {
     void lostObjectIsFoundByTheListingsThoughTheScrubIsOff() {
         publish(1200);
         Cluster file = cluster.cluster;
-        Settings settings = file.settings().toBuilder().cold(new Settings.Cold(file.settings().cold().stores(), 2, 0)).build();
-        cluster.sites.forEach(site -> site.start(new Cluster(file.id(), file.nodes(), file.relays(), settings), StartMode.NORMAL));
+        Settings settings = file.settings().toBuilder()
+                .cold(new Settings.Cold(file.settings().cold().stores(), 2, 0))
+                .build();
+        cluster.sites.forEach(
+                site -> site.start(new Cluster(file.id(), file.nodes(), file.relays(), settings), StartMode.NORMAL));
         damage(cluster.bucket, 3, ObjectDamage.OBJECT_IS_LOST);
         damage(cluster.mirror, 5, ObjectDamage.INDEX_IS_LOST);
 

@@ -1,16 +1,16 @@
 package io.kestrel.archive.cold;
 
-import java.util.function.Supplier;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.TimeUnit;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Imprint;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 
 /** What a node's threads have found out about objects whose indexes bear no signature of the present key. It is only a cache. */
 public final class ProvenObjects {

@@ -102,7 +102,8 @@ public final class StoreReader {
         var id = new ProvenObjects.ObjectId(index.imprint(), Arrays.hashCode(index.checksums()));
         ObjectBuffer object = shared.object;
         return seals.proven.pieceHashes(
-                id, () -> object.download(store, index) && object.matchesSeal(index) ? object.pieceHashes(index) : null);
+                id,
+                () -> object.download(store, index) && object.matchesSeal(index) ? object.pieceHashes(index) : null);
     }
 
     private boolean readPiece(Index index, int piece, UnsafeBuffer into) {
