@@ -204,7 +204,7 @@ final class Announcer {
                 in.hasLeader() != 0,
                 in.acceptsLoss() != 0,
                 history,
-                new Announcement.Founding(founders, in.fromStore() != 0),
+                new Founding(founders, in.fromStore() != 0),
                 new LogEnd(in.storedEpoch(), in.storedEnd()),
                 in.owesForkCheck() != 0,
                 in.highestHistory());

@@ -116,7 +116,7 @@ final class Core implements Worker, Election.Member {
         this.replica = parts.replica;
         this.peers = peers;
         this.wire = peers.wire;
-        this.greeter = new Greeter(node, peers, parts.vitals, replica.ledger::streamId);
+        this.greeter = new Greeter(node, peers, parts.vitals::setDifferences, replica.ledger::streamId);
         this.timeoutNs = node.settings().electionTimeoutNs();
         this.catchUp = new CatchUp(node, replica, archives, network);
         this.inquiries = new Inquiries(node, peers, parts.vitals, replica.ledger);

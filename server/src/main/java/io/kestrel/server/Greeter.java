@@ -34,7 +34,7 @@ final class Greeter {
     private final Context node;
     private final Peers peers;
     private final Challenges challenges;
-    private final Vitals vitals;
+    private final Listener listener;
     private final LongSupplier streamId;
     private final Seal seal;
     private final long members;
@@ -52,13 +52,19 @@ final class Greeter {
     private final long[] heardEchoes;
     private long complaintDueNs = Long.MIN_VALUE;
 
-    Greeter(Context node, Peers peers, Vitals vitals, LongSupplier streamId) {
+    /** Hears in which settings each peer differs from this node. */
+    interface Listener {
+        /** Takes a bit for the tag of each setting that differs, and returns whether that is a change. */
+        boolean onDifferences(int peer, long bits);
+    }
+
+    Greeter(Context node, Peers peers, Listener listener, LongSupplier streamId) {
         this.streamId = streamId;
         long tickNs = node.settings().backgroundTickNs();
         this.node = node;
         this.peers = peers;
         this.challenges = peers.challenges;
-        this.vitals = vitals;
+        this.listener = listener;
         this.seal =
                 new Seal(node.key().root().derive("greetings", node.cluster().id()));
         this.members = node.cluster().membersChecksum();
@@ -80,7 +86,7 @@ final class Greeter {
                 askDueNs[peer] = nowNs + retryNs;
                 send(ASK, node.cluster().peerAddress(peer), challenges.of(peer), nowNs);
                 if (nowNs - heardNs[peer] > lifeNs) {
-                    vitals.setDifferences(peer, 0);
+                    listener.onDifferences(peer, 0);
                 }
             }
         }
@@ -142,7 +148,7 @@ final class Greeter {
         peers.agreeOnVersion(sender);
 
         long differences = digests.readDifferences(peers.wire);
-        boolean isNews = vitals.setDifferences(sender, differences);
+        boolean isNews = listener.onDifferences(sender, differences);
         int segmentBytes = node.settings().segmentBytes();
         if (in.segmentBytes() != segmentBytes) {
             if (isNews || mayComplain(nowNs)) {

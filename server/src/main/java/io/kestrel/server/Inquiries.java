@@ -21,6 +21,18 @@ final class Inquiries {
     /** Checking a key costs the core some microseconds, and anyone can make it do so. */
     private static final int CHECKS_PER_SECOND = 4000;
 
+    /** How a leader proves that its answer is current, as with Raft's read index. */
+    interface ReadIndex {
+        /** A majority followed this leader at or after the time returned, and its own marker is committed. */
+        long confirmedNs(long nowNs);
+
+        /** Brings the next heartbeat forward. */
+        void seekConfirmation();
+
+        /** A position before which is every message that will ever be stamped before that time; or -1 if that is not settled yet. */
+        long stampedEnd(long stampNs);
+    }
+
     private record Waiting(long from, long nonce, Seal seal, long sinceNs, int bodyBytes, long stampNs) {}
 
     private final Context node;
@@ -69,7 +81,7 @@ final class Inquiries {
     }
 
     /** {@code leader} is null unless this node leads. */
-    void answer(Leader leader, long nowNs) {
+    void answer(ReadIndex leader, long nowNs) {
         long confirmedNs = leader == null ? Long.MIN_VALUE : leader.confirmedNs(nowNs);
         while (!waiting.isEmpty()) {
             boolean confirmed = confirmedNs >= waiting.element().sinceNs;

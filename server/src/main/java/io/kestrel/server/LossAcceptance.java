@@ -7,7 +7,6 @@ import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
-import io.kestrel.server.Announcement.Founding;
 import io.kestrel.transport.wire.RevocationsDecoder;
 import java.util.Comparator;
 import java.util.List;

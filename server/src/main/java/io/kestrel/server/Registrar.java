@@ -85,20 +85,20 @@ final class Registrar {
 
     Registrar(
             Context node,
-            Core.Parts parts,
+            Replica replica, Recalls recalls, Retention retention,
             MajorityRoom majority,
             Appender appender,
             LeaderClock logClock,
             int epoch,
             StepDown stepDown) {
         this.majority = majority;
-        this.replica = parts.replica();
+        this.replica = replica;
         this.ledger = replica.ledger;
         this.clients = ledger.clients();
         this.buffers = replica.terms;
-        this.recalls = parts.recalls();
+        this.recalls = recalls;
         recalls.forget();
-        this.retention = parts.retention();
+        this.retention = retention;
         this.throttle = new RoomThrottle(node.counters(), node.geometry().maxPayloadBytes());
         this.counters = node.counters();
         this.stepDown = stepDown;

@@ -198,11 +198,11 @@ final class Replica {
     }
 
     /** Before the state that enters that history is saved. */
-    void saveFounding(History history, Announcement.Founding founding) {
+    void saveFounding(History history, Founding founding) {
         if (storage.guard != null) {
             storage.guard.onFounded(history);
         }
-        writer.order(() -> storage.founders.writeIfRoom(new Announcement.Founding.Saved(history.id(), founding)));
+        writer.order(() -> storage.founders.writeIfRoom(new Founding.Saved(history.id(), founding)));
         unsettle();
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.Retention;
 import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.Ledger;
 import io.kestrel.consensus.MajorityClock;
@@ -95,9 +96,12 @@ final class Sequencer {
     @SuppressWarnings("UnusedVariable")
     private int prefetched;
 
+    /** What a sequencer works with that outlasts its epoch. */
+    record Parts(Replica replica, Handoff[] handoffs, Recalls recalls, Retention retention) {}
+
     Sequencer(
             Context node,
-            Core.Parts parts,
+            Parts parts,
             MajorityRoom room,
             Reign reign,
             MajorityClock stamps,
@@ -118,7 +122,7 @@ final class Sequencer {
         this.appender =
                 new Appender(geometry, replica.terms, replica.chain, ledger, stamps, logClock::markerReadingNs, epoch);
         appender.setReadings(this::dueReadingNs);
-        this.registrar = new Registrar(node, parts, room, appender, logClock, epoch, stepDown);
+        this.registrar = new Registrar(node, replica, parts.recalls(), parts.retention(), room, appender, logClock, epoch, stepDown);
 
         this.maxUncommittedBytes = geometry.segmentBytes() / 2;
 

@@ -35,7 +35,7 @@ final class Storage implements AutoCloseable {
 
     final Identity identity;
     /** Who was there when the history began, so that a founder that is restarted can still take the others in. */
-    final Slots<Announcement.Founding.Saved> founders;
+    final Slots<Founding.Saved> founders;
 
     final Segments segments;
     final Witness witness;
@@ -71,7 +71,7 @@ final class Storage implements AutoCloseable {
         Migration.run(node.cluster(), files);
         this.identity = new Identity(node.cluster(), files);
         this.segments = new Segments(files, node.geometry(), node.counters());
-        this.founders = files.open(Announcement.Founding.Saved.TYPE);
+        this.founders = files.open(Founding.Saved.TYPE);
         this.witness = new Witness(memory, node.cluster().id(), node.id());
         this.chain = new Chain(node.geometry());
         this.ledger = new Ledger(node.cluster().id(), node.geometry());
