@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.Setting;
+import io.kestrel.consensus.Membership;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
 import io.kestrel.server.tiering.ExpiryDelay;
@@ -248,7 +249,7 @@ record Advice(Cluster cluster, Operator.Answers answers) {
     }
 
     private int majority() {
-        return cluster.size() / 2 + 1;
+        return new Membership(cluster.size()).majoritySize();
     }
 
     private List<Integer> those(Predicate<NodeState> condition) {

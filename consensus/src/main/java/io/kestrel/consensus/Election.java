@@ -47,7 +47,7 @@ public final class Election {
     }
 
     private final int id;
-    private final int size;
+    private final Membership members;
 
     private final long timeoutNs;
     private final ElectionTimer timer;
@@ -77,21 +77,22 @@ public final class Election {
     private Canvass voteOwed;
 
     /** What a node knows when it starts. */
-    public record Start(int id, int size, long incarnation, HardState state, boolean standing, Vouching vouching) {}
+    public record Start(
+            int id, Membership members, long incarnation, HardState state, boolean standing, Vouching vouching) {}
 
     public Election(Start start, long timeoutNs, RandomGenerator random, Member member, Counters counters, long nowNs) {
         this.id = start.id;
-        this.size = start.size;
+        this.members = start.members;
         this.incarnation = start.incarnation;
         this.state = start.state;
         this.random = random;
         this.standing = start.standing;
         this.vouching = start.vouching;
         this.timeoutNs = timeoutNs;
-        this.timer = new ElectionTimer(id, size, timeoutNs, random);
+        this.timer = new ElectionTimer(id, members.size(), timeoutNs, random);
         this.member = member;
         this.counters = counters;
-        this.tally = new Tally(size);
+        this.tally = new Tally(id, members);
         timer.waitForLeader(nowNs);
     }
 
@@ -446,7 +447,7 @@ public final class Election {
     private void canvass(long nowNs) {
         canvassDueNs = nowNs + timeoutNs / 8;
         Canvass canvass = new Canvass(id, incarnation, askedEpoch(), member.logEnd(), round());
-        for (int node = 0; node < size; node++) {
+        for (int node = 0; node < members.size(); node++) {
             if (node != id && !tally.has(node)) {
                 member.send(node, canvass);
             }

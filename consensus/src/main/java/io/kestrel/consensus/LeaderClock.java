@@ -23,6 +23,8 @@ public final class LeaderClock {
 
     private final LogClock clock;
     private final int epoch;
+    private final int id;
+    private final Membership members;
     private final long timeline;
     private final long startNs;
     private final long maxUnconfirmedNs;
@@ -45,13 +47,16 @@ public final class LeaderClock {
 
     private boolean owesGap;
 
-    LeaderClock(LogClock clock, int epoch, int size, long maxUnconfirmedNs, Start start, long bootNs) {
+    LeaderClock(
+            LogClock clock, int epoch, int id, Membership members, long maxUnconfirmedNs, Start start, long bootNs) {
         this.clock = clock;
         this.epoch = epoch;
+        this.id = id;
+        this.members = members;
         this.timeline = start.timeline;
         this.startNs = start.readingNs;
         this.maxUnconfirmedNs = maxUnconfirmedNs;
-        this.countsNs = new long[size];
+        this.countsNs = new long[members.size()];
         Arrays.fill(countsNs, UNKNOWN);
         this.allowedOffsetsNs = countsNs.clone();
         this.maxOffsetsNs = countsNs.clone();
@@ -121,11 +126,7 @@ public final class LeaderClock {
 
     /** Before each heartbeat: confirms what a majority has counted, and sets this clock back if it is ahead of theirs. */
     public void review() {
-        int reported = 0;
-        for (long countNs : countsNs) {
-            reported += countNs == UNKNOWN ? 0 : 1;
-        }
-        if (reported < countsNs.length / 2) {
+        if (reachedByMajority(countsNs) == UNKNOWN) {
             return;
         }
         long excessNs = offsetNs - Math.min(offsetNs, takeMajority(allowedOffsetsNs)) - TOLERANCE_NS;
@@ -139,11 +140,15 @@ public final class LeaderClock {
         publish();
     }
 
-    /** The highest value that enough followers have reached to make a majority with the leader. It empties the array. */
-    private static long takeMajority(long[] values) {
-        int needed = values.length / 2;
-        Arrays.sort(values);
-        long value = needed == 0 ? Long.MAX_VALUE : values[values.length - needed];
+    /** The highest value that enough followers have reached to make a majority with the leader. */
+    private long reachedByMajority(long[] values) {
+        values[id] = Long.MAX_VALUE;
+        return members.majorityAtLeast(values);
+    }
+
+    /** As {@link #reachedByMajority}, and empties the array. */
+    private long takeMajority(long[] values) {
+        long value = reachedByMajority(values);
         Arrays.fill(values, UNKNOWN);
         return value;
     }

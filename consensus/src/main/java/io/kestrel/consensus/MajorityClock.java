@@ -21,12 +21,15 @@ public final class MajorityClock implements EpochNanoClock {
     private static final long UNKNOWN = Long.MIN_VALUE;
 
     private final int id;
+    private final Membership members;
     private final EpochNanoClock own;
     private final NanoClock monotonic;
     /** Each node's wall clock, less this node's monotonic clock. */
     private final long[] offsets;
 
-    private final long[] sorted;
+    /** Scratch space for {@link #latestMajorityOffset}. */
+    private final long[] assumed;
+
     private long majorityOffset;
 
     /** Of the earliest stamp. The tolerance is not taken off the log's pace again, or each slow leader would trail further. */
@@ -37,12 +40,13 @@ public final class MajorityClock implements EpochNanoClock {
     private long seenStampNs = UNKNOWN;
     private long seenAtNs;
 
-    public MajorityClock(int id, int size, EpochNanoClock own, NanoClock monotonic) {
+    public MajorityClock(int id, Membership members, EpochNanoClock own, NanoClock monotonic) {
         this.monotonic = monotonic;
         this.id = id;
+        this.members = members;
         this.own = own;
-        this.offsets = new long[size];
-        this.sorted = new long[size];
+        this.offsets = new long[members.size()];
+        this.assumed = new long[members.size()];
         forget();
     }
 
@@ -74,20 +78,27 @@ public final class MajorityClock implements EpochNanoClock {
     public long compare(long lastStampNs) {
         long nowNs = monotonic.nanoTime();
         offsets[id] = own.nanoTime() - nowNs;
-        System.arraycopy(offsets, 0, sorted, 0, offsets.length);
-        Arrays.sort(sorted);
-        long median = sorted[sorted.length / 2] == UNKNOWN ? offsets[id] : sorted[sorted.length / 2];
-        int unknown = 0;
-        while (sorted[unknown] == UNKNOWN) {
-            unknown++;
-        }
-        long latestOffset = sorted[Math.min(sorted.length / 2 + unknown, sorted.length - 1)];
+        long reached = members.majorityAtLeast(offsets);
+        long median = reached == UNKNOWN ? offsets[id] : reached;
+        long latestOffset = latestMajorityOffset();
         onStamp(lastStampNs);
         stampedOffset = Math.max(stampedOffset, lastStampNs - TOLERANCE_NS - seenAtNs);
         majorityOffset = Math.max(median, Math.min(stampedOffset, latestOffset));
         earliestOffset =
                 Math.max(median - TOLERANCE_NS, Math.min(stampedOffset + TOLERANCE_NS, latestOffset - TOLERANCE_NS));
         return offsets[id] - median;
+    }
+
+    /** What a majority would have reached if each unknown clock were as late as the latest known one. */
+    private long latestMajorityOffset() {
+        long latest = UNKNOWN;
+        for (long offset : offsets) {
+            latest = Math.max(latest, offset);
+        }
+        for (int node = 0; node < offsets.length; node++) {
+            assumed[node] = offsets[node] == UNKNOWN ? latest : offsets[node];
+        }
+        return members.majorityAtLeast(assumed);
     }
 
     /** Both clocks are read afresh, as the thread may have been paused since its cycle began. */

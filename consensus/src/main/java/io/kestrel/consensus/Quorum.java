@@ -1,5 +1,7 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.FollowerProgress.State;
+
 /**
  * What a leader knows of its followers in one epoch: how far the log is committed, whether a majority still follows,
  * and when a recovering node may count again.
@@ -26,8 +28,11 @@ public final class Quorum {
     private static final int WRITES_PER_ADMISSION = 4;
 
     private final int id;
-    private final Peer[] peers;
-    private final long[] sorted;
+    private final Membership members;
+    private final FollowerProgress[] peers;
+    /** Scratch space: a value for each node, of which the majority's is taken. */
+    private final long[] values;
+
     private final long[] unanimous;
 
     private long markerEnd = UNSET;
@@ -36,39 +41,20 @@ public final class Quorum {
     /** The time of the first heartbeat after every node, in its present life, had good standing and had saved every number. */
     private long allSavedNs = UNSET;
 
-    private static final class Peer {
-        long incarnation;
-        boolean standing;
-        long durable;
-        long echoNs = Long.MIN_VALUE;
-        long heardNs;
-        long rejoinAt = UNSET;
-        long firstHeardNs;
-        /** For how long after that some node had yet to save its number. */
-        long savingNs;
-        /** The number of the admission that it waits for; 0 if it has none. */
-        long number;
-        /** It has its standing already, and waits only for the number to be saved. */
-        boolean isVouchedFor;
-        /** It has not yet heard that its number is saved. */
-        boolean isUnconfirmed;
-        /** It has saved this leader's admission numbers up to this one. */
-        long saved;
-        /** The same, as reported by the life that voted in a unanimous election. */
-        long savedAsVoter;
+    /** @param unanimous each voter's incarnation, if every node voted for this leader; otherwise null */
+    public Quorum(int id, Membership members, long[] unanimous, long firstDeadlineNs) {
+        this.id = id;
+        this.members = members;
+        this.peers = new FollowerProgress[members.size()];
+        this.values = new long[members.size()];
+        this.unanimous = unanimous;
+        for (int node = 0; node < peers.length; node++) {
+            peers[node] = new FollowerProgress(node == id ? State.RECOVERING : State.UNHEARD, firstDeadlineNs);
+        }
     }
 
-    /** @param unanimous each voter's incarnation, if every node voted for this leader; otherwise null */
-    public Quorum(int id, int size, long[] unanimous, long firstDeadlineNs) {
-        this.id = id;
-        this.peers = new Peer[size];
-        this.sorted = new long[size];
-        this.unanimous = unanimous;
-        for (int node = 0; node < size; node++) {
-            peers[node] = new Peer();
-            peers[node].heardNs = firstDeadlineNs;
-            peers[node].firstHeardNs = firstDeadlineNs;
-        }
+    public FollowerProgress progress(int node) {
+        return peers[node];
     }
 
     /** An unconfirmed node voted for this leader. Its other host could give a rival the same epoch, with votes that are already cast. */
@@ -83,34 +69,21 @@ public final class Quorum {
      * @param echoNs the leader's time on the latest heartbeat that the node has seen
      */
     public void onReport(int node, long incarnation, boolean standing, long durable, long echoNs, long nowNs) {
-        Peer peer = peers[node];
-        if (incarnation != peer.incarnation) {
+        FollowerProgress peer = peers[node];
+        if (incarnation != peer.incarnation()) {
             if (echoNs <= peer.echoNs) {
                 return;
             }
-            peer.incarnation = incarnation;
+            peer.restart(incarnation, nowNs);
             allSavedNs = UNSET;
-            peer.firstHeardNs = nowNs;
-            peer.savingNs = 0;
-            peer.standing = false;
-            peer.durable = 0;
-            peer.rejoinAt = UNSET;
-            peer.number = 0;
-            peer.isVouchedFor = false;
-            peer.saved = 0;
         }
-        if (echoNs > peer.echoNs || durable > peer.durable) {
-            peer.heardNs = nowNs;
-        }
-        peer.standing |= standing;
-        peer.durable = Math.max(peer.durable, durable);
-        peer.echoNs = Math.max(peer.echoNs, echoNs);
+        peer.advance(standing, durable, echoNs, nowNs);
     }
 
     /** That life of the node has saved this leader's admission numbers up to that one. The leader's own life is 0. */
     public void onSaved(int node, long incarnation, long number) {
-        Peer peer = peers[node];
-        if (incarnation == peer.incarnation) {
+        FollowerProgress peer = peers[node];
+        if (incarnation == peer.incarnation()) {
             peer.saved = Math.max(peer.saved, number);
             peer.savedAsVoter = votedUnanimously(node) ? peer.saved : peer.savedAsVoter;
         }
@@ -118,8 +91,8 @@ public final class Quorum {
 
     /** Whether the node is recovering, and its admission has yet to be numbered. */
     public boolean needsNumber(int node) {
-        Peer peer = peers[node];
-        return (node == id || peer.incarnation != 0) && !peer.standing && peer.number == 0;
+        FollowerProgress peer = peers[node];
+        return peer.state() == State.RECOVERING && peer.number == 0;
     }
 
     public void onNumbered(int node, long number) {
@@ -129,8 +102,8 @@ public final class Quorum {
 
     /** Heartbeats are about to leave with that time. */
     public void onHeartbeat(long nowNs) {
-        for (Peer peer : peers) {
-            if (!peer.standing || !isSavedByEveryone(peer.number)) {
+        for (FollowerProgress peer : peers) {
+            if (!peer.hasStanding() || !isSavedByEveryone(peer.number)) {
                 return;
             }
         }
@@ -142,8 +115,8 @@ public final class Quorum {
      * the leader hears of it. The leader's own life is 0.
      */
     public boolean onVouching(int node, long incarnation, Vouching vouching) {
-        Peer peer = peers[node];
-        if (incarnation != peer.incarnation) {
+        FollowerProgress peer = peers[node];
+        if (incarnation != peer.incarnation()) {
             return false;
         }
         peer.isUnconfirmed = vouching != Vouching.NONE;
@@ -153,8 +126,7 @@ public final class Quorum {
     }
 
     public void onOwnProgress(boolean standing, long durable) {
-        peers[id].standing = standing;
-        peers[id].durable = durable;
+        peers[id].set(standing, durable);
     }
 
     public boolean needsMarker() {
@@ -177,22 +149,23 @@ public final class Quorum {
     /** Negative until a marker of this epoch is committed: an earlier epoch's entries are never committed by counting. */
     public long commit() {
         for (int node = 0; node < peers.length; node++) {
-            insert(node, peers[node].standing ? peers[node].durable : -1);
+            values[node] = peers[node].hasStanding() ? peers[node].durable() : -1;
         }
-        if (majority() >= markerEnd) {
-            commit = Math.max(commit, majority());
+        long synced = members.majorityAtLeast(values);
+        if (synced >= markerEnd) {
+            commit = Math.max(commit, synced);
         }
         return commit;
     }
 
     /** The position by syncing which that node, in its present incarnation, gains good standing; or {@link #UNSET}. */
     public long admitAt(int node) {
-        Peer peer = peers[node];
+        FollowerProgress peer = peers[node];
         if (peer.number == 0) {
             return UNSET;
         }
         boolean confirmed = isSavedByEveryVoter(node);
-        if (peer.isVouchedFor && peer.standing) {
+        if (peer.isVouchedFor && peer.hasStanding()) {
             return confirmed || isSavedForGood(node) ? 0 : UNSET;
         }
         long marker = votedUnanimously(node) ? markerEnd : peer.rejoinAt;
@@ -203,7 +176,7 @@ public final class Quorum {
     public boolean isProvisional(int node) {
         return node != id
                 && !peers[node].isVouchedFor
-                && savers(node, true) > peers.length / 2
+                && members.hasMajorityIn(savers(node, true))
                 && !isSavedForGood(node)
                 && !isSavedByEveryVoter(node);
     }
@@ -216,15 +189,15 @@ public final class Quorum {
     public boolean needsEveryone(long longAgoNs, long justNowNs) {
         boolean waits = false;
         for (int node = 0; node < peers.length; node++) {
-            Peer peer = peers[node];
-            if (node != id && (peer.incarnation == 0 || peer.heardNs < justNowNs)) {
+            FollowerProgress peer = peers[node];
+            if (node != id && (peer.state() == State.UNHEARD || peer.heardNs < justNowNs)) {
                 return false;
             }
             if (!isSavedByEveryone(peer.number)) {
                 peer.savingNs = Math.max(0, justNowNs - peer.firstHeardNs);
             }
             boolean isOverdue = peer.firstHeardNs + WRITES_PER_ADMISSION * peer.savingNs < longAgoNs;
-            waits |= !peer.standing && admitAt(node) == UNSET && isOverdue;
+            waits |= !peer.hasStanding() && admitAt(node) == UNSET && isOverdue;
         }
         return waits;
     }
@@ -232,9 +205,9 @@ public final class Quorum {
     /** A majority in good standing still followed this leader at or after the time returned. */
     public long confirmedNs(long nowNs) {
         for (int node = 0; node < peers.length; node++) {
-            insert(node, !peers[node].standing ? Long.MIN_VALUE : node == id ? nowNs : peers[node].echoNs);
+            values[node] = !peers[node].hasStanding() ? Long.MIN_VALUE : node == id ? nowNs : peers[node].echoNs;
         }
-        return majority();
+        return members.majorityAtLeast(values);
     }
 
     /**
@@ -248,43 +221,43 @@ public final class Quorum {
             everyoneNs = node == id ? everyoneNs : Math.min(everyoneNs, peers[node].heardNs);
         }
         for (int node = 0; node < peers.length; node++) {
-            Peer peer = peers[node];
-            boolean isUnheard = node != id && peer.incarnation == 0;
-            boolean counts = peer.standing || isUnheard || admitAt(node) != UNSET;
+            FollowerProgress peer = peers[node];
+            boolean counts = peer.state() != State.RECOVERING || admitAt(node) != UNSET;
             long waitingNs = votedUnanimously(node) ? everyoneNs : Long.MIN_VALUE;
-            insert(node, !counts ? waitingNs : node == id ? Long.MAX_VALUE : Math.min(peer.heardNs, nowNs));
+            values[node] = !counts ? waitingNs : node == id ? Long.MAX_VALUE : Math.min(peer.heardNs, nowNs);
         }
-        return majority();
+        return members.majorityAtLeast(values);
     }
 
     /** The leader was not listening for that long. */
     public void onStall(long stallNs) {
-        for (Peer peer : peers) {
+        for (FollowerProgress peer : peers) {
             peer.heardNs += stallNs;
         }
     }
 
     public long durable(int node) {
-        return peers[node].durable;
+        return peers[node].durable();
     }
 
     public long incarnation(int node) {
-        return peers[node].incarnation;
+        return peers[node].incarnation();
     }
 
     public boolean isHeardSince(int node, long sinceNs) {
-        return peers[node].incarnation != 0 && peers[node].heardNs >= sinceNs;
+        return peers[node].incarnation() != 0 && peers[node].heardNs >= sinceNs;
     }
 
     /** Whether that is a follower in good standing which has been heard since then. */
     public boolean isFit(int node, long heardSinceNs) {
-        return node != id && peers[node].standing && peers[node].heardNs >= heardSinceNs;
+        return node != id && peers[node].hasStanding() && peers[node].heardNs >= heardSinceNs;
     }
 
     private boolean isSavedForGood(int node) {
         boolean needsEveryone = wasWonOnTrust || peers[node].isVouchedFor;
-        return (!needsEveryone && savers(node, false) > peers.length / 2)
-                || (savers(node, true) == peers.length - 1 && (peers.length == 3 || allSavedAtOnce()));
+        return (!needsEveryone && members.hasMajorityIn(savers(node, false)))
+                || (Integer.bitCount(savers(node, true)) == members.size() - 1
+                        && (members.size() == 3 || allSavedAtOnce()));
     }
 
     /** Otherwise an early saver may since have gone back to its old host, and that may hold the vote of a late one. */
@@ -297,27 +270,27 @@ public final class Quorum {
         return true;
     }
 
-    /** How many other nodes in good standing have saved that node's number. */
+    /** The set of other nodes in good standing that have saved that node's number. */
     private int savers(int node, boolean countsUnconfirmed) {
-        int count = 0;
+        int savers = 0;
         for (int other = 0; other < peers.length; other++) {
-            Peer saver = peers[other];
-            boolean counts = other != node && saver.standing && (countsUnconfirmed || !saver.isUnconfirmed);
-            count += counts && saver.saved >= peers[node].number ? 1 : 0;
+            FollowerProgress saver = peers[other];
+            boolean counts = other != node && saver.hasStanding() && (countsUnconfirmed || !saver.isUnconfirmed);
+            savers |= counts && saver.saved >= peers[node].number ? Membership.setOf(other) : 0;
         }
-        return count;
+        return savers;
     }
 
     private boolean isSavedByEveryVoter(int node) {
         boolean isSaved = votedUnanimously(node);
-        for (Peer voter : peers) {
+        for (FollowerProgress voter : peers) {
             isSaved &= voter.savedAsVoter >= peers[node].number;
         }
         return isSaved;
     }
 
     private boolean isSavedByEveryone(long number) {
-        for (Peer peer : peers) {
+        for (FollowerProgress peer : peers) {
             if (peer.saved < number) {
                 return false;
             }
@@ -326,24 +299,11 @@ public final class Quorum {
     }
 
     private boolean votedUnanimously(int node) {
-        return unanimous != null && (node == id || unanimous[node] == peers[node].incarnation);
+        return unanimous != null && (node == id || unanimous[node] == peers[node].incarnation());
     }
 
     private boolean awaitsMarker(int node) {
-        Peer peer = peers[node];
-        return peer.incarnation != 0 && !peer.standing && peer.rejoinAt == UNSET && !votedUnanimously(node);
-    }
-
-    private void insert(int count, long value) {
-        int at = count;
-        for (; at > 0 && sorted[at - 1] < value; at--) {
-            sorted[at] = sorted[at - 1];
-        }
-        sorted[at] = value;
-    }
-
-    /** The greatest value that a majority has reached. */
-    private long majority() {
-        return sorted[peers.length / 2];
+        FollowerProgress peer = peers[node];
+        return node != id && peer.state() == State.RECOVERING && peer.rejoinAt == UNSET && !votedUnanimously(node);
     }
 }

@@ -16,14 +16,18 @@ import java.util.Arrays;
  * voted, there was a moment at which all the votes held.
  */
 final class Tally {
+    private final int candidate;
+    private final Membership members;
     private final Vote[] grants;
     private final boolean[] confirmed;
     private boolean insistsOnEveryone;
     private boolean confirming;
 
-    Tally(int size) {
-        this.grants = new Vote[size];
-        this.confirmed = new boolean[size];
+    Tally(int candidate, Membership members) {
+        this.candidate = candidate;
+        this.members = members;
+        this.grants = new Vote[members.size()];
+        this.confirmed = new boolean[members.size()];
     }
 
     void clear() {
@@ -62,11 +66,7 @@ final class Tally {
     }
 
     boolean isConfirmed() {
-        int all = 1;
-        for (boolean yes : confirmed) {
-            all += yes ? 1 : 0;
-        }
-        return all == grants.length;
+        return members.allVoters(node -> node == candidate || confirmed[node]);
     }
 
     /** @param known the admissions of the candidate and of all its voters, merged */
@@ -76,25 +76,19 @@ final class Tally {
 
     /** Whether those in good standing are a majority, so that the winner has all that was committed, whatever the other disks are. */
     boolean isVouchedFor(boolean candidateHasStanding, Admissions known) {
-        int inStanding = candidateHasStanding ? 1 : 0;
-        for (Vote grant : grants) {
-            boolean counts = grant != null
-                    && grant.standing()
-                    && grant.admissions().of(grant.voter()) >= known.of(grant.voter());
-            inStanding += counts ? 1 : 0;
-        }
-        return inStanding > grants.length / 2;
+        return members.hasMajorityThat(
+                node -> node == candidate ? candidateHasStanding : hasStanding(grants[node], known));
+    }
+
+    private static boolean hasStanding(Vote grant, Admissions known) {
+        return grant != null && grant.standing() && grant.admissions().of(grant.voter()) >= known.of(grant.voter());
     }
 
     /** Whether every node has granted, and a majority of their disks are not known to be lost. */
     boolean isUnanimous(DiskState candidatesDisk, boolean hasCommitted) {
-        int all = 1;
-        int credible = candidatesDisk.isCredible(hasCommitted) ? 1 : 0;
-        for (Vote grant : grants) {
-            all += grant != null ? 1 : 0;
-            credible += grant != null && grant.disk().isCredible(hasCommitted) ? 1 : 0;
-        }
-        return all == grants.length && credible > grants.length / 2;
+        return members.allVoters(node -> node == candidate || grants[node] != null)
+                && members.hasMajorityThat(
+                        node -> (node == candidate ? candidatesDisk : grants[node].disk()).isCredible(hasCommitted));
     }
 
     /** The incarnation in which each voter voted. */

@@ -13,14 +13,16 @@ public final class VoterClocks {
     private record View(long timeline, long offsetNs, long confirmedNs) {}
 
     private final int id;
+    private final Membership members;
     private final LogClock clock;
     private final View[] views;
     private final long maxUnconfirmedNs;
 
-    public VoterClocks(int id, int size, LogClock clock, long electionTimeoutNs) {
+    public VoterClocks(int id, Membership members, LogClock clock, long electionTimeoutNs) {
         this.id = id;
+        this.members = members;
         this.clock = clock;
-        this.views = new View[size];
+        this.views = new View[members.size()];
         this.maxUnconfirmedNs = LeaderClock.maxUnconfirmedNs(electionTimeoutNs);
     }
 
@@ -51,7 +53,7 @@ public final class VoterClocks {
         long floorNs = Math.max(confirmedNs, log.lastNs());
         LeaderClock.Start start = null;
         for (int i = readings.length - 1; i >= 0 && start == null; i--) {
-            if (readings.length - i > views.length / 2 || readings[i] <= confirmedNs + maxUnconfirmedNs) {
+            if (readings.length - i >= members.majoritySize() || readings[i] <= confirmedNs + maxUnconfirmedNs) {
                 boolean losesTime = Math.max(floorNs, readings[readings.length - 1]) - readings[i] > TOLERANCE_NS;
                 start = new LeaderClock.Start(log.timeline(), Math.max(floorNs, readings[i]), confirmedNs, losesTime);
             }
@@ -60,6 +62,6 @@ public final class VoterClocks {
             start = new LeaderClock.Start(random.getAsLong() | 1, floorNs, floorNs, true);
         }
         clock.setGapNs(log.gapNs());
-        return new LeaderClock(clock, epoch, views.length, maxUnconfirmedNs, start, bootNs);
+        return new LeaderClock(clock, epoch, id, members, maxUnconfirmedNs, start, bootNs);
     }
 }

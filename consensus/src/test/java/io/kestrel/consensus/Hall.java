@@ -35,7 +35,8 @@ final class Hall {
 
     Seat seat(boolean standing, LogEnd log, HardState state) {
         int id = seats.size();
-        seats.add(new Seat(new Election.Start(id, size, 100 + id, state, standing, Vouching.NONE), log));
+        seats.add(
+                new Seat(new Election.Start(id, new Membership(size), 100 + id, state, standing, Vouching.NONE), log));
         return seats.getLast();
     }
 

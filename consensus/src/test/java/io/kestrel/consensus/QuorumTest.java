@@ -109,7 +109,7 @@ class QuorumTest {
 
     @Test
     void admissionThatNeedsAnUnconfirmedSaverIsProvisional() {
-        quorum = new Quorum(0, 5, null, 0);
+        quorum = new Quorum(0, new Membership(5), null, 0);
         quorum.onMarker(100);
         quorum.onOwnProgress(true, 500);
         report(3, 33, false, 100);
@@ -133,7 +133,7 @@ class QuorumTest {
     }
 
     private static Quorum lead(long[] unanimous) {
-        Quorum fresh = new Quorum(0, 3, unanimous, 0);
+        Quorum fresh = new Quorum(0, new Membership(3), unanimous, 0);
         fresh.onMarker(100);
         return fresh;
     }

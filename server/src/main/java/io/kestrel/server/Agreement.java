@@ -2,6 +2,7 @@ package io.kestrel.server;
 
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Sealer;
+import io.kestrel.consensus.Membership;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class Agreement {
 
     private final Sealer sealer;
     private final int id;
+    private final Membership members;
     private final BooleanSupplier leads;
     private final LongSupplier durable;
     private final long[] agreedEnds;
@@ -30,12 +32,13 @@ final class Agreement {
 
     private volatile long agreedEnd;
 
-    Agreement(Sealer sealer, int id, int nodes, BooleanSupplier leads, LongSupplier durable) {
+    Agreement(Sealer sealer, int id, Membership members, BooleanSupplier leads, LongSupplier durable) {
         this.durable = durable;
         this.leads = leads;
         this.sealer = sealer;
         this.id = id;
-        this.agreedEnds = new long[nodes];
+        this.members = members;
+        this.agreedEnds = new long[members.size()];
     }
 
     /** For any thread: a majority has this node's chain up to here. */
@@ -107,9 +110,7 @@ final class Agreement {
         if (end > agreedEnds[peer]) {
             agreedEnds[peer] = end;
             agreedEnds[id] = Long.MAX_VALUE;
-            long[] sorted = agreedEnds.clone();
-            Arrays.sort(sorted);
-            agreedEnd = sorted[sorted.length / 2];
+            agreedEnd = members.majorityAtLeast(agreedEnds);
         }
     }
 
@@ -119,7 +120,7 @@ final class Agreement {
         }
         Imprint[] claims = disputes.computeIfAbsent(theirs.segment(), _ -> new Imprint[agreedEnds.length]);
         claims[peer] = theirs;
-        if (Arrays.stream(claims).filter(theirs::equals).count() > claims.length / 2) {
+        if (members.hasMajorityThat(node -> theirs.equals(claims[node]))) {
             LOG.warn("A majority has another hash for the segment at position {}; taking theirs", theirs.segment());
             disputes.remove(theirs.segment());
             sealer.overrule(ours, theirs);

@@ -33,6 +33,4 @@ record Announcement(
         Founding founding,
         LogEnd stored,
         boolean owesForkCheck,
-        long highestHistory) {
-
-}
+        long highestHistory) {}

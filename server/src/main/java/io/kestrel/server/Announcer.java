@@ -39,7 +39,7 @@ final class Announcer {
         this.node = node;
         this.peers = peers;
         this.tickNs = node.settings().backgroundTickNs();
-        this.heard = new Heard[node.cluster().size()];
+        this.heard = new Heard[node.members().size()];
     }
 
     boolean isDue(boolean hasLeader, long nowNs) {

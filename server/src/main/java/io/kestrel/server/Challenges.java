@@ -30,7 +30,7 @@ final class Challenges {
         this.counters = node.counters();
         this.offset = node.host().random().nextLong();
         this.lifeNs = lifeNs(node.settings().backgroundTickNs());
-        this.ofPeers = new AtomicLongArray(node.cluster().size());
+        this.ofPeers = new AtomicLongArray(node.members().size());
     }
 
     /** How long after a question its answer still counts. */

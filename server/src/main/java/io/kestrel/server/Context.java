@@ -3,6 +3,7 @@ package io.kestrel.server;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
 import io.kestrel.client.Upstream;
+import io.kestrel.consensus.Membership;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.server.egress.LinkScheduler;
@@ -16,11 +17,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** What all the parts of one node share. */
-public record Context(Host host, Cluster cluster, Key key, int id, Counters counters, LinkScheduler link) {
+public record Context(
+        Host host, Cluster cluster, Membership members, Key key, int id, Counters counters, LinkScheduler link) {
     public Context(Host host, Cluster cluster, Key key, int id, Counters counters) {
         this(
                 host,
                 cluster,
+                new Membership(cluster.size()),
                 key,
                 id,
                 counters,

@@ -124,7 +124,7 @@ final class Core implements Worker, Election.Member {
         RandomGenerator random = node.host().random();
         Election.Start start = new Election.Start(
                 node.id(),
-                node.cluster().size(),
+                node.members(),
                 random.nextLong() | 1,
                 storage.state(),
                 storage.hasStanding(),
@@ -132,11 +132,8 @@ final class Core implements Worker, Election.Member {
         this.election =
                 new Election(start, timeoutNs, new SplittableRandom(random.nextLong()), this, node.counters(), nowNs);
         this.clock = new MajorityClock(
-                node.id(),
-                node.cluster().size(),
-                node.host().wallClock(),
-                node.host().clock());
-        this.voterClocks = new VoterClocks(node.id(), node.cluster().size(), replica.logClock, timeoutNs);
+                node.id(), node.members(), node.host().wallClock(), node.host().clock());
+        this.voterClocks = new VoterClocks(node.id(), node.members(), replica.logClock, timeoutNs);
         this.lossAcceptance = new LossAcceptance(
                 node,
                 storage,

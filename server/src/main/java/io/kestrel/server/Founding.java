@@ -24,9 +24,8 @@ record Founding(List<Long> founders, boolean fromStore) {
         private static Saved read(Fields in) {
             long history = in.nextLong();
             boolean fromStore = in.nextLong() != 0;
-            List<Long> founders = Stream.generate(in::nextLong)
-                    .limit(Admissions.MAX_NODES)
-                    .toList();
+            List<Long> founders =
+                    Stream.generate(in::nextLong).limit(Admissions.MAX_NODES).toList();
             return new Saved(history, new Founding(founders, fromStore));
         }
 

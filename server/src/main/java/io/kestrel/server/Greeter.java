@@ -72,7 +72,7 @@ final class Greeter {
         this.retryNs = tickNs / TRIES_PER_TICK;
         this.renewalNs = Math.max(MIN_RENEWAL_NS, tickNs);
         this.lifeNs = Challenges.lifeNs(tickNs);
-        this.askDueNs = new long[node.cluster().size()];
+        this.askDueNs = new long[node.members().size()];
         this.heardNs = new long[askDueNs.length];
         this.heardEchoes = new long[askDueNs.length];
         Arrays.fill(askDueNs, Long.MIN_VALUE);

@@ -2,6 +2,7 @@ package io.kestrel.server;
 
 import io.kestrel.archive.Retention;
 import io.kestrel.consensus.Ballot;
+import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Counter;
 import io.kestrel.transport.wire.TakeOverEncoder;
@@ -28,9 +29,6 @@ final class Handover {
     private final Replica replica;
     private final Retention retention;
     private final boolean hasColdTier;
-    private final long[] roomEnds;
-    /** For each follower, a bit for each peer in good standing that it hears. */
-    private final int[] peersHeardBy;
     /** How often each node has not taken over. One whose disk hangs still answers, so the others get their turn first. */
     private final int[] failures;
 
@@ -58,9 +56,7 @@ final class Handover {
         this.replica = parts.replica();
         this.retention = parts.retention();
         this.hasColdTier = parts.custody().heldEnd() >= 0;
-        this.roomEnds = new long[node.cluster().size()];
-        this.peersHeardBy = new int[roomEnds.length];
-        this.failures = new int[roomEnds.length];
+        this.failures = new int[node.members().size()];
         this.peers = peers;
         this.quorum = quorum;
 
@@ -77,10 +73,7 @@ final class Handover {
     /** To that node, or to the best if it is negative. */
     void start(int wanted, String reason, long nowNs) {
         int chosen = wanted >= 0 ? wanted : bestSuccessor(nowNs);
-        if (!isUnderWay()
-                && chosen != Ballot.NOBODY
-                && chosen != node.id()
-                && chosen < node.cluster().size()) {
+        if (!isUnderWay() && chosen != node.id() && node.members().isVoter(chosen)) {
             LOG.info("Node {} hands over to node {}, as {}", node.id(), chosen, reason);
             node.counters().increment(Counter.HANDOVERS);
             successor = chosen;
@@ -88,14 +81,6 @@ final class Handover {
             retryDueNs = deadlineNs + RETRY_NS;
             askDueNs = nowNs;
         }
-    }
-
-    void onRoom(int follower, long roomEnd) {
-        roomEnds[follower] = roomEnd;
-    }
-
-    void onPeersHeard(int follower, int bits) {
-        peersHeardBy[follower] = bits;
     }
 
     void poll(long nowNs) {
@@ -167,21 +152,26 @@ final class Handover {
     private int successorWithRoom(long enough, boolean unheardMayHaveRoom, long nowNs) {
         int withRoom = 0;
         int unheard = 0;
-        for (int peer = 0; peer < roomEnds.length; peer++) {
-            if (roomEnds[peer] >= enough && quorum.isFit(peer, nowNs - timeoutNs)) {
-                withRoom |= 1 << peer;
+        for (int peer = 0; peer < node.members().size(); peer++) {
+            if (roomEnd(peer) >= enough && quorum.isFit(peer, nowNs - timeoutNs)) {
+                withRoom |= Membership.setOf(peer);
             } else if (unheardMayHaveRoom && peer != node.id() && !quorum.isHeardSince(peer, nowNs - timeoutNs)) {
-                unheard |= 1 << peer;
+                unheard |= Membership.setOf(peer);
             }
         }
         int best = Ballot.NOBODY;
-        for (int peer = 0; peer < roomEnds.length; peer++) {
-            boolean hasMajority = Integer.bitCount(withRoom | (unheard & peersHeardBy[peer])) > roomEnds.length / 2;
-            if ((withRoom & 1 << peer) != 0 && hasMajority) {
-                best = best == Ballot.NOBODY || isBetter(peer, best, roomEnds[peer] > roomEnds[best]) ? peer : best;
+        for (int peer = 0; peer < node.members().size(); peer++) {
+            boolean hasMajority = node.members()
+                    .hasMajorityIn(withRoom | (unheard & quorum.progress(peer).peersHeard()));
+            if ((withRoom & Membership.setOf(peer)) != 0 && hasMajority) {
+                best = best == Ballot.NOBODY || isBetter(peer, best, roomEnd(peer) > roomEnd(best)) ? peer : best;
             }
         }
         return best;
+    }
+
+    private long roomEnd(int follower) {
+        return quorum.progress(follower).roomEnd();
     }
 
     /** The fit follower that has synced most. */

@@ -93,7 +93,7 @@ final class Keeping implements Retention.Custody {
     }
 
     List<Worker> workers(DiskWriter writer, Retention retention) {
-        Agreement agreement = new Agreement(sealer, node.id(), node.cluster().size(), leads, writer::durable);
+        Agreement agreement = new Agreement(sealer, node.id(), node.members(), leads, writer::durable);
         UploadWindow window = new UploadWindow(
                 node.settings().cold().streams(), node.settings().backgroundTickNs());
         UploadLease lease = new UploadLease(node, peers, retention::isShort, window::isUploading);

@@ -160,8 +160,7 @@ final class LossAcceptance {
             announceRevoked(own, nowNs);
             announcer.announce(own, nowNs);
             requireUsableCopy(nowNs);
-            Survivors survivors =
-                    new Survivors(announcer.present(own, nowNs), node.cluster().size());
+            Survivors survivors = new Survivors(announcer.present(own, nowNs), node.members());
             if (own.hasLeader() || !meet(announcer.ofOtherHistories(own.history(), nowNs), survivors, nowNs)) {
                 review(survivors, nowNs);
             }
@@ -219,7 +218,7 @@ final class LossAcceptance {
         long holders = others.stream()
                 .filter(other -> other.history().equals(foremost.history()) && other.disk() == DiskState.INTACT)
                 .count();
-        boolean isNeedless = foremost.hasLeader() || holders > node.cluster().size() / 2;
+        boolean isNeedless = foremost.hasLeader() || holders >= node.members().majoritySize();
         if (holdsNothing() || (isNeedless && (hasLostBallot || hasForgottenItsHistory()))) {
             join(foremost.history(), Founding.UNSEEN, survivors, nowNs);
             return true;
@@ -490,7 +489,7 @@ final class LossAcceptance {
 
     private void report(History next, Founding how, long endOnceReached) {
         History old = election.state().history();
-        List<Integer> absent = absent(how.founders().subList(0, node.cluster().size()));
+        List<Integer> absent = absent(how.founders().subList(0, node.members().size()));
         LOG.warn(
                 "The loss is accepted. The longest copy within reach{} has {} messages that are known to be committed, up to position {}.{} Whatever else was"
                         + " sequenced after that is lost, as is any revocation of which no other record is left: {}.{} A new history goes on from"

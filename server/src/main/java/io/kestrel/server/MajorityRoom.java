@@ -1,8 +1,9 @@
 package io.kestrel.server;
 
 import io.kestrel.archive.Retention;
+import io.kestrel.consensus.FollowerProgress;
+import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.Quorum;
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,14 +19,15 @@ final class MajorityRoom {
     private static final long COLD_PATIENCE_NS = TimeUnit.SECONDS.toNanos(10);
 
     private static final int TIMEOUTS_UNTIL_SILENT = 4;
-    private static final long NONE = -1;
+    private static final long NONE = FollowerProgress.ROOM_UNKNOWN;
 
     private final int id;
     private final Retention retention;
     private final Quorum quorum;
     private final long silenceNs;
-    private final long[] roomEnds;
-    private final long[] sorted;
+    private final Membership members;
+    /** Scratch space for {@link #review}. */
+    private final long[] countedEnds;
 
     private boolean hasFitMajority;
     private long end = NONE;
@@ -37,34 +39,30 @@ final class MajorityRoom {
         this.id = node.id();
         this.quorum = quorum;
         this.silenceNs = TIMEOUTS_UNTIL_SILENT * node.settings().electionTimeoutNs();
-        this.roomEnds = new long[node.cluster().size()];
-        this.sorted = new long[roomEnds.length];
-        Arrays.fill(roomEnds, NONE);
-        roomEnds[id] = Long.MAX_VALUE;
+        this.members = node.members();
+        this.countedEnds = new long[members.size()];
         review(0, node.nowNs());
     }
 
     void onReport(int follower, long roomEnd, long logEnd, long nowNs) {
-        if (roomEnd != roomEnds[follower] || !hasFitMajority) {
-            roomEnds[follower] = roomEnd;
+        if (quorum.progress(follower).setRoomEnd(roomEnd) || !hasFitMajority) {
             review(logEnd, nowNs);
         }
     }
 
     /** With each heartbeat, as a follower's silence changes the majority too. */
     void review(long logEnd, long nowNs) {
-        int fit = 0;
-        for (int node = 0; node < roomEnds.length; node++) {
-            boolean counts = node == id || quorum.isFit(node, nowNs - silenceNs);
-            sorted[node] = counts ? roomEnds[node] : NONE;
-            fit += counts ? 1 : 0;
+        int fit = Membership.setOf(id);
+        for (int node = 0; node < members.size(); node++) {
+            fit |= quorum.isFit(node, nowNs - silenceNs) ? Membership.setOf(node) : 0;
         }
-        hasFitMajority = fit > roomEnds.length / 2;
-        if (!hasFitMajority) {
-            System.arraycopy(roomEnds, 0, sorted, 0, sorted.length);
+        hasFitMajority = members.hasMajorityIn(fit);
+        for (int node = 0; node < members.size(); node++) {
+            boolean counts = !hasFitMajority || (fit & Membership.setOf(node)) != 0;
+            countedEnds[node] = counts ? quorum.progress(node).roomEnd() : NONE;
         }
-        Arrays.sort(sorted);
-        long latest = sorted[(sorted.length - 1) / 2];
+        countedEnds[id] = Long.MAX_VALUE;
+        long latest = members.majorityAtLeast(countedEnds);
         Retention.Room own = retention.room();
         movedNs = latest != end || logEnd < latest || own.end() <= latest || !hasFitMajority ? nowNs : movedNs;
         end = latest;
@@ -83,8 +81,7 @@ final class MajorityRoom {
 
     /** Whether the log, which ends there, can be committed only if that follower goes past its budget. */
     boolean mustOverdraw(int follower, long logEnd) {
-        return roomEnds[follower] != NONE
-                && logEnd > roomEnds[follower]
-                && (!hasFitMajority || roomEnds[follower] >= end);
+        long roomEnd = quorum.progress(follower).roomEnd();
+        return roomEnd != NONE && logEnd > roomEnd && (!hasFitMajority || roomEnd >= end);
     }
 }

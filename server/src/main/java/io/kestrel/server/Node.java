@@ -342,7 +342,7 @@ public final class Node implements AutoCloseable {
     }
 
     private Replicator[] addReplicators(Context node, Storage storage, Challenges challenges) {
-        Replicator[] replicators = IntStream.range(0, node.cluster().size())
+        Replicator[] replicators = IntStream.range(0, node.members().size())
                 .filter(peer -> peer != node.id())
                 .mapToObj(peer ->
                         new Replicator(node, peer, storage.terms, storage.history(), challenges, resources.network()))

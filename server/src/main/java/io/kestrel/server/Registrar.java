@@ -85,7 +85,9 @@ final class Registrar {
 
     Registrar(
             Context node,
-            Replica replica, Recalls recalls, Retention retention,
+            Replica replica,
+            Recalls recalls,
+            Retention retention,
             MajorityRoom majority,
             Appender appender,
             LeaderClock logClock,

@@ -122,7 +122,8 @@ final class Sequencer {
         this.appender =
                 new Appender(geometry, replica.terms, replica.chain, ledger, stamps, logClock::markerReadingNs, epoch);
         appender.setReadings(this::dueReadingNs);
-        this.registrar = new Registrar(node, replica, parts.recalls(), parts.retention(), room, appender, logClock, epoch, stepDown);
+        this.registrar = new Registrar(
+                node, replica, parts.recalls(), parts.retention(), room, appender, logClock, epoch, stepDown);
 
         this.maxUncommittedBytes = geometry.segmentBytes() / 2;
 

@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.Membership;
 import io.kestrel.log.DiskState;
 import java.util.List;
 import java.util.Optional;
@@ -14,13 +15,17 @@ import java.util.stream.Stream;
  *
  * @param present in the order of their IDs, and all of one history
  */
-record Survivors(List<Announcement> present, int clusterSize) {
+record Survivors(List<Announcement> present, Membership members) {
     boolean areAMajority() {
-        return present.size() > clusterSize / 2;
+        return hasMajorityThat(_ -> true);
+    }
+
+    private boolean hasMajorityThat(Predicate<Announcement> test) {
+        return members.hasMajorityThat(node -> count(test.and(it -> it.node() == node)) > 0);
     }
 
     boolean areEveryone() {
-        return present.size() == clusterSize;
+        return present.size() == members.size();
     }
 
     /** Empty folders are in the first history, whichever the cluster is in, or in one that only the cold tier has told of. */
@@ -62,9 +67,9 @@ record Survivors(List<Announcement> present, int clusterSize) {
     boolean canGoOn() {
         boolean hasCommitted = count(it -> it.log().position() > 0) > 0;
         LogEnd start = LogEnd.founding(present.getFirst().history());
-        boolean byMajority = count(Announcement::standing) > clusterSize / 2;
+        boolean byMajority = hasMajorityThat(Announcement::standing);
         boolean unanimously = areEveryone()
-                && count(it -> it.disk().isCredible(hasCommitted)) > clusterSize / 2
+                && hasMajorityThat(it -> it.disk().isCredible(hasCommitted))
                 && count(this::showsALoss) == 0;
         return count(Announcement::hasLeader) > 0
                 || ((byMajority || unanimously)
@@ -118,7 +123,7 @@ record Survivors(List<Announcement> present, int clusterSize) {
 
     /** By node; 0 for one that is absent. */
     List<Long> nonces() {
-        return IntStream.range(0, clusterSize)
+        return IntStream.range(0, members.size())
                 .mapToObj(id -> present.stream()
                         .filter(it -> it.node() == id)
                         .mapToLong(Announcement::nonce)

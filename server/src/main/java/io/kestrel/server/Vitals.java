@@ -36,7 +36,7 @@ final class Vitals {
         this.node = node;
         this.shelf = shelf;
         this.members = node.cluster().membersChecksum();
-        this.differences = new AtomicLongArray(node.cluster().size());
+        this.differences = new AtomicLongArray(node.members().size());
     }
 
     void update(Election election, Replica replica, long newBehindBytes, long newCatchUpNs) {
@@ -98,7 +98,7 @@ final class Vitals {
                 members,
                 streamId,
                 history.id(),
-                NodeState.differences(node.cluster().size(), this::differences),
+                NodeState.differences(node.members().size(), this::differences),
                 counters);
     }
 }

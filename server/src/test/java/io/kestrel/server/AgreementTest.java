@@ -8,6 +8,7 @@ import io.kestrel.archive.Sealer;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.SmallFiles;
 import io.kestrel.archive.os.FolderDisk;
+import io.kestrel.consensus.Membership;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.os.HostMemory;
@@ -39,7 +40,7 @@ class AgreementTest {
         segments.expireBefore(5L * SEGMENT, segments.resets());
         sealer = newSealer();
         sealer.advance(5L * SEGMENT);
-        agreement = new Agreement(sealer, 0, 3, () -> false, () -> durable);
+        agreement = new Agreement(sealer, 0, new Membership(3), () -> false, () -> durable);
     }
 
     @AfterEach

@@ -62,12 +62,12 @@ class HandoverTest {
             retention.review(endSegments * SEGMENT, storeSilentNs);
             assertThat(retention.room().watermarkBytes()).isEqualTo(20L * SEGMENT);
             assertThat(retention.room().isBeingFreed()).isEqualTo(storeSilentNs == 0);
-            Quorum quorum = new Quorum(0, 3, null, 0);
+            Quorum quorum = new Quorum(0, node.context.members(), null, 0);
             Core.Parts parts = new Core.Parts(node.replica, null, null, null, null, retention, CUSTODY, null, null);
             Handover handover = new Handover(node.context, parts, null, quorum, 1);
             for (int follower = 1; follower <= 2; follower++) {
                 quorum.onReport(follower, 1, true, 0, othersHadRoomNs, othersHadRoomNs);
-                handover.onRoom(follower, othersRoomEndSegments * SEGMENT);
+                quorum.progress(follower).setRoomEnd(othersRoomEndSegments * SEGMENT);
             }
             handover.poll(othersHadRoomNs);
             return handover.isUnderWay();

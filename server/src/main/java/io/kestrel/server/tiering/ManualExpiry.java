@@ -4,6 +4,7 @@ import io.kestrel.archive.Retention;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Upstream;
+import io.kestrel.consensus.Membership;
 import io.kestrel.log.Chain;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
@@ -101,7 +102,8 @@ public final class ManualExpiry implements AutoCloseable {
         given = plan.order;
         Predicate<Account> hasOrder =
                 node -> node.history() == given.history() && node.expiryOrder().end() >= given.end();
-        if (!await(() -> answers.values().stream().filter(hasOrder).count() > cluster.size() / 2, timeoutNs)) {
+        int majority = new Membership(cluster.size()).majoritySize();
+        if (!await(() -> answers.values().stream().filter(hasOrder).count() >= majority, timeoutNs)) {
             throw new KestrelException("No majority confirmed the order in time, though it may yet take effect;"
                     + " check `kestrel status`, then try again.");
         }

@@ -3,7 +3,6 @@ package io.kestrel.server.tiering;
 import io.kestrel.archive.Bookmark;
 import io.kestrel.server.Account;
 import io.kestrel.server.Context;
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -34,7 +33,7 @@ public final class PeerArchives {
 
     public PeerArchives(Context node) {
         this.node = node;
-        this.accounts = new Account[node.cluster().size()];
+        this.accounts = new Account[node.members().size()];
         this.heardNs = new long[accounts.length];
         this.retentionsNs = new long[accounts.length];
         this.sizeLimits = new long[accounts.length];
@@ -112,8 +111,7 @@ public final class PeerArchives {
             retentionsNs[id] = peer == null ? Long.MAX_VALUE : peer.retentionNs();
         }
         retentionsNs[node.id()] = retentionInForceNs;
-        Arrays.sort(retentionsNs);
-        return retentionsNs[retentionsNs.length / 2];
+        return node.members().majorityAtMost(retentionsNs);
     }
 
     public boolean allAnswer() {
@@ -122,10 +120,7 @@ public final class PeerArchives {
 
     /** This node counts too. */
     boolean majorityAnswers() {
-        return IntStream.range(0, accounts.length)
-                        .filter(id -> live(id) != null)
-                        .count()
-                >= accounts.length / 2;
+        return node.members().hasMajorityThat(id -> id == node.id() || live(id) != null);
     }
 
     /** Whether a peer that answers has that segment on its disk. */
@@ -194,7 +189,7 @@ public final class PeerArchives {
         return oldest > 0
                         && (isTooSoon
                                 || Math.max(doubtedFrom, aged) < end
-                                || (needsMajority && answering <= accounts.length / 2))
+                                || (needsMajority && answering < node.members().majoritySize()))
                 ? -1
                 : end;
     }

@@ -70,7 +70,7 @@ public final class ScrubSchedule {
     public ScrubSchedule(Context node, SmallFiles files) {
         this.node = node;
         this.segmentBytes = node.geometry().segmentBytes();
-        this.nodes = node.cluster().size();
+        this.nodes = node.members().size();
         this.bytesPerSecond = node.settings().cold().scrubBytesPerSecond();
         this.file = files.bookmark(Saved.TYPE);
         this.damage = new StoreDamage(node, file.get().damaged);

@@ -3,6 +3,7 @@ package io.kestrel.server.tiering;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoreProbe;
+import io.kestrel.consensus.Membership;
 import io.kestrel.log.Memory;
 import io.kestrel.server.Account;
 import io.kestrel.server.Context;
@@ -57,7 +58,7 @@ final class StoreAdoption {
         this.patienceNs = TICKS_FOR_PEERS * node.settings().backgroundTickNs();
         this.startedNs = node.nowNs();
         this.probeBuffer = node.host().memory().allocate(StoreProbe.BYTES);
-        this.peersProbes = new AtomicLongArray(node.cluster().size());
+        this.peersProbes = new AtomicLongArray(node.members().size());
     }
 
     /** For any thread: the sum of the probes that this node has just read from the stores that it would adopt. */
@@ -95,7 +96,8 @@ final class StoreAdoption {
         if (waiting.isEmpty()) {
             warningDueNs = NOT_WAITING;
         } else if (hasCommitted && hasHeardPeers()) {
-            if (probe != StoreProbe.NONE && peersWith(probe) >= node.cluster().size() / 2) {
+            if (probe != StoreProbe.NONE
+                    && 1 + peersWith(probe) >= node.members().majoritySize()) {
                 // A peer's account may have brought a later generation while the stores were being read.
                 if (record.generation() == knownGeneration) {
                     adopt(waiting, knownGeneration);
@@ -149,8 +151,8 @@ final class StoreAdoption {
 
     /** A node on an empty folder remembers no generation, so it needs its peers' word. */
     private boolean hasHeardPeers() {
-        int size = node.cluster().size();
-        return heardPeers >= (node.nowNs() - startedNs > patienceNs ? size / 2 : size - 1);
+        Membership members = node.members();
+        return 1 + heardPeers >= (node.nowNs() - startedNs > patienceNs ? members.majoritySize() : members.size());
     }
 
     private long readProbes(List<GuardedStore> waiting) {

@@ -142,7 +142,7 @@ public final class UploadLease {
         highestNumber = Math.max(highestNumber, rival);
         boolean isFirst = true;
         int fitFollowers = 0;
-        for (int id = 0; id < node.cluster().size(); id++) {
+        for (int id = 0; id < node.members().size(); id++) {
             Account peer = peers.live(id);
             if (peer != null && peer.fitToUpload() && peer.uploadLease() != DEAF) {
                 isFirst &= isFit && (peer.leads() == leads ? node.id() < id : peer.leads());
@@ -161,7 +161,7 @@ public final class UploadLease {
         boolean isNext = number == 0 && rival <= 0 && isFirst;
         claimDueNs = isNext && isFit ? Math.min(claimDueNs, nowNs + ticksNs(TICKS_BEFORE_CLAIM)) : Long.MAX_VALUE;
         if (nowNs >= claimDueNs || takesOver) {
-            int nodes = node.cluster().size();
+            int nodes = node.members().size();
             highestNumber = (highestNumber / nodes + 1) * nodes + node.id();
             hold(highestNumber);
         }
