@@ -34,6 +34,8 @@ The random simulator found two more, in 23 of 400 seeds that all had a list, dam
 - In 22, the stream or the mending stood still. The check before recycling refused the index, room ran short, and the scrub, which would have mended it, gives way while room is short. That check now mends it itself.
 - In one, a new leader took the forged index for another stream, and stopped. It now prefers the index that has its own seal.
 
+A later run of 300 other seeds found one more, twice. A founding that was interrupted between two stores' identities never took a message, as a cluster that has seen one identity gives no store another. A node now finishes it, if the stores' probes still add up to the sum in the first identity.
+
 With a planted bug that uses only the first store, 25 of 40 such seeds fail, so the checker does see the list.
 
 ## The scrub's pace

@@ -4,6 +4,7 @@ import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
@@ -102,6 +103,19 @@ class ListOfStoresTest extends ColdScenario {
         damage(cluster.mirror, 5, ObjectDamage.INDEX_IS_LOST);
 
         cluster.await("both are mended", () -> total(Counter.COLD_COPIES_MENDED) == 2);
+    }
+
+    @Test
+    void foundingGoesOnIfItWasInterruptedBetweenTheStoresIdentities() {
+        cluster.mirror.fill();
+        cluster.world.runFor(2 * SECOND);
+        assertThat(cluster.bucket.objects()).containsKey(StoreIdentity.NAME);
+        assertThat(cluster.mirror.objects()).doesNotContainKey(StoreIdentity.NAME);
+
+        cluster.mirror.heal();
+        publish(1200);
+
+        requireWholeStream();
     }
 
     @Test

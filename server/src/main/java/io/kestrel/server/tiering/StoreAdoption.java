@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,7 +114,7 @@ final class StoreAdoption {
             try {
                 store.check();
             } catch (UncheckedIOException e) {
-                if (store.pendingClaim() == null) {
+                if (store.pendingClaim() == null && !finishFirstAdoption(store)) {
                     throw e;
                 }
             }
@@ -121,6 +122,28 @@ final class StoreAdoption {
         return stores.stream()
                 .filter(store -> store.pendingClaim() != null || mayBeFirstStore())
                 .toList();
+    }
+
+    /**
+     * A node may have stopped after it had given only some stores of a list their first identity. That identity holds the sum of the
+     * probes that a majority read, and the probes stay until every store has it. Returns whether that store has now been given it.
+     */
+    private boolean finishFirstAdoption(GuardedStore refused) {
+        Memory memory = node.host().memory();
+        StoreIdentity first = stores.getFirst().identity();
+        if (first == null || refused.identity() != null || StoreIdentity.readFrom(refused.store, memory) != null) {
+            return false;
+        }
+        long[] probes = stores.stream()
+                .mapToLong(each -> StoreProbe.read(each.store, probeBuffer))
+                .toArray();
+        if (LongStream.of(probes).anyMatch(found -> found == StoreProbe.NONE)
+                || LongStream.of(probes).sum() != first.claim()) {
+            return false;
+        }
+        first.writeTo(refused.store, memory);
+        guard.resumeWriting();
+        return refused.check();
     }
 
     /** No earlier copy of the cluster uses a store that had no identity a moment ago. The probe shows that this is that store. */
