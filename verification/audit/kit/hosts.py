@@ -6,6 +6,7 @@ import random
 import shlex
 import socket
 import subprocess
+from collections.abc import Container
 from pathlib import Path
 
 # `prefix` is the command that runs another on the host. `folder` and `launcher` are paths there.
@@ -13,7 +14,6 @@ Host = collections.namedtuple("Host", "address prefix launcher folder")
 # Node i runs on host i, counted round. Clients run on this machine, behind `client_prefix`.
 Site = collections.namedtuple("Site", "hosts client_prefix")
 
-PORTS = range(20000, 30000)
 PORTS_PER_NODE = 20
 PORTS_PER_SCENARIO = 7 * PORTS_PER_NODE
 
@@ -89,11 +89,14 @@ def run_script(host, script):
     )
 
 
-def free_port_blocks():
-    """Yields the first ports of blocks that are free on this machine. The order is random, so two runs rarely meet."""
-    firsts = list(PORTS[:-PORTS_PER_SCENARIO:PORTS_PER_SCENARIO])
+def free_port_block(ports: range, taken: Container[int]) -> int:
+    """Returns the first port of a block that is free on this machine. The choice is random, so two runs rarely meet."""
+    firsts = list(range(ports.start, ports.stop - PORTS_PER_SCENARIO + 1, PORTS_PER_SCENARIO))
     random.Random(os.urandom(8)).shuffle(firsts)
-    return (first for first in firsts if all(map(is_free, range(first, first + PORTS_PER_SCENARIO))))
+    for first in firsts:
+        if first not in taken and all(map(is_free, range(first, first + PORTS_PER_SCENARIO))):
+            return first
+    raise SystemExit(f"no block of {PORTS_PER_SCENARIO} ports is free; give a wider range with --ports.")
 
 
 def is_free(port):

@@ -1,4 +1,6 @@
 """A small made-up record that keeps every rule. The self-test doctors it."""
+from typing import Any
+
 from kit.record import Record
 
 START = 1_800_000_000
@@ -7,10 +9,8 @@ DOWN, UP = 50.2, 50.8
 
 
 def sample():
-    return Record(
-        files(),
-        {name: [value] for name, value in {**of_nodes(), **of_clients(), **of_losses(), **of_overload()}.items()},
-    )
+    observations = {**of_nodes(), **of_clients(), **of_losses(), **of_endings(), **of_overload()}
+    return Record(files(), {name: [value] for name, value in observations.items()})
 
 
 def files():
@@ -28,6 +28,7 @@ def files():
         **{f"replay-{n}": [f"B {end} start", *stream, f"E {end} 0"] for n in range(3)},
         "marks": [f"{START + DOWN} down", f"{START + UP} up", f"{end + 1} finished"],
         "node-0.log": ["2027-01-15 Node 0 follows node 1", "2027-02-24 Node 0 leads"],
+        "node-1.log": ["2027-01-15 Twin 2 of client 3 is shut out"],
     }
 
 
@@ -157,6 +158,19 @@ def of_losses():
             "before": history(),
             "after": result(0, history()["lines"] + later),
         },
+    }
+
+
+def of_endings() -> dict[str, Any]:
+    stream = result(0, messages(3, 1, 2))
+    served = {"client": 3, "sent": ["3-1", "3-2"], **result(0, messages(3, 1, 2))}
+    shut_out = {"client": 3, "sent": ["3-1", "other"], **failure("unknown", "shut out", messages(3, 1, 1))}
+    reopened = {"client": 3, "sent": ["3-2"], **result(0, messages(3, 2, 1))}
+    return {
+        "differing twins": {"twins": [served, shut_out], "replay": stream},
+        "twin that rejoins": served,
+        "publisher from before the loss": {**served, "sent since": 1, **failure("refused", "lost", messages(3, 1, 1))},
+        "publisher opened after the loss": {**reopened, "survived": ["3-1"], "replay": stream},
     }
 
 

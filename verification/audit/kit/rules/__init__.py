@@ -5,10 +5,12 @@ Each comes with doctorings: edits that turn a record which keeps the rule into o
 import collections
 import copy
 import re
+from collections.abc import Callable
 
 from kit.record import Record
 
 Rule = collections.namedtuple("Rule", "promise text judge scope doctorings figure combine known_limit")
+Judge = Callable[[Record], object]
 RULES = []
 
 # The scopes of rules that are not tied to named scenarios.
@@ -20,7 +22,7 @@ class Broken(Exception):
     """The record breaks the rule."""
 
 
-def rule(promise, text, scope, *doctorings, figure="{}", combine=max, known_limit=False):
+def rule(promise, text, scope, *doctorings, figure="{}", combine=max, known_limit=False) -> Callable[[Judge], Judge]:
     """Registers a rule. `scope` may be scenarios' names with spaces between. `combine` makes one figure of theirs."""
 
     def register(judge):
@@ -85,6 +87,6 @@ def forged(name, path, value):
     return doctor
 
 
-from kit.rules import stream, nodes, clients, history, overload  # noqa: E402 (they register themselves)
+from kit.rules import stream, nodes, clients, history, endings, overload  # noqa: E402 (they register themselves)
 
 RULES.sort(key=lambda registered: registered.promise)

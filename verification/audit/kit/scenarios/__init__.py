@@ -1,11 +1,13 @@
 """A scenario is a function that does things to a `Cluster`, and records what it sees. It judges nothing."""
 import collections
+from collections.abc import Callable, Iterable
 
 Scenario = collections.namedtuple("Scenario", "name play summary seconds needs whole_stream")
+Play = Callable[..., None]
 SCENARIOS = {}
 
 
-def scenario(seconds, needs=(), whole_stream=True):
+def scenario(seconds: int, needs: Iterable[str] = (), whole_stream: bool = True) -> Callable[[Play], Play]:
     """Registers a scenario that takes about that long.
 
     `whole_stream` says that it runs under the recorder's load, and that nothing may be lost or expire. It may need:
@@ -30,5 +32,6 @@ from kit.scenarios import (
     clients,
     operators,
     disasters,
+    endings,
     overload,
 )  # noqa: E402 (they register themselves)
