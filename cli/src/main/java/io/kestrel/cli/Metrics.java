@@ -38,7 +38,7 @@ final class Metrics {
             Counter.VOUCHED_UNCONFIRMED,
             Counter.CUT_OFF_BYTES,
             Counter.EXPIRY_DELAY_SECONDS,
-            Counter.EXPIRY_OVERDUE_SECONDS,
+            Counter.EXPIRY_OVERDUE_SECONDS, Counter.TIMESTAMPS_UNCERTAIN,
             Counter.AWAITING_COLD_CHECK,
             Counter.COLD_STORE_AWAITS_CLAIM,
             Counter.SEALED_END,

@@ -103,7 +103,8 @@ final class Cursor {
     void beginBatch(Handler handler) {
         message.shift = history.shiftAt(batch.position());
         message.number = batch.messagesBefore() + message.shift;
-        inBatch = true;
+        message.isTimeUncertain = false;
+inBatch = true;
         deliver(handler);
     }
 
@@ -127,6 +128,7 @@ final class Cursor {
                 }
             } else {
                 requireReadable(frames);
+message.isTimeUncertain |= frames.type() == Frame.UNCERTAIN_TIMESTAMP;
             }
         }
         if (!closed) {

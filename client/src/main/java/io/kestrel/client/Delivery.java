@@ -6,6 +6,9 @@ package io.kestrel.client;
  * @param nextPosition where a subscriber that has handled this message resumes
  * @param number as {@link Message#number}
  * @param timeNs when the leader sequenced it, in nanoseconds since 1970
+ * @param isTimeUncertain as {@link Message#isTimeUncertain}
  */
 public record Delivery(
-        long position, long nextPosition, long number, int client, long seq, long timeNs, byte[] bytes) {}
+        long position, long nextPosition, long number, int client, long seq, long timeNs, byte[] bytes, boolean isTimeUncertain) {
+public Delivery(long position, long nextPosition, long number, int client, long seq, long timeNs, byte[] bytes) { this(position, nextPosition, number, client, seq, timeNs, bytes, false); }
+}

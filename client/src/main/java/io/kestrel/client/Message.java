@@ -10,6 +10,7 @@ public final class Message {
     long shift;
 
     long number;
+boolean isTimeUncertain;
 
     Message(Batch batch) {
         this.batch = batch;
@@ -42,7 +43,10 @@ public final class Message {
         return batch.timeNs();
     }
 
-    public DirectBuffer buffer() {
+    /** Whether {@link #timeNs} may be wrong by any amount, because no majority of the nodes' clocks was within two seconds of it. */
+public boolean isTimeUncertain() { return isTimeUncertain; }
+
+public DirectBuffer buffer() {
         return batch.buffer();
     }
 

@@ -101,5 +101,7 @@ public enum Counter {
     /** How much longer than its retention the oldest segment will be kept, for time that the log's clock did not count; 0 if little. */
     EXPIRY_DELAY_SECONDS,
     /** While there is such a delay: how far the oldest segment is past its retention, by its timestamps. */
-    EXPIRY_OVERDUE_SECONDS
+    EXPIRY_OVERDUE_SECONDS,
+/** 1 on a leader while no majority's wall clocks agree with its timestamps. */
+TIMESTAMPS_UNCERTAIN
 }

@@ -155,7 +155,9 @@ final class Sequencer {
         return true;
     }
 
-    /** Appends a revocation that the log has lost, if there is one and it fits. Its key is kept out meanwhile. */
+    void setTimestampsUncertain(boolean areUncertain) { appender.setTimestampsUncertain(areUncertain); }
+
+/** Appends a revocation that the log has lost, if there is one and it fits. Its key is kept out meanwhile. */
     int restoreRevocation() {
         long[] unlogged = ledger.revokedKeys().unlogged();
         if (unlogged.length == 0
