@@ -291,6 +291,7 @@
     <field name="clockTimeline" id="60" type="int64" description="Of the log's clock"/>
     <field name="clockReadingNs" id="61" type="int64" description="The present reading of the log's clock; the least int64 if unknown"/>
     <field name="clockConfirmedNs" id="62" type="int64" description="The latest reading that a majority's clocks have reached"/>
+    <field name="clockGapNs" id="63" type="int64" description="The last gap that the reading allows for"/>
   </sbe:message>
   <sbe:message name="TakeOver" id="37">
     <field name="sender" id="1" type="int32"/>

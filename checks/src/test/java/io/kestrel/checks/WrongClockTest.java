@@ -87,6 +87,7 @@ List.of(rig.programs).forEach(Program::kill);
 rig.start((first + 1) % Rig.NODES);
 rig.start((first + 2) % Rig.NODES);
 sender.publish(1000);
+rig.await("they are delivered", () -> uncertain.size() == 1000);
 assertThat(errorOfNextStampNs()).isLessThan(-10 * SECOND);
 
 assertThat(uncertain).hasSize(1001).containsOnly(true);

@@ -70,7 +70,7 @@ class ExpireIT {
                 cluster.awaitHealthy();
             }
 
-            Run.until("the first segment has expired", () -> !Files.exists(Tampering.segment(cluster.data(0), 0)));
+            Run.until("the first segment has expired", () -> cluster.metric("kestrel_oldest_position") > 0);
 
             assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isGreaterThan(Duration.ofSeconds(20));
             cluster.ids().forEach(id -> assertThat(cluster.node(id).stderr()).doesNotContain("wall clock", "Expiry is"));

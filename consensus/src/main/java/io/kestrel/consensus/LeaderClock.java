@@ -19,7 +19,7 @@ public final class LeaderClock {
     /** A leader that no majority has answered for this many election timeouts gives up anyway. */
     private static final int TIMEOUTS_UNCONFIRMED = 4;
 
-    record Start(long timeline, long readingNs, long confirmedNs, boolean followsGap) {}
+    record Start(long timeline, long gapNs, long readingNs, long confirmedNs, boolean followsGap) {}
 
     private final LogClock clock;
     private final int epoch;
@@ -45,7 +45,8 @@ public final class LeaderClock {
     /** No later reading is lower, so the clock stands still for a while after it has been set back. */
     private long lastNs;
 
-    private boolean owesGap;
+    private long gapNs;
+private boolean owesGap;
 
     LeaderClock(
             LogClock clock, int epoch, int id, Membership members, long maxUnconfirmedNs, Start start, long bootNs) {
@@ -61,8 +62,9 @@ public final class LeaderClock {
         this.allowedOffsetsNs = countsNs.clone();
         this.maxOffsetsNs = countsNs.clone();
         this.offsetNs = start.readingNs - bootNs;
-        this.confirmedNs = start.confirmedNs;
+        this.confirmedNs = Math.max(start.confirmedNs, start.readingNs - maxUnconfirmedNs);
         this.lastNs = start.readingNs;
+this.gapNs = start.gapNs;
         if (start.followsGap) {
             oweGap();
         }
@@ -130,7 +132,8 @@ public final class LeaderClock {
             return;
         }
         long excessNs = offsetNs - Math.min(offsetNs, takeMajority(allowedOffsetsNs)) - TOLERANCE_NS;
-        offsetNs -= Math.max(0, excessNs);
+        // A follower that has rebooted may have counted less than a majority once confirmed.
+offsetNs = Math.max(offsetNs - Math.max(0, excessNs), Math.min(offsetNs, confirmedNs - clock.bootNs()));
         if (excessNs > TOLERANCE_NS) {
             // This host's clock may have been the right one.
             oweGap();
@@ -153,13 +156,15 @@ public final class LeaderClock {
         return value;
     }
 
-    /** The marker of a gap has a higher reading than anything before it, so a reading alone tells on which side it lies. */
+    /** The marker of a gap has a higher reading than anything before it, so a reading alone tells on which side it lies. The epoch keeps two
+ * leaders that start from the same reading from giving their gaps the same one. */
     private void oweGap() {
         owesGap = true;
-        clock.setGapNs(++lastNs);
+        lastNs += epoch;
+gapNs = lastNs;
     }
 
     private void publish() {
-        clock.set(epoch, timeline, confirmedNs, offsetNs, offsetNs);
+        clock.set(epoch, timeline, gapNs, confirmedNs, offsetNs, offsetNs);
     }
 }

@@ -6,7 +6,8 @@ import org.agrona.concurrent.NanoClock;
 
 /**
  * One node's view of the log's clock, which counts elapsed time and never reads a wall clock. The leader {@linkplain LeaderClock
- * runs it} and writes its readings in the log. The difference of two readings is never more than the real time between them.
+ * runs it} and writes its readings in the log. The difference of two readings does not exceed the real time between them, but for
+ * what a change of leader or a correction has just lost and the next leader takes up again: a few network delays, and a second at worst.
  *
  * <p>Every node keeps the clock running as an offset from its own boot clock, so that no time is lost when the leader changes or a
  * process restarts. A reboot voids the offset. If too few nodes still have one, the next leader starts a new <i>timeline</i> from
@@ -26,22 +27,23 @@ public final class LogClock {
      * @param offsetNs {@link #nowNs} less the boot clock, or {@link #UNKNOWN}
      * @param ownOffsetNs {@link #ownCountNs} less the boot clock, or {@link #UNKNOWN}
      */
-    public record State(long timeline, long confirmedNs, long offsetNs, long ownOffsetNs) {
-        public static final State NONE = new State(0, 0, UNKNOWN, UNKNOWN);
+    public record State(long timeline, long gapNs, long confirmedNs, long offsetNs, long ownOffsetNs) {
+        public static final State NONE = new State(0, 0, 0, UNKNOWN, UNKNOWN);
 
         public State afterReboot() {
-            return new State(timeline, confirmedNs, UNKNOWN, UNKNOWN);
+            return new State(timeline, gapNs, confirmedNs, UNKNOWN, UNKNOWN);
         }
     }
 
     private final NanoClock bootClock;
-    private final Runnable onNewTimeline;
-    private long gapNs;
+    private final Runnable onGap;
+    
 
     /** Of a seqlock, so that the core never waits for {@link #state}: odd while the fields below are being set. */
     private final AtomicInteger version = new AtomicInteger();
 
     private volatile long timeline;
+private volatile long gapNs;
     private volatile long offsetNs;
     private volatile long ownOffsetNs;
     private volatile long confirmedNs;
@@ -49,12 +51,13 @@ public final class LogClock {
     /** The epoch whose leader gave {@link #confirmedNs}, or 0 if it comes from an earlier process. It is written last. */
     private volatile int confirmedEpoch;
 
-    /** @param onNewTimeline asks for the {@link #state} to be saved soon */
-    public LogClock(NanoClock bootClock, State saved, Runnable onNewTimeline) {
-        this.onNewTimeline = onNewTimeline;
+    /** @param onGap asks for the {@link #state} to be saved soon */
+    public LogClock(NanoClock bootClock, State saved, Runnable onGap) {
+        this.onGap = onGap;
         this.timeline = saved.timeline;
+this.gapNs = saved.gapNs;
         this.bootClock = bootClock;
-        set(0, saved.timeline, saved.confirmedNs, saved.offsetNs, saved.ownOffsetNs);
+        set(0, saved.timeline, saved.gapNs, saved.confirmedNs, saved.offsetNs, saved.ownOffsetNs);
     }
 
     public long bootNs() {
@@ -80,11 +83,15 @@ public final class LogClock {
         return gapNs;
     }
 
-    public void setGapNs(long leadersGapNs) {
-        gapNs = leadersGapNs;
-    }
+    
 
-    /** The latest reading that a majority's own clocks are known to have reached. */
+    /** For an election: {@link #nowNs}, without what the last leader had run ahead of this host's own clock. */
+public long readingForVoteNs() {
+long offset = ownOffsetNs == UNKNOWN ? offsetNs : Math.min(offsetNs, ownOffsetNs + TOLERANCE_NS);
+return offset == UNKNOWN ? UNKNOWN : bootNs() + offset;
+}
+
+/** The latest reading that a majority's own clocks are known to have reached. */
     public long confirmedNs() {
         return confirmedNs;
     }
@@ -103,20 +110,22 @@ public final class LogClock {
      * @param readingNs {@link #UNKNOWN} just after a leap of the leader's clock
      * @param maxOffsetNs the upper bound, from {@link LeaderClock#maxOffsetNs}; or {@link #UNKNOWN}
      */
-    public void onHeartbeat(int epoch, long newTimeline, long readingNs, long newConfirmedNs, long maxOffsetNs) {
+    public void onHeartbeat(int epoch, long newTimeline, long newGapNs, long readingNs, long newConfirmedNs, long maxOffsetNs) {
         long bootNs = bootNs();
-        long offset = newTimeline == timeline ? offsetNs : UNKNOWN;
+        // Time that a leader has given up as a gap must not come back with an offset from before it.
+long offset = newTimeline == timeline && newGapNs == gapNs ? offsetNs : UNKNOWN;
         long ownOffset = newTimeline == timeline ? ownOffsetNs : UNKNOWN;
-        offset = Math.max(
-                Math.max(readingNs, newConfirmedNs) - bootNs,
-                maxOffsetNs == UNKNOWN ? offset : Math.min(offset, maxOffsetNs));
-        if (maxOffsetNs != UNKNOWN) {
-            ownOffset = Math.min(maxOffsetNs, ownOffset == UNKNOWN ? offset + TOLERANCE_NS : ownOffset);
+        offset = maxOffsetNs == UNKNOWN ? offset : Math.min(offset, maxOffsetNs);
+offset = readingNs == UNKNOWN ? offset : Math.max(offset, readingNs - bootNs);
+        long firstOffset = Math.max(offset, newConfirmedNs - bootNs) + TOLERANCE_NS;
+if (newGapNs != gapNs) { ownOffset = Math.min(ownOffset, firstOffset); }
+if (maxOffsetNs != UNKNOWN) {
+ownOffset = Math.min(maxOffsetNs, ownOffset == UNKNOWN ? firstOffset : ownOffset);
         }
         if (ownOffset != UNKNOWN) {
             ownOffset = Math.max(ownOffset, newConfirmedNs - bootNs);
         }
-        set(epoch, newTimeline, newConfirmedNs, offset, ownOffset);
+        set(epoch, newTimeline, newGapNs, newConfirmedNs, offset, ownOffset);
     }
 
     /**
@@ -131,24 +140,25 @@ public final class LogClock {
     public State state() {
         while (true) {
             int before = version.get();
-            State state = new State(timeline, confirmedNs, offsetNs, ownOffsetNs);
+            State state = new State(timeline, gapNs, confirmedNs, offsetNs, ownOffsetNs);
             if (before % 2 == 0 && version.get() == before) {
                 return state;
             }
         }
     }
 
-    void set(int epoch, long newTimeline, long newConfirmedNs, long newOffsetNs, long newOwnOffsetNs) {
-        boolean isNewTimeline = newTimeline != timeline;
+    void set(int epoch, long newTimeline, long newGapNs, long newConfirmedNs, long newOffsetNs, long newOwnOffsetNs) {
+        boolean followsGap = newTimeline != timeline || newGapNs != gapNs;
         version.incrementAndGet();
         timeline = newTimeline;
+gapNs = newGapNs;
         offsetNs = newOffsetNs;
         ownOffsetNs = newOwnOffsetNs;
         confirmedNs = newConfirmedNs;
         confirmedEpoch = epoch;
         version.incrementAndGet();
-        if (isNewTimeline) {
-            onNewTimeline.run();
+        if (followsGap) {
+            onGap.run();
         }
     }
 }

@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 /** What a candidate's voters say of the {@link LogClock}, and from that, where the winner takes the clock up. */
 public final class VoterClocks {
     /** @param offsetNs the voter's reading less the candidate's boot clock, or {@link LogClock#UNKNOWN} */
-    private record View(long timeline, long offsetNs, long confirmedNs) {}
+    private record View(long timeline, long gapNs, long offsetNs, long confirmedNs) {}
 
     private final int id;
     private final Membership members;
@@ -30,8 +30,8 @@ public final class VoterClocks {
         Arrays.fill(views, null);
     }
 
-    public void onVote(int voter, long timeline, long readingNs, long confirmedNs) {
-        views[voter] = new View(timeline, readingNs == UNKNOWN ? UNKNOWN : readingNs - clock.bootNs(), confirmedNs);
+    public void onVote(int voter, long timeline, long gapNs, long readingNs, long confirmedNs) {
+        views[voter] = new View(timeline, gapNs, readingNs == UNKNOWN ? UNKNOWN : readingNs - clock.bootNs(), confirmedNs);
     }
 
     /**
@@ -39,10 +39,11 @@ public final class VoterClocks {
      * one that a majority has reached, or that is close to a confirmed one. If there is none, a new timeline begins.
      */
     public LeaderClock lead(int epoch, LoggedTime log, LongSupplier random) {
-        onVote(id, clock.timeline(), clock.nowNs(), clock.confirmedNs());
+        onVote(id, clock.timeline(), clock.gapNs(), clock.readingForVoteNs(), clock.confirmedNs());
         long bootNs = clock.bootNs();
         List<View> sameTimeline = Arrays.stream(views)
                 .filter(view -> view != null && view.timeline == log.timeline() && view.timeline != 0)
+.filter(view -> view.gapNs == log.gapNs())
                 .toList();
         long confirmedNs = sameTimeline.stream().mapToLong(View::confirmedNs).reduce(0, Math::max);
         long[] readings = sameTimeline.stream()
@@ -50,18 +51,23 @@ public final class VoterClocks {
                 .mapToLong(view -> bootNs + view.offsetNs)
                 .sorted()
                 .toArray();
-        long floorNs = Math.max(confirmedNs, log.lastNs());
+        
+long floorNs = Math.max(confirmedNs, log.lastNs());
         LeaderClock.Start start = null;
         for (int i = readings.length - 1; i >= 0 && start == null; i--) {
+
             if (readings.length - i >= members.majoritySize() || readings[i] <= confirmedNs + maxUnconfirmedNs) {
-                boolean losesTime = Math.max(floorNs, readings[readings.length - 1]) - readings[i] > TOLERANCE_NS;
-                start = new LeaderClock.Start(log.timeline(), Math.max(floorNs, readings[i]), confirmedNs, losesTime);
+                boolean losesTime =  Math.max(floorNs, readings[readings.length - 1]) - readings[i] > TOLERANCE_NS;
+                start = new LeaderClock.Start(log.timeline(), log.gapNs(), Math.max(floorNs, readings[i]), confirmedNs, losesTime);
+
             }
         }
         if (start == null) {
-            start = new LeaderClock.Start(random.getAsLong() | 1, floorNs, floorNs, true);
+            start = new LeaderClock.Start(random.getAsLong() | 1, log.gapNs(), floorNs, floorNs, true);
         }
-        clock.setGapNs(log.gapNs());
+
+        
         return new LeaderClock(clock, epoch, id, members, maxUnconfirmedNs, start, bootNs);
+
     }
 }

@@ -57,20 +57,19 @@ class LogClockTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
-    void differenceOfReadingsNeverExceedsTheRealTimeThroughElectionsSleepsAndReboots(int size) {
+    void differenceOfReadingsExceedsTheRealTimeByUnderASecondThroughElectionsSleepsAndReboots(int size) {
         runAtRandom(size, () -> {});
 
-        assertThat(excessNs).isZero();
+        assertThat(excessNs).isLessThan(SECOND);
         assertThat(gaps).isGreaterThan(100);
         assertThat(log.lastNs()).isGreaterThan(realNs / 4);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {3, 5})
-    void oneClockThatKeepsLeapingGainsNoMoreThanASecondOrSo(int size) {
+    /** The faulty host gains up to a second for each election that it wins before any follower has answered it. */
+@ParameterizedTest @ValueSource(ints = {3, 5}) void oneClockThatKeepsLeapingByDaysGainsOnlySeconds(int size) {
         runAtRandom(size, () -> members.getFirst().bootOffsetNs += random.nextLong(random.nextBoolean() ? SECOND : DAY));
 
-        assertThat(excessNs).isLessThan(2 * SECOND);
+        assertThat(excessNs).isLessThan(10 * SECOND);
     }
 
     @Test
@@ -98,7 +97,7 @@ class LogClockTest {
         elect();
 
         assertThat(beforeNs).isGreaterThan(DAY);
-        assertThat(log.gapNs()).isEqualTo(beforeNs + 1);
+        assertThat(log.gapNs()).isEqualTo(beforeNs + epoch);
     }
 
     @Test
@@ -123,6 +122,7 @@ class LogClockTest {
         }
 
         assertThat(running.readNs() + lagNs - realNs).isBetween(0L, TOLERANCE_NS + 10 * MS);
+assertThat(running.owesGap()).isFalse();
     }
 
     @Test
@@ -152,7 +152,7 @@ class LogClockTest {
 
     private void runAtRandom(int size, Runnable fault) {
         found(size);
-        for (int step = 0; step < 100_000; step++) {
+        for (int step = 0; step < 3_000_000; step++) {
             Member any = members.get(random.nextInt(size));
             switch (random.nextInt(16)) {
                 case 0 -> elect();
@@ -167,7 +167,7 @@ class LogClockTest {
                 case 5, 6, 7 -> mark();
                 default -> beat(1);
             }
-        }
+        } 
     }
 
     private void found(int size) {
@@ -180,11 +180,11 @@ class LogClockTest {
         List<Member> shuffled = new ArrayList<>(members);
         Collections.shuffle(shuffled, random);
         leader = shuffled.getFirst();
-        VoterClocks votes = new VoterClocks(leader.id, members.size(), leader.clock, 30 * MS);
+        VoterClocks votes = new VoterClocks(leader.id, new Membership(members.size()), leader.clock, 30 * MS);
         for (Member voter : shuffled.subList(1, members.size() / 2 + 1)) {
-            long readingNs = voter.clock.nowNs();
+            long readingNs = voter.clock.readingForVoteNs();
             travel();
-            votes.onVote(voter.id, voter.clock.timeline(), readingNs, voter.clock.confirmedNs());
+            votes.onVote(voter.id, voter.clock.timeline(), voter.clock.gapNs(), readingNs, voter.clock.confirmedNs());
         }
         running = votes.lead(++epoch, log, random::nextLong);
         mark();
@@ -219,7 +219,7 @@ class LogClockTest {
         long readingNs = running.markerReadingNs();
         travel();
         LogClock clock = follower.clock;
-        clock.onHeartbeat(epoch, running.timeline(), readingNs, leader.clock.confirmedNs(), running.maxOffsetNs(follower.id));
+        clock.onHeartbeat(epoch, running.timeline(), leader.clock.gapNs(), readingNs, leader.clock.confirmedNs(), running.maxOffsetNs(follower.id));
         noteExcess(clock.confirmedNs());
         long bootNs = clock.bootNs();
         travel();

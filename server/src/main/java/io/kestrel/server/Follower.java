@@ -180,10 +180,10 @@ final class Follower {
     private void followClock(HeartbeatDecoder heartbeat) {
         bootEchoNs = heartbeat.bootNs();
         boolean isForThisProcess = heartbeat.incarnation() == election.incarnation();
-        replica.logClock.setGapNs(heartbeat.clockGapNs());
+        
         replica.logClock.onHeartbeat(
                 epoch,
-                heartbeat.clockTimeline(),
+                heartbeat.clockTimeline(), heartbeat.clockGapNs(),
                 heartbeat.clockReadingNs(),
                 heartbeat.clockConfirmedNs(),
                 isForThisProcess ? heartbeat.clockMaxOffsetNs() : LogClock.UNKNOWN);
