@@ -83,3 +83,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="KestrelColdStoreDamaged", instance="lost"}', value: 1}
           - {labels: '{alertname="KestrelColdStoreMended", instance="mended"}', value: 1}
+
+  - name: late expiry raises an alert once it is a day overdue or threatens the room, and so do uncertain timestamps
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_expiry_overdue_seconds{instance="overdue"}', values: 90000+60x30}
+      - {series: 'kestrel_expiry_delay_seconds{instance="filling"}', values: 30000+0x30}
+      - {series: 'kestrel_archive_room_bytes{instance="filling"}', values: 5000-1x30}
+      - {series: 'kestrel_expiry_delay_seconds{instance="roomy"}', values: 30000+0x30}
+      - {series: 'kestrel_expiry_overdue_seconds{instance="roomy"}', values: 0+60x30}
+      - {series: 'kestrel_archive_room_bytes{instance="roomy"}', values: 50000-1x30}
+      - {series: 'kestrel_timestamps_uncertain{instance="leader"}', values: 1+0x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="KestrelExpiryOverdue", instance="overdue"}', value: 1}
+          - {labels: '{alertname="KestrelLateExpiryFillsDisk", instance="filling"}', value: 1}
+          - {labels: '{alertname="KestrelTimestampsUncertain", instance="leader"}', value: 1}

@@ -36,6 +36,27 @@ groups:
         annotations:
           summary: "At this rate {{ $labels.instance }} has no room within an hour. See 'A full disk' in the runbook."
 
+      - alert: KestrelExpiryOverdue
+        expr: kestrel_expiry_overdue_seconds > 24 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps messages {{ $value | humanizeDuration }} past their retention. Run the `kestrel expire --before` that `kestrel status` prints."
+
+      - alert: KestrelLateExpiryFillsDisk
+        expr: predict_linear(kestrel_archive_room_bytes[6h], 7 * 24 * 3600) <= 0 and kestrel_expiry_delay_seconds > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Expiry is late, and {{ $labels.instance }} may be full within a week. Add space, or run the `kestrel expire --before` that `kestrel status` prints."
+
+      - alert: KestrelTimestampsUncertain
+        expr: kestrel_timestamps_uncertain == 1
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: "No majority of clocks agrees with the timestamps of {{ $labels.instance }}. See 'A wrong clock' in the runbook."
+
       - alert: KestrelDown
         expr: up{job="kestrel"} == 0
         for: 30s

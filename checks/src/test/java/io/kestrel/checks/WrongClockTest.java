@@ -1,12 +1,12 @@
 package io.kestrel.checks;
 
-import io.kestrel.log.Counter;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Subscriber;
 import io.kestrel.consensus.Canvass;
+import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Wire;
@@ -25,17 +25,16 @@ class WrongClockTest {
     private final Rig rig = new Rig();
     private final List<Long> stampsNs = new ArrayList<>();
     private final List<Boolean> uncertain = new ArrayList<>();
-private final Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+    private final Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
     private final int first = rig.leader();
 
     private int candidate = -1;
 
     WrongClockTest() {
-        rig.subscribe(
-                rig.outside.start("subscriber"),
-                From.START,
-                Subscriber.Options.DEFAULTS,
-                message -> { stampsNs.add(message.timeNs()); uncertain.add(message.isTimeUncertain()); });
+        rig.subscribe(rig.outside.start("subscriber"), From.START, Subscriber.Options.DEFAULTS, message -> {
+            stampsNs.add(message.timeNs());
+            uncertain.add(message.isTimeUncertain());
+        });
     }
 
     @ParameterizedTest
@@ -76,43 +75,45 @@ private final Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
     }
 
     @Test
-void timestampsAreMarkedAsUncertainExactlyWhileNoMajorityAgreesWithThem() {
-rig.hosts.get((first + 1) % Rig.NODES).jumpWallClock(-HOUR_NS);
-errorOfNextStampNs();
-assertThat(uncertain).containsOnly(false);
-rig.world.runFor(20 * SECOND);
+    void timestampsAreMarkedAsUncertainExactlyWhileNoMajorityAgreesWithThem() {
+        rig.hosts.get((first + 1) % Rig.NODES).jumpWallClock(-HOUR_NS);
+        errorOfNextStampNs();
+        assertThat(uncertain).containsOnly(false);
+        rig.world.runFor(20 * SECOND);
 
-uncertain.clear();
-List.of(rig.programs).forEach(Program::kill);
-rig.start((first + 1) % Rig.NODES);
-rig.start((first + 2) % Rig.NODES);
-sender.publish(1000);
-rig.await("they are delivered", () -> uncertain.size() == 1000);
-assertThat(errorOfNextStampNs()).isLessThan(-10 * SECOND);
+        uncertain.clear();
+        List.of(rig.programs).forEach(Program::kill);
+        rig.start((first + 1) % Rig.NODES);
+        rig.start((first + 2) % Rig.NODES);
+        sender.publish(1000);
+        rig.await("they are delivered", () -> uncertain.size() == 1000);
+        assertThat(errorOfNextStampNs()).isLessThan(-10 * SECOND);
 
-assertThat(uncertain).hasSize(1001).containsOnly(true);
-assertThat(rig.nodes[rig.leader()].counters().get(Counter.TIMESTAMPS_UNCERTAIN)).isOne();
+        assertThat(uncertain).hasSize(1001).containsOnly(true);
+        assertThat(rig.nodes[rig.leader()].counters().get(Counter.TIMESTAMPS_UNCERTAIN))
+                .isOne();
 
-uncertain.clear();
-rig.start(first);
+        uncertain.clear();
+        rig.start(first);
 
-assertThat(errorOfNextStampNs()).isBetween(-3 * SECOND, SECOND);
-assertThat(uncertain).containsOnly(false);
-assertThat(rig.nodes[rig.leader()].counters().get(Counter.TIMESTAMPS_UNCERTAIN)).isZero();
-}
+        assertThat(errorOfNextStampNs()).isBetween(-3 * SECOND, SECOND);
+        assertThat(uncertain).containsOnly(false);
+        assertThat(rig.nodes[rig.leader()].counters().get(Counter.TIMESTAMPS_UNCERTAIN))
+                .isZero();
+    }
 
-@Test
-void timestampsThatStandStillAfterEveryClockWasAheadAreMarkedAsUncertain() {
-rig.hosts.forEach(host -> host.jumpWallClock(HOUR_NS));
-errorOfNextStampNs();
+    @Test
+    void timestampsThatStandStillAfterEveryClockWasAheadAreMarkedAsUncertain() {
+        rig.hosts.forEach(host -> host.jumpWallClock(HOUR_NS));
+        errorOfNextStampNs();
 
-rig.hosts.forEach(host -> host.jumpWallClock(-HOUR_NS));
+        rig.hosts.forEach(host -> host.jumpWallClock(-HOUR_NS));
 
-assertThat(errorOfNextStampNs()).isGreaterThan(HOUR_NS / 2);
-assertThat(uncertain.getLast()).isTrue();
-}
+        assertThat(errorOfNextStampNs()).isGreaterThan(HOUR_NS / 2);
+        assertThat(uncertain.getLast()).isTrue();
+    }
 
-@Test
+    @Test
     void stampsFallNoFurtherBehindEachTimeTheSlowNodeLeads() {
         int slow = (first + 1) % Rig.NODES;
         int right = (first + 2) % Rig.NODES;

@@ -63,12 +63,18 @@ record Advice(Cluster cluster, Operator.Answers answers) {
 
     /** A sentence or two for each thing that needs attention, though the cluster may be serving. */
     List<String> warnings() {
-        return Stream.of(onTimestamps(), onExpiryDelay()).flatMap(Optional::stream).toList(); }
+        return Stream.of(onTimestamps(), onExpiryDelay())
+                .flatMap(Optional::stream)
+                .toList();
+    }
 
-private Optional<String> onTimestamps() {
-return answers.leader().filter(leader -> count(leader, Counter.TIMESTAMPS_UNCERTAIN) > 0)
-.map(_ -> "New timestamps are marked as uncertain, because no majority of the nodes' clocks agrees with them." + " Check the hosts' clocks, and start any node that is down.");
-}
+    private Optional<String> onTimestamps() {
+        return answers.leader()
+                .filter(leader -> count(leader, Counter.TIMESTAMPS_UNCERTAIN) > 0)
+                .map(_ ->
+                        "New timestamps are marked as uncertain, because no majority of the nodes' clocks agrees with them."
+                                + " Check the hosts' clocks, and start any node that is down.");
+    }
 
     /** Each node measures the delay by its own wall clock, so the median counts. */
     private Optional<String> onExpiryDelay() {

@@ -22,7 +22,7 @@ final class StreamPrinter implements Subscriber.Handler {
     private long firstTimeNs;
     private long position;
     private long timeNs;
-private boolean wasTimeUncertain;
+    private boolean wasTimeUncertain;
 
     /** With no clients, it prints every client's. {@code to} may be null. */
     StreamPrinter(Stdout out, boolean json, List<Integer> clients, From to) {
@@ -104,17 +104,22 @@ private boolean wasTimeUncertain;
         out.ascii(",\"client\":").number(message.client());
         out.ascii(",\"seq\":").number(message.seq());
         out.ascii(",\"time\":").number(message.timeNs());
-        if (message.isTimeUncertain()) { out.ascii(",\"time_uncertain\":true"); }
-out.ascii(",\"payload\":\"").bytes(Base64.getEncoder().encode(message.bytes()));
+        if (message.isTimeUncertain()) {
+            out.ascii(",\"time_uncertain\":true");
+        }
+        out.ascii(",\"payload\":\"").bytes(Base64.getEncoder().encode(message.bytes()));
         out.ascii("\"}");
     }
 
     private void printText(Message message) {
-if (message.isTimeUncertain() != wasTimeUncertain) {
-wasTimeUncertain = !wasTimeUncertain;
-out.flush();
-Errors.say("From position " + message.position() + (wasTimeUncertain ? ", timestamps are uncertain, as the nodes' clocks disagreed." : ", timestamps are certain again."));
-}
+        if (message.isTimeUncertain() != wasTimeUncertain) {
+            wasTimeUncertain = !wasTimeUncertain;
+            out.flush();
+            Errors.say("From position " + message.position()
+                    + (wasTimeUncertain
+                            ? ", timestamps are uncertain, as the nodes' clocks disagreed."
+                            : ", timestamps are certain again."));
+        }
         out.number(message.position()).character(' ');
         out.ascii(Instant.ofEpochSecond(0, message.timeNs()).toString());
         out.ascii(" client ").number(message.client());

@@ -7,7 +7,6 @@ import static io.kestrel.cli.Archives.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,11 +29,19 @@ class ExpireIT {
 
             cluster.run("expire", "--before", SEGMENT, "--yes", "--key", reader).failsWith(1, "admin key");
             cluster.run("expire", "--before=live", "--yes").failsWith(2, "takes a position");
-            assertThat(cluster.run("expire", "--before", Instant.now()).succeeds().stdout())
-                    .contains("would delete positions 0 to 5242880", "younger than the retention", "--before 5242880 --yes");
+            assertThat(cluster.run("expire", "--before", Instant.now())
+                            .succeeds()
+                            .stdout())
+                    .contains(
+                            "would delete positions 0 to 5242880",
+                            "younger than the retention",
+                            "--before 5242880 --yes");
             assertThat(cluster.replay().getFirst().seq()).isEqualTo(1);
 
-            JsonNode done = cluster.run("expire", "--before=5242880", "--yes", "--json").succeeds().json().getFirst();
+            JsonNode done = cluster.run("expire", "--before=5242880", "--yes", "--json")
+                    .succeeds()
+                    .json()
+                    .getFirst();
 
             assertThat(done.get("deleted").asBoolean()).isTrue();
             assertThat(done.get("pending_nodes")).isEmpty();
@@ -53,7 +60,9 @@ class ExpireIT {
 
             cluster.run("expire", "--before", between, "--yes").succeeds();
 
-            Run.until("every node has seen the store's new start", () -> cluster.metric("kestrel_cold_start") == 9.0 * SEGMENT);
+            Run.until(
+                    "every node has seen the store's new start",
+                    () -> cluster.metric("kestrel_cold_start") == 9.0 * SEGMENT);
             assertThat(verify(cluster).get("start").asLong()).isEqualTo(3 * SEGMENT);
             assertThat(cluster.replay().getFirst().client()).isEqualTo(1);
         }
@@ -73,7 +82,8 @@ class ExpireIT {
             Run.until("the first segment has expired", () -> cluster.metric("kestrel_oldest_position") > 0);
 
             assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isGreaterThan(Duration.ofSeconds(20));
-            cluster.ids().forEach(id -> assertThat(cluster.node(id).stderr()).doesNotContain("wall clock", "Expiry is"));
+            cluster.ids()
+                    .forEach(id -> assertThat(cluster.node(id).stderr()).doesNotContain("wall clock", "Expiry is"));
             assertThat(cluster.status().has("warnings")).isFalse();
         }
     }

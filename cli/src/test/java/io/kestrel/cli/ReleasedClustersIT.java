@@ -1,8 +1,5 @@
 package io.kestrel.cli;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import org.junit.jupiter.api.Test;
 import static io.kestrel.cli.Archives.verify;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -23,7 +20,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,7 +47,7 @@ class ReleasedClustersIT {
     @MethodSource("releases")
     void everythingThatAReleaseHasStoredOpensWhole(Path archive) throws IOException {
         withCluster(unpack(archive), cluster -> {
-Path folder = cluster.folder;
+            Path folder = cluster.folder;
             String head = JSON.readTree(folder.resolve("verified.json").toFile())
                     .get("head")
                     .asText();
@@ -76,44 +76,65 @@ Path folder = cluster.folder;
                     .as("an upgrade needs no hand-over")
                     .isZero();
             cluster.kill(cluster.ids());
-requireSoundAndUnchanged(cluster, head);
-}); }
+            requireSoundAndUnchanged(cluster, head);
+        });
+    }
 
-/** By their timestamps, the release's messages are long past this retention. Wrong clocks would make them look just the same. */
-@Test
-void upgradeExpiresNothingByTimestampsAndSaysWhatToRun() throws IOException {
-Path folder = unpack(releases().stream().filter(archive -> archive.toString().matches(".*6fb37ca6.*cold.*")).findFirst().orElseThrow());
-Path file = folder.resolve(ClusterFile.NAME);
-Files.writeString(file, Files.readString(file).replaceAll("(?m)^retention =.*$", "") + "\nretention = \"10min\"\n");
-withCluster(folder, cluster -> {
-for (int id : cluster.ids()) {
-Files.createFile(cluster.data(id).resolve("retention.confirmed"));
-cluster.start(id);
-}
-cluster.awaitHealthy();
+    /** By their timestamps, the release's messages are long past this retention. Wrong clocks would make them look just the same. */
+    @Test
+    void upgradeExpiresNothingByTimestampsAndSaysWhatToRun() throws IOException {
+        Path folder = unpack(releases().stream()
+                .filter(archive -> archive.toString().matches(".*6fb37ca6.*cold.*"))
+                .findFirst()
+                .orElseThrow());
+        Path file = folder.resolve(ClusterFile.NAME);
+        Files.writeString(
+                file, Files.readString(file).replaceAll("(?m)^retention =.*$", "") + "\nretention = \"10min\"\n");
+        withCluster(folder, cluster -> {
+            for (int id : cluster.ids()) {
+                Files.createFile(cluster.data(id).resolve("retention.confirmed"));
+                cluster.start(id);
+            }
+            cluster.awaitHealthy();
 
-Run.until("every node reports it", () -> cluster.ids().stream().allMatch(id -> cluster.metric(id, "kestrel_expiry_overdue_seconds") > 0));
+            Run.until(
+                    "every node reports it",
+                    () -> cluster.ids().stream()
+                            .allMatch(id -> cluster.metric(id, "kestrel_expiry_overdue_seconds") > 0));
 
-Matcher command = Pattern.compile("`kestrel expire --before (\\S+)`").matcher(cluster.run("status").succeeds().stdout());
-assertThat(command.find()).isTrue();
-assertThat(cluster.node(0).stderr()).contains("kestrel expire --before");
-assertThat(verify(cluster).get("start").asLong()).isZero();
+            Matcher command = Pattern.compile("`kestrel expire --before (\\S+)`")
+                    .matcher(cluster.run("status").succeeds().stdout());
+            assertThat(command.find()).isTrue();
+            assertThat(cluster.node(0).stderr()).contains("kestrel expire --before");
+            assertThat(verify(cluster).get("start").asLong()).isZero();
 
-long end = cluster.run("expire", "--before", command.group(1), "--yes", "--json").succeeds().json().getFirst().get("end").asLong();
+            long end = cluster.run("expire", "--before", command.group(1), "--yes", "--json")
+                    .succeeds()
+                    .json()
+                    .getFirst()
+                    .get("end")
+                    .asLong();
 
-assertThat(end).isPositive();
-Run.until("the store starts there", () -> cluster.metric("kestrel_cold_start") == 3.0 * end);
-assertThat(verify(cluster).get("start").asLong()).isEqualTo(end);
-});
-}
+            assertThat(end).isPositive();
+            Run.until("the store starts there", () -> cluster.metric("kestrel_cold_start") == 3.0 * end);
+            assertThat(verify(cluster).get("start").asLong()).isEqualTo(end);
+        });
+    }
 
-private interface Scenario { void run(ProcessCluster cluster) throws IOException; }
+    private interface Scenario {
+        void run(ProcessCluster cluster) throws IOException;
+    }
 
-private static void withCluster(Path folder, Scenario scenario) throws IOException {
-String firstMember = ClusterFile.read(folder.resolve(ClusterFile.NAME)).members().getFirst();
-Path turn = Path.of(System.getProperty("java.io.tmpdir"), "kestrel-" + firstMember + ".lock");
-try (FileChannel addresses = FileChannel.open(turn, CREATE, WRITE); FileLock _ = addresses.lock(); ProcessCluster cluster = ProcessCluster.in(folder)) { scenario.run(cluster); }
-}
+    private static void withCluster(Path folder, Scenario scenario) throws IOException {
+        String firstMember =
+                ClusterFile.read(folder.resolve(ClusterFile.NAME)).members().getFirst();
+        Path turn = Path.of(System.getProperty("java.io.tmpdir"), "kestrel-" + firstMember + ".lock");
+        try (FileChannel addresses = FileChannel.open(turn, CREATE, WRITE);
+                FileLock _ = addresses.lock();
+                ProcessCluster cluster = ProcessCluster.in(folder)) {
+            scenario.run(cluster);
+        }
+    }
 
     private static void requireSoundAndUnchanged(ProcessCluster cluster, String head) throws IOException {
         Map<Path, Integer> before = hashes(cluster.data(0));

@@ -104,7 +104,7 @@ final class Cursor {
         message.shift = history.shiftAt(batch.position());
         message.number = batch.messagesBefore() + message.shift;
         message.isTimeUncertain = false;
-inBatch = true;
+        inBatch = true;
         deliver(handler);
     }
 
@@ -128,7 +128,7 @@ inBatch = true;
                 }
             } else {
                 requireReadable(frames);
-message.isTimeUncertain |= frames.type() == Frame.UNCERTAIN_TIMESTAMP;
+                message.isTimeUncertain |= frames.type() == Frame.UNCERTAIN_TIMESTAMP;
             }
         }
         if (!closed) {

@@ -9,6 +9,15 @@ package io.kestrel.client;
  * @param isTimeUncertain as {@link Message#isTimeUncertain}
  */
 public record Delivery(
-        long position, long nextPosition, long number, int client, long seq, long timeNs, byte[] bytes, boolean isTimeUncertain) {
-public Delivery(long position, long nextPosition, long number, int client, long seq, long timeNs, byte[] bytes) { this(position, nextPosition, number, client, seq, timeNs, bytes, false); }
+        long position,
+        long nextPosition,
+        long number,
+        int client,
+        long seq,
+        long timeNs,
+        byte[] bytes,
+        boolean isTimeUncertain) {
+    public Delivery(long position, long nextPosition, long number, int client, long seq, long timeNs, byte[] bytes) {
+        this(position, nextPosition, number, client, seq, timeNs, bytes, false);
+    }
 }

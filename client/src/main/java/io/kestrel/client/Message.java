@@ -10,7 +10,7 @@ public final class Message {
     long shift;
 
     long number;
-boolean isTimeUncertain;
+    boolean isTimeUncertain;
 
     Message(Batch batch) {
         this.batch = batch;
@@ -44,9 +44,11 @@ boolean isTimeUncertain;
     }
 
     /** Whether {@link #timeNs} may be wrong by any amount, because no majority of the nodes' clocks was within two seconds of it. */
-public boolean isTimeUncertain() { return isTimeUncertain; }
+    public boolean isTimeUncertain() {
+        return isTimeUncertain;
+    }
 
-public DirectBuffer buffer() {
+    public DirectBuffer buffer() {
         return batch.buffer();
     }
 

@@ -269,7 +269,14 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         @Override
         public void onMessage(Message m) {
             ready.add(new Delivery(
-                    m.position(), m.nextPosition(), m.number(), m.client(), m.seq(), m.timeNs(), m.bytes(), m.isTimeUncertain()));
+                    m.position(),
+                    m.nextPosition(),
+                    m.number(),
+                    m.client(),
+                    m.seq(),
+                    m.timeNs(),
+                    m.bytes(),
+                    m.isTimeUncertain()));
         }
 
         @Override

@@ -46,7 +46,7 @@ public final class LeaderClock {
     private long lastNs;
 
     private long gapNs;
-private boolean owesGap;
+    private boolean owesGap;
 
     LeaderClock(
             LogClock clock, int epoch, int id, Membership members, long maxUnconfirmedNs, Start start, long bootNs) {
@@ -64,7 +64,7 @@ private boolean owesGap;
         this.offsetNs = start.readingNs - bootNs;
         this.confirmedNs = Math.max(start.confirmedNs, start.readingNs - maxUnconfirmedNs);
         this.lastNs = start.readingNs;
-this.gapNs = start.gapNs;
+        this.gapNs = start.gapNs;
         if (start.followsGap) {
             oweGap();
         }
@@ -133,7 +133,7 @@ this.gapNs = start.gapNs;
         }
         long excessNs = offsetNs - Math.min(offsetNs, takeMajority(allowedOffsetsNs)) - TOLERANCE_NS;
         // A follower that has rebooted may have counted less than a majority once confirmed.
-offsetNs = Math.max(offsetNs - Math.max(0, excessNs), Math.min(offsetNs, confirmedNs - clock.bootNs()));
+        offsetNs = Math.max(offsetNs - Math.max(0, excessNs), Math.min(offsetNs, confirmedNs - clock.bootNs()));
         if (excessNs > TOLERANCE_NS) {
             // This host's clock may have been the right one.
             oweGap();
@@ -157,11 +157,11 @@ offsetNs = Math.max(offsetNs - Math.max(0, excessNs), Math.min(offsetNs, confirm
     }
 
     /** The marker of a gap has a higher reading than anything before it, so a reading alone tells on which side it lies. The epoch keeps two
- * leaders that start from the same reading from giving their gaps the same one. */
+     * leaders that start from the same reading from giving their gaps the same one. */
     private void oweGap() {
         owesGap = true;
         lastNs += epoch;
-gapNs = lastNs;
+        gapNs = lastNs;
     }
 
     private void publish() {

@@ -37,13 +37,12 @@ public final class LogClock {
 
     private final NanoClock bootClock;
     private final Runnable onGap;
-    
 
     /** Of a seqlock, so that the core never waits for {@link #state}: odd while the fields below are being set. */
     private final AtomicInteger version = new AtomicInteger();
 
     private volatile long timeline;
-private volatile long gapNs;
+    private volatile long gapNs;
     private volatile long offsetNs;
     private volatile long ownOffsetNs;
     private volatile long confirmedNs;
@@ -55,7 +54,7 @@ private volatile long gapNs;
     public LogClock(NanoClock bootClock, State saved, Runnable onGap) {
         this.onGap = onGap;
         this.timeline = saved.timeline;
-this.gapNs = saved.gapNs;
+        this.gapNs = saved.gapNs;
         this.bootClock = bootClock;
         set(0, saved.timeline, saved.gapNs, saved.confirmedNs, saved.offsetNs, saved.ownOffsetNs);
     }
@@ -83,15 +82,13 @@ this.gapNs = saved.gapNs;
         return gapNs;
     }
 
-    
-
     /** For an election: {@link #nowNs}, without what the last leader had run ahead of this host's own clock. */
-public long readingForVoteNs() {
-long offset = ownOffsetNs == UNKNOWN ? offsetNs : Math.min(offsetNs, ownOffsetNs + TOLERANCE_NS);
-return offset == UNKNOWN ? UNKNOWN : bootNs() + offset;
-}
+    public long readingForVoteNs() {
+        long offset = ownOffsetNs == UNKNOWN ? offsetNs : Math.min(offsetNs, ownOffsetNs + TOLERANCE_NS);
+        return offset == UNKNOWN ? UNKNOWN : bootNs() + offset;
+    }
 
-/** The latest reading that a majority's own clocks are known to have reached. */
+    /** The latest reading that a majority's own clocks are known to have reached. */
     public long confirmedNs() {
         return confirmedNs;
     }
@@ -110,17 +107,20 @@ return offset == UNKNOWN ? UNKNOWN : bootNs() + offset;
      * @param readingNs {@link #UNKNOWN} just after a leap of the leader's clock
      * @param maxOffsetNs the upper bound, from {@link LeaderClock#maxOffsetNs}; or {@link #UNKNOWN}
      */
-    public void onHeartbeat(int epoch, long newTimeline, long newGapNs, long readingNs, long newConfirmedNs, long maxOffsetNs) {
+    public void onHeartbeat(
+            int epoch, long newTimeline, long newGapNs, long readingNs, long newConfirmedNs, long maxOffsetNs) {
         long bootNs = bootNs();
         // Time that a leader has given up as a gap must not come back with an offset from before it.
-long offset = newTimeline == timeline && newGapNs == gapNs ? offsetNs : UNKNOWN;
+        long offset = newTimeline == timeline && newGapNs == gapNs ? offsetNs : UNKNOWN;
         long ownOffset = newTimeline == timeline ? ownOffsetNs : UNKNOWN;
         offset = maxOffsetNs == UNKNOWN ? offset : Math.min(offset, maxOffsetNs);
-offset = readingNs == UNKNOWN ? offset : Math.max(offset, readingNs - bootNs);
+        offset = readingNs == UNKNOWN ? offset : Math.max(offset, readingNs - bootNs);
         long firstOffset = Math.max(offset, newConfirmedNs - bootNs) + TOLERANCE_NS;
-if (newGapNs != gapNs) { ownOffset = Math.min(ownOffset, firstOffset); }
-if (maxOffsetNs != UNKNOWN) {
-ownOffset = Math.min(maxOffsetNs, ownOffset == UNKNOWN ? firstOffset : ownOffset);
+        if (newGapNs != gapNs) {
+            ownOffset = Math.min(ownOffset, firstOffset);
+        }
+        if (maxOffsetNs != UNKNOWN) {
+            ownOffset = Math.min(maxOffsetNs, ownOffset == UNKNOWN ? firstOffset : ownOffset);
         }
         if (ownOffset != UNKNOWN) {
             ownOffset = Math.max(ownOffset, newConfirmedNs - bootNs);
@@ -151,7 +151,7 @@ ownOffset = Math.min(maxOffsetNs, ownOffset == UNKNOWN ? firstOffset : ownOffset
         boolean followsGap = newTimeline != timeline || newGapNs != gapNs;
         version.incrementAndGet();
         timeline = newTimeline;
-gapNs = newGapNs;
+        gapNs = newGapNs;
         offsetNs = newOffsetNs;
         ownOffsetNs = newOwnOffsetNs;
         confirmedNs = newConfirmedNs;

@@ -89,7 +89,6 @@ public final class MajorityClock implements EpochNanoClock {
         return offsets[id] - median;
     }
 
-
     /** What a majority would have reached if each unknown clock were as late as the latest known one. */
     private long latestMajorityOffset() {
         long latest = UNKNOWN;
@@ -102,21 +101,19 @@ public final class MajorityClock implements EpochNanoClock {
         return members.majorityAtLeast(assumed);
     }
 
-    
     /**
- * Whether a majority's clocks are close to the next timestamp. If they are not, nothing shows which clocks are right. A timestamp
- * may be one tolerance from the median, and a clock that agrees may be another.
- */
-public boolean isBorneOut(long lastStampNs) {
-long stampOffset = Math.max(lastStampNs, nanoTime()) - monotonic.nanoTime();
-for (int node = 0; node < offsets.length; node++) {
-assumed[node] = offsets[node] == UNKNOWN ? UNKNOWN : -Math.abs(offsets[node] - stampOffset);
-}
-return members.majorityAtLeast(assumed) >= -2 * TOLERANCE_NS;
-}
+     * Whether a majority's clocks are close to the next timestamp. If they are not, nothing shows which clocks are right. A timestamp
+     * may be one tolerance from the median, and a clock that agrees may be another.
+     */
+    public boolean isBorneOut(long lastStampNs) {
+        long stampOffset = Math.max(lastStampNs, nanoTime()) - monotonic.nanoTime();
+        for (int node = 0; node < offsets.length; node++) {
+            assumed[node] = offsets[node] == UNKNOWN ? UNKNOWN : -Math.abs(offsets[node] - stampOffset);
+        }
+        return members.majorityAtLeast(assumed) >= -2 * TOLERANCE_NS;
+    }
 
-/** Both clocks are read afresh, as the thread may have been paused since its cycle began. */
-
+    /** Both clocks are read afresh, as the thread may have been paused since its cycle began. */
     @Override
     public long nanoTime() {
         long ownNs = own.nanoTime();

@@ -31,7 +31,8 @@ public final class VoterClocks {
     }
 
     public void onVote(int voter, long timeline, long gapNs, long readingNs, long confirmedNs) {
-        views[voter] = new View(timeline, gapNs, readingNs == UNKNOWN ? UNKNOWN : readingNs - clock.bootNs(), confirmedNs);
+        views[voter] =
+                new View(timeline, gapNs, readingNs == UNKNOWN ? UNKNOWN : readingNs - clock.bootNs(), confirmedNs);
     }
 
     /**
@@ -43,7 +44,7 @@ public final class VoterClocks {
         long bootNs = clock.bootNs();
         List<View> sameTimeline = Arrays.stream(views)
                 .filter(view -> view != null && view.timeline == log.timeline() && view.timeline != 0)
-.filter(view -> view.gapNs == log.gapNs())
+                .filter(view -> view.gapNs == log.gapNs())
                 .toList();
         long confirmedNs = sameTimeline.stream().mapToLong(View::confirmedNs).reduce(0, Math::max);
         long[] readings = sameTimeline.stream()
@@ -51,23 +52,21 @@ public final class VoterClocks {
                 .mapToLong(view -> bootNs + view.offsetNs)
                 .sorted()
                 .toArray();
-        
-long floorNs = Math.max(confirmedNs, log.lastNs());
+
+        long floorNs = Math.max(confirmedNs, log.lastNs());
         LeaderClock.Start start = null;
         for (int i = readings.length - 1; i >= 0 && start == null; i--) {
 
             if (readings.length - i >= members.majoritySize() || readings[i] <= confirmedNs + maxUnconfirmedNs) {
-                boolean losesTime =  Math.max(floorNs, readings[readings.length - 1]) - readings[i] > TOLERANCE_NS;
-                start = new LeaderClock.Start(log.timeline(), log.gapNs(), Math.max(floorNs, readings[i]), confirmedNs, losesTime);
-
+                boolean losesTime = Math.max(floorNs, readings[readings.length - 1]) - readings[i] > TOLERANCE_NS;
+                start = new LeaderClock.Start(
+                        log.timeline(), log.gapNs(), Math.max(floorNs, readings[i]), confirmedNs, losesTime);
             }
         }
         if (start == null) {
             start = new LeaderClock.Start(random.getAsLong() | 1, log.gapNs(), floorNs, floorNs, true);
         }
 
-        
         return new LeaderClock(clock, epoch, id, members, maxUnconfirmedNs, start, bootNs);
-
     }
 }

@@ -66,8 +66,11 @@ class LogClockTest {
     }
 
     /** The faulty host gains up to a second for each election that it wins before any follower has answered it. */
-@ParameterizedTest @ValueSource(ints = {3, 5}) void oneClockThatKeepsLeapingByDaysGainsOnlySeconds(int size) {
-        runAtRandom(size, () -> members.getFirst().bootOffsetNs += random.nextLong(random.nextBoolean() ? SECOND : DAY));
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void oneClockThatKeepsLeapingByDaysGainsOnlySeconds(int size) {
+        runAtRandom(
+                size, () -> members.getFirst().bootOffsetNs += random.nextLong(random.nextBoolean() ? SECOND : DAY));
 
         assertThat(excessNs).isLessThan(10 * SECOND);
     }
@@ -122,7 +125,7 @@ class LogClockTest {
         }
 
         assertThat(running.readNs() + lagNs - realNs).isBetween(0L, TOLERANCE_NS + 10 * MS);
-assertThat(running.owesGap()).isFalse();
+        assertThat(running.owesGap()).isFalse();
     }
 
     @Test
@@ -167,7 +170,7 @@ assertThat(running.owesGap()).isFalse();
                 case 5, 6, 7 -> mark();
                 default -> beat(1);
             }
-        } 
+        }
     }
 
     private void found(int size) {
@@ -219,7 +222,13 @@ assertThat(running.owesGap()).isFalse();
         long readingNs = running.markerReadingNs();
         travel();
         LogClock clock = follower.clock;
-        clock.onHeartbeat(epoch, running.timeline(), leader.clock.gapNs(), readingNs, leader.clock.confirmedNs(), running.maxOffsetNs(follower.id));
+        clock.onHeartbeat(
+                epoch,
+                running.timeline(),
+                leader.clock.gapNs(),
+                readingNs,
+                leader.clock.confirmedNs(),
+                running.maxOffsetNs(follower.id));
         noteExcess(clock.confirmedNs());
         long bootNs = clock.bootNs();
         travel();

@@ -33,7 +33,7 @@ public final class Appender {
     private long next;
 
     private int messages;
-private boolean areTimestampsUncertain;
+    private boolean areTimestampsUncertain;
     private Readings readings = _ -> -1;
 
     /** For a writer that has only one clock. */
@@ -72,9 +72,11 @@ private boolean areTimestampsUncertain;
     }
 
     /** Applies to the batches that are opened from now on. */
-public void setTimestampsUncertain(boolean areUncertain) { areTimestampsUncertain = areUncertain; }
+    public void setTimestampsUncertain(boolean areUncertain) {
+        areTimestampsUncertain = areUncertain;
+    }
 
-/** Writes a frame's header and returns its position. The caller then fills in {@link #payloadOffset}. */
+    /** Writes a frame's header and returns its position. The caller then fills in {@link #payloadOffset}. */
     public long claim(int type, int client, long seq, int payloadBytes) {
         reserve(Frame.bytes(payloadBytes), type != Frame.MARKER);
         messages += type == Frame.MESSAGE ? 1 : 0;
@@ -118,7 +120,10 @@ public void setTimestampsUncertain(boolean areUncertain) { areTimestampsUncertai
                 open();
                 if (mayNeedReading) {
                     placeReading();
-if (areTimestampsUncertain && hasRoomForHeader()) { place(Frame.UNCERTAIN_TIMESTAMP, 0, 0, 0); } }
+                    if (areTimestampsUncertain && hasRoomForHeader()) {
+                        place(Frame.UNCERTAIN_TIMESTAMP, 0, 0, 0);
+                    }
+                }
             }
             if (next + frameBytes <= geometry.strideEnd(chain.position())) {
                 return;
@@ -137,9 +142,12 @@ if (areTimestampsUncertain && hasRoomForHeader()) { place(Frame.UNCERTAIN_TIMEST
         }
     }
 
-    private boolean hasRoomForHeader() { return next + Frame.HEADER_BYTES <= geometry.strideEnd(chain.position()); }
+    private boolean hasRoomForHeader() {
+        return next + Frame.HEADER_BYTES <= geometry.strideEnd(chain.position());
+    }
 
-private void placeReading() { long readingNs = hasRoomForHeader() ? readings.dueAt(chain.position()) : -1;
+    private void placeReading() {
+        long readingNs = hasRoomForHeader() ? readings.dueAt(chain.position()) : -1;
         if (readingNs >= 0) {
             place(Frame.TIME, 0, readingNs, 0);
         }

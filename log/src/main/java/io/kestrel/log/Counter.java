@@ -102,6 +102,6 @@ public enum Counter {
     EXPIRY_DELAY_SECONDS,
     /** While there is such a delay: how far the oldest segment is past its retention, by its timestamps. */
     EXPIRY_OVERDUE_SECONDS,
-/** 1 on a leader while no majority's wall clocks agree with its timestamps. */
-TIMESTAMPS_UNCERTAIN
+    /** 1 on a leader while no majority's wall clocks agree with its timestamps. */
+    TIMESTAMPS_UNCERTAIN
 }

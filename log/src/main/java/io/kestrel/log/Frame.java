@@ -54,8 +54,8 @@ public final class Frame {
     /** Begins a batch of messages if the last reading of the log's clock is 20 ms old, or in another segment. Its number is a new reading. */
     public static final int TIME = FIRST_OPTIONAL + 2;
 
-/** Precedes the messages of a batch whose timestamp no majority of wall clocks bore out. */
-public static final int UNCERTAIN_TIMESTAMP = FIRST_OPTIONAL + 3;
+    /** Precedes the messages of a batch whose timestamp no majority of wall clocks bore out. */
+    public static final int UNCERTAIN_TIMESTAMP = FIRST_OPTIONAL + 3;
 
     private static final int CLIENT = 4;
     private static final int SEQ = 8;

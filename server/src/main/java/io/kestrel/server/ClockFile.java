@@ -22,9 +22,11 @@ final class ClockFile {
     private static final RecordType<Contents> TYPE = new RecordType<>(
             "log-clock",
             in -> new Contents(
-                    in.nextLong(), new LogClock.State(in.nextLong(), in.nextLong(), in.nextLong(), in.nextLong(), in.nextLong())),
+                    in.nextLong(),
+                    new LogClock.State(in.nextLong(), in.nextLong(), in.nextLong(), in.nextLong(), in.nextLong())),
             (contents, out) -> out.putLong(contents.bootId)
-                    .putLong(contents.state.timeline()).putLong(contents.state.gapNs())
+                    .putLong(contents.state.timeline())
+                    .putLong(contents.state.gapNs())
                     .putLong(contents.state.confirmedNs())
                     .putLong(contents.state.offsetNs())
                     .putLong(contents.state.ownOffsetNs()));
@@ -59,7 +61,8 @@ final class ClockFile {
         LogClock.State saved = file.get().state;
         if (present.offsetNs() != LogClock.UNKNOWN
                 && (present.timeline() != saved.timeline()
-                        || present.gapNs() != saved.gapNs() || bootId != file.get().bootId
+                        || present.gapNs() != saved.gapNs()
+                        || bootId != file.get().bootId
                         || differ(present.confirmedNs(), saved.confirmedNs(), saveIntervalNs)
                         || differ(present.offsetNs(), saved.offsetNs(), MAX_OFFSET_ERROR_NS)
                         || differ(present.ownOffsetNs(), saved.ownOffsetNs(), MAX_OFFSET_ERROR_NS))) {

@@ -482,7 +482,8 @@ final class Core implements Worker, Election.Member {
             return true;
         }
         clock.onPeerTime(vote.sender(), vote.wallTimeNs(), previousNs);
-        voterClocks.onVote(vote.sender(), vote.clockTimeline(), vote.clockGapNs(), vote.clockReadingNs(), vote.clockConfirmedNs());
+        voterClocks.onVote(
+                vote.sender(), vote.clockTimeline(), vote.clockGapNs(), vote.clockReadingNs(), vote.clockConfirmedNs());
         if (vote.standing() != 0 && vote.granted() != 0 && vote.epoch() == election.epoch()) {
             voterOwesComparison |= vote.owesComparison() != 0;
             vouchedVoterOwesComparison |= vote.owesComparison() != 0 && vote.isVouchedFor() != 0;

@@ -180,10 +180,11 @@ final class Follower {
     private void followClock(HeartbeatDecoder heartbeat) {
         bootEchoNs = heartbeat.bootNs();
         boolean isForThisProcess = heartbeat.incarnation() == election.incarnation();
-        
+
         replica.logClock.onHeartbeat(
                 epoch,
-                heartbeat.clockTimeline(), heartbeat.clockGapNs(),
+                heartbeat.clockTimeline(),
+                heartbeat.clockGapNs(),
                 heartbeat.clockReadingNs(),
                 heartbeat.clockConfirmedNs(),
                 isForThisProcess ? heartbeat.clockMaxOffsetNs() : LogClock.UNKNOWN);

@@ -133,7 +133,8 @@ final class Peers {
                 .owesComparison(Wire.flag(owesComparison))
                 .isVouchedFor(Wire.flag(isVouchedFor))
                 .disk((byte) vote.disk().ordinal())
-                .clockTimeline(logClock.timeline()).clockGapNs(logClock.gapNs())
+                .clockTimeline(logClock.timeline())
+                .clockGapNs(logClock.gapNs())
                 .clockReadingNs(logClock.readingForVoteNs())
                 .clockConfirmedNs(logClock.confirmedNs())
                 .wallTimeNs(node.host().wallClock().nanoTime());

@@ -155,9 +155,11 @@ final class Sequencer {
         return true;
     }
 
-    void setTimestampsUncertain(boolean areUncertain) { appender.setTimestampsUncertain(areUncertain); }
+    void setTimestampsUncertain(boolean areUncertain) {
+        appender.setTimestampsUncertain(areUncertain);
+    }
 
-/** Appends a revocation that the log has lost, if there is one and it fits. Its key is kept out meanwhile. */
+    /** Appends a revocation that the log has lost, if there is one and it fits. Its key is kept out meanwhile. */
     int restoreRevocation() {
         long[] unlogged = ledger.revokedKeys().unlogged();
         if (unlogged.length == 0
