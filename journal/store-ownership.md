@@ -68,9 +68,10 @@ A store that is abandoned without that step, or while it is unreachable, is stil
 
 - At first the founders of a new history made their own roll call, and nothing was uploaded for 3.5 s after a loss. A founder needs none, as no clone of its history can exist yet.
 - Only the node that wrote the first identity was cleared. If it went away at once, its peers waited 3 s. The identity now records the probe, and clears every node that has itself read that probe.
+- Only the node with `--accept-loss` believed a pending claim. The other founders could then never compare their logs with that store, and no leader came to complete the claim. Every founder now believes it.
 
 ## Checks
 
-`StoreHandOverTest`, `StoreIdentityTest`, `RollCallAfterPowerLossTest`, `DisasterIT`, and `store.pml`, in which each rule is also taken out. MUTANTS
+`StoreHandOverTest`, `StoreIdentityTest`, `RollCallAfterPowerLossTest`, `DisasterIT`, and `store.pml`, in which each rule is also taken out. In the code, ownership, the contested mark, the wait of rebooted nodes, the stream check and the mark of a move were each switched off, and a test failed for each.
 
 **Cost.** Each node makes one listing and two small reads every 5 s. An operator runs one more command after a loss, and one more before a move.

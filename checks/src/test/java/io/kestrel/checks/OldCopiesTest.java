@@ -136,6 +136,31 @@ class OldCopiesTest extends LossScenario {
     }
 
     @Test
+    void committedFileIsKeptWhenOldCopiesThatShareNoEpochWithItHaveRecycledPastIt() {
+        begin(1, true);
+        List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
+        writer.retry(101, "acknowledged and recorded").program.kill();
+        cluster.world.runFor(SECOND);
+        Folder latest = site(2).backUp();
+        startAllOn(old);
+        // A leader that still remembers the folder's epoch shows it the fork, and the node then keeps its whole log.
+        for (int election = 0; election < 60; election++) {
+            cluster.sites.forEach(Site::start);
+            cluster.world.runFor(SECOND / 4);
+        }
+        cluster.forgetStream();
+        cluster.writer(5).publish(2000).program.kill();
+
+        site(2).comeBackWith(latest);
+        site(2).start();
+        cluster.world.runFor(10 * SECOND);
+
+        site(2).kill();
+        assertThat(textOf(site(2))).contains("acknowledged and recorded");
+        assertThat(cluster.trace).anyMatch(line -> line.contains("holds another stream"));
+    }
+
+    @Test
     void committedFilesThatAreSetAsideDoNotPassForATailThoughTheOldCopiesUsedAnotherEpoch() {
         fork(true, false, true, 150);
         cluster.world.runFor(5 * SECOND);
@@ -175,6 +200,7 @@ class OldCopiesTest extends LossScenario {
         begin(1, isCold);
         List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
         Site survivor = leader();
+        survivor.hold("disk-commit-record", SECOND);
         writer.retry(101, "acknowledged a moment ago").program.kill();
         assertThat(writer.acknowledged).containsValue("acknowledged a moment ago");
         survivor.host.losePower();

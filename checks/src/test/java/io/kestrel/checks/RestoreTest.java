@@ -78,6 +78,23 @@ class RestoreTest extends LossScenario {
     }
 
     @Test
+    void backupsAreRestoredFromAStoreThatLostItsIdentityAndWasClaimedAgain() {
+        begin(1, true);
+        List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();
+        writer.publish(400).program.kill();
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(site -> site.comeBackWith(backups.get(site.id)));
+        cluster.bucket.objects().remove(StoreIdentity.NAME);
+        cluster.handStoreOver();
+
+        cluster.sites.forEach(site ->
+                site.start(cluster.cluster, (site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL).fromBackup()));
+
+        requireKept(writer.acknowledged.headMap(writer.acknowledged.lastKey() - 2 * SEGMENT_BYTES));
+        assertThat(cluster.writer(2).publish(2000).failures).isEmpty();
+    }
+
+    @Test
     void wordOfABackupThatIsLeftInCostsNoNodeItsStanding() {
         begin(1, false);
 

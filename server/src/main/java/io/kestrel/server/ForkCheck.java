@@ -46,6 +46,7 @@ final class ForkCheck {
             return;
         }
         try {
+            storage.guard.requireKnown();
             ColdImport cold = new ColdImport(
                     new ColdAccess(node, storage.segments).newReader(storage.store),
                     storage.segments,

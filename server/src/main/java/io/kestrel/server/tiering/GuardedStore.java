@@ -92,7 +92,7 @@ final class GuardedStore implements Store {
         return isUnstated && own.id() == 0 ? 0 : new StoredHistories(store, node.geometry(), memory).owner(known, own);
     }
 
-    /** No majority can complete a claim before the loss is accepted, so the node that accepts it takes the operator's word. */
+    /** No majority can complete a claim before the loss is accepted, so its founders take the operator's word. */
     void requireKnown() {
         StoreIdentity found = StoreIdentity.readFrom(store, memory);
         trustedClaim = found == null ? 0 : found.claim();
