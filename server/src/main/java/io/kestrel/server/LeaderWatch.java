@@ -1,7 +1,10 @@
 package io.kestrel.server;
 
+import io.kestrel.consensus.Election;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A follower's judgment of a leader that is alive: whether it serves. It does not while its log waits to be committed and it
@@ -12,10 +15,15 @@ import java.util.concurrent.TimeUnit;
  * and so unseat nobody. Times are the leader's, as heartbeats may have waited through a pause.
  */
 final class LeaderWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderWatch.class);
     private static final long MIN_PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
     private static final int PATIENCE_TIMEOUTS = 10;
     private static final long NEVER = Long.MAX_VALUE;
 
+    private final Context node;
+    private final Election election;
+    private final Handoff[] handoffs;
+    private final int leader;
     private final long patienceNs;
 
     private long commit = -1;
@@ -23,19 +31,29 @@ final class LeaderWatch {
     private long idleSinceNs = NEVER;
     private boolean isFailing;
 
-    LeaderWatch(long timeoutNs) {
-        this.patienceNs = Math.max(MIN_PATIENCE_NS, PATIENCE_TIMEOUTS * timeoutNs);
+    LeaderWatch(Context node, Election election, Handoff[] handoffs) {
+        this.node = node;
+        this.election = election;
+        this.handoffs = handoffs;
+        this.leader = election.leader();
+        this.patienceNs =
+                Math.max(MIN_PATIENCE_NS, PATIENCE_TIMEOUTS * node.settings().electionTimeoutNs());
     }
 
-    boolean isFailing() {
-        return isFailing;
+    /** Tells the election that the leader is alive, and whether it serves. */
+    void onSignOfLife(long nowNs) {
+        if (isFailing) {
+            election.onFailingLeader(nowNs);
+        } else {
+            election.onLeader(leader, nowNs);
+        }
     }
 
-    /**
-     * @param isHeldUp whether this follower waits for its own disk, or for room
-     * @param keys how many publishers' keys are in touch with this follower; by counting keys, no single one outweighs another
-     */
-    void onHeartbeat(HeartbeatDecoder heartbeat, long nowReceived, boolean isHeldUp, int keys) {
+    /** @param isHeldUp whether this follower waits for its own disk, or for room */
+    void onHeartbeat(HeartbeatDecoder heartbeat, long nowReceived, boolean isHeldUp, long nowNs) {
+        boolean wasFailing = isFailing;
+        // Publishers are counted by their keys, so that no single one outweighs another.
+        int keys = KeysInTouch.count(handoffs, nowNs);
         boolean hasMoved = heartbeat.commit() != commit || nowReceived != received;
         boolean isStuck = heartbeat.end() > heartbeat.commit() && !hasMoved && !isHeldUp;
         boolean isDeserted = keys > 2 * heartbeat.keysInTouch();
@@ -43,5 +61,16 @@ final class LeaderWatch {
         received = nowReceived;
         idleSinceNs = isStuck || isDeserted ? Math.min(idleSinceNs, heartbeat.timeNs()) : NEVER;
         isFailing = idleSinceNs <= heartbeat.timeNs() - patienceNs;
+        if (isFailing && !wasFailing) {
+            LOG.warn(
+                    "Node {} is alive but does not serve, so node {} asks for another leader: {} bytes of its log wait to be"
+                            + " committed, and publishers with {} keys reach it, against {} here; check its disk and its links",
+                    leader,
+                    node.id(),
+                    heartbeat.end() - heartbeat.commit(),
+                    heartbeat.keysInTouch(),
+                    keys);
+        }
+        onSignOfLife(nowNs);
     }
 }

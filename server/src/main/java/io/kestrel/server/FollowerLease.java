@@ -1,0 +1,34 @@
+package io.kestrel.server;
+
+import io.kestrel.client.CausalClock;
+import io.kestrel.transport.wire.HeartbeatDecoder;
+
+/** Takes the {@link ReadLease} from a leader's heartbeats, and passes it on to this node's readers. */
+final class FollowerLease {
+
+    private final Replica replica;
+    private final CausalClock exchanges = new CausalClock();
+    private final ReadLease lease = new ReadLease();
+
+    FollowerLease(Replica replica) {
+        this.replica = replica;
+    }
+
+    /**
+     * Takes a heartbeat that names this incarnation. A heartbeat may have waited in the socket through a pause, so what it says
+     * counts from when it was sent.
+     */
+    void onHeartbeat(HeartbeatDecoder heartbeat) {
+        exchanges.onAnswer(heartbeat.reportEchoNs(), heartbeat.timeNs());
+        lease.offer(
+                heartbeat.commit(),
+                heartbeat.receiversTimeNs() + heartbeat.currentForNs(),
+                exchanges.localNsBefore(heartbeat.confirmedNs()));
+    }
+
+    void passOn(long nowNs) {
+        if (replica.hasStanding()) {
+            lease.passOn(replica.terms, nowNs);
+        }
+    }
+}
