@@ -83,4 +83,4 @@ needs a leader. It also refused to let us drop the test of a reader at a lost co
 reader had it raised falsely in three ways; `MissingObjectTest` has them.
 
 Three readings found twenty faults in a feature that had passed its own test. It is the least proven part of the system. It has since
-been put in the model, which [found two more](loss-36-two-holes-that-the-model-found.md). What we left is in [the limits](../docs/promises.md#beyond-a-minority).
+been put in the model, which [found two more](bugs/loss-36-two-holes-that-the-model-found.md). What we left is in [the limits](../docs/promises.md#beyond-a-minority).

@@ -57,7 +57,7 @@ After the last fixes, at f0fa087, the same 60 held. The p99 beside readers on fu
 1. **The turns are far less even than [the last check](audit.md#the-check-of-a87bf1b) saw: a factor of 57 to 86 in every run, not 2.17.** The runaway with messages of 20,000 bytes gets 18 to 19 MB in 40 s,
    and the one with 200 bytes gets 0.2 to 0.3. So here turns go by messages and threads. That check's program was not kept, and its workload is rebuilt from its description: the limit, the 40 s, the
    smallest and largest size, the store's rate, the six light gateways, the segments and the budget. The rest is a choice: runaways of 200, 2,000 and 20,000 bytes on one thread and one of 200 on eight,
-   30 s to settle, and a store whose uploads and downloads share the 1 MB/s. This stream ran at about 560 KB/s and that one at 390, which fits the cause that [bugs.md](bugs.md#open) suspects.
+   30 s to settle, and a store whose uploads and downloads share the 1 MB/s. This stream ran at about 560 KB/s and that one at 390, which fits the cause that [bugs.md](bugs/bugs.md#open) suspects.
 2. **`status` once called a disk of the old history a follower that was 0 bytes behind,** under the new history's leader. That broke a rule on 84de78d. The node stopped by itself within a second, and the stream did not change.
    It is a race, which three other runs did not see, and `status` now shows such a node as recovering. The scenario now looks ten times in that interval, and the rule is unchanged.
 3. **Behind the cold tier, `verify --cluster` fails with "Node 0 does not answer".** The rule asks only that it fails. The true reason is in the log of the node that stopped.

@@ -1,6 +1,6 @@
 # The audit
 
-The newest check is first, and is of the present code: only comments, tests and documents have changed since. **It is not passed:** [bugs.md](bugs.md#open) has what is open.
+The newest check is first, and is of the present code: only comments, tests and documents have changed since. **It is not passed:** [bugs.md](bugs/bugs.md#open) has what is open.
 The recorders and checkers are not in the repository.
 
 ## The check of a87bf1b

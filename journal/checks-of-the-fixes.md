@@ -6,7 +6,7 @@ Independent checks found 63 bugs in 9013643, about 20 more while those were bein
 
 | check | commit | result |
 |---|---|---|
-| The 168 cases that showed the 63 bugs, on a crowded host | aae9d47a | 147 held. 18 showed bugs that are [known issues](../README.md#known-issues), and one showed wrong-13 again, which was mended. Two could not run against a right answer; each was replaced by one as strict, which holds and which fails on 9013643 |
+| The 168 cases that showed the 63 bugs, on a crowded host | aae9d47a | 147 held. 18 showed bugs that are [known issues](../docs/known-issues.md), and one showed wrong-13 again, which was mended. Two could not run against a right answer; each was replaced by one as strict, which holds and which fails on 9013643 |
 | Independent checks that tried to break the fixes | various | About 40 finds, some half of them caused by a fix. The entries of the bugs concerned have those that were mended, and the known issues have the rest |
 | Clients' records under faults, about 1.4 million messages, on 3 and 5 nodes | 9cadc95 | Nothing acknowledged was lost, moved or doubled. Two of the finds came from them |
 | The same, about 520,000 acknowledgments, with a cold tier | b20c567 | Nothing was lost, moved or doubled. A count and a live start were stale for a moment, as wrong-5 describes |
@@ -27,8 +27,8 @@ Independent checks found 63 bugs in 9013643, about 20 more while those were bein
 | `verification/model/run --full`, and the new model of accepting a loss | about 1a284ed2 | 71 and 13 configurations gave the expected result. The new model found loss-36 |
 | Clients' records under 36 faults, 500,000 acknowledgments | f6c839c2 | No rule was broken |
 | The 168 cases, on a crowded host | f6c839c2 | 166 held, and two could not run |
-| 24,000 new simulator seeds, from 940000001 | f6c839c2 | In 940013367 a live subscriber was told that it fell behind at a message 14 ms old, after three restarts of every node and a handover ([wrong-80](wrong-80-a-false-notice-after-lost-heartbeats.md)). The rest passed |
-| 70,000 new simulator seeds, from 950000001 | 62f997a1 | None broke a rule of safety. 950046855 gave another such notice. Four did not settle within 5 s of the last fault: 950028315 and 950047114 were [wrong-75](wrong-75-openings-were-ordered-by-a-clock-that-steps.md), 950051728 was [hang-75](hang-75-a-fresh-copy-with-nothing-to-copy.md), and 950018350 was [hang-76](hang-76-the-lease-went-to-a-node-that-was-cut-off.md) |
+| 24,000 new simulator seeds, from 940000001 | f6c839c2 | In 940013367 a live subscriber was told that it fell behind at a message 14 ms old, after three restarts of every node and a handover ([wrong-80](bugs/wrong-80-a-false-notice-after-lost-heartbeats.md)). The rest passed |
+| 70,000 new simulator seeds, from 950000001 | 62f997a1 | None broke a rule of safety. 950046855 gave another such notice. Four did not settle within 5 s of the last fault: 950028315 and 950047114 were [wrong-75](bugs/wrong-75-openings-were-ordered-by-a-clock-that-steps.md), 950051728 was [hang-75](bugs/hang-75-a-fresh-copy-with-nothing-to-copy.md), and 950018350 was [hang-76](bugs/hang-76-the-lease-went-to-a-node-that-was-cut-off.md) |
 | The 168 cases' controls | 62f997a1 | 167 held, and one could not run |
 | Clients' records: 2.2 million acknowledgments under 314 faults, and 6.1 million messages under 163 | 9d93624e | Nothing was lost, moved or doubled. Two stale messages were not traced. The same checks made 14 finds in other ways |
 | Clients' records: 1.1 million acknowledgments under 240 faults, and 5.2 million messages under 270; 92 procedures of the runbook under load | 2bccf5ee | Nothing was lost, moved or doubled, but for accepted losses. The same checks made 10 finds. Once a full follower stood still for 19 s, which is unexplained and did not repeat |
@@ -43,7 +43,7 @@ Independent checks found 63 bugs in 9013643, about 20 more while those were bein
 | `verification/audit/run`; `ops/drill`; an upgrade of 119,257 messages from 9013643, with a cold tier | c86435a3 | All 62 rules held, and the others passed |
 | Clients' records: 388,000 acknowledgments under 66 faults of 42 kinds | c86435a3 | No rule was broken |
 | The 168 cases | c86435a3 | 166 held, and the same two could not run |
-| About 86,000 new simulator seeds, from 963000001 | c86435a3 | None broke a rule of safety. 963004338 and 963057360 gave a needless notice, the first under a wrong clock. 963024204 ([hang-141](hang-141-a-fresh-copy-stopped-short.md)), 963049997 and 963085476 made no progress. None is traced to its cause |
+| About 86,000 new simulator seeds, from 963000001 | c86435a3 | None broke a rule of safety. 963004338 and 963057360 gave a needless notice, the first under a wrong clock. 963024204 ([hang-141](bugs/hang-141-a-fresh-copy-stopped-short.md)), 963049997 and 963085476 made no progress. None is traced to its cause |
 
 The model has five new rules for standing, and fails without each. It now has the wait for the cold tier's comparison too, but not `--trust-disk`. `--accept-loss` has a model of its own, without a cold tier or old copies.
 
@@ -88,8 +88,8 @@ f6c839c2 against 9013643, in the same way:
 | the gap when the leader is killed | 42, 47, 40 | 44, 41, 45 |
 | the longest wait of a message then | 179, 146, 291 | 151, 166, 347 |
 
-The fail-over is as before. The peak is worse, and a build without [the copy of the log's last block](loss-27-torn-sector.md) showed that to be the cause: its p50 was 1.24 to 1.66 in seven runs, against 1.49 to 3.29 with the copy.
-The runs that fell behind by seconds were [slow-4](slow-4-small-envelopes-kept-the-sequencer-behind.md). With that mended, ed61d4da against 9013643:
+The fail-over is as before. The peak is worse, and a build without [the copy of the log's last block](bugs/loss-27-torn-sector.md) showed that to be the cause: its p50 was 1.24 to 1.66 in seven runs, against 1.49 to 3.29 with the copy.
+The runs that fell behind by seconds were [slow-4](bugs/slow-4-small-envelopes-kept-the-sequencer-behind.md). With that mended, ed61d4da against 9013643:
 
 | | 9013643 | ed61d4da |
 |---|---|---|

@@ -16,7 +16,7 @@ At 6fb37ca6 we logged each date that a new leader made, which moves no random dr
 | 963057360 | 198 | 477 | Its predecessor's clock was 171 s behind | `restartedLeaderRaisesNoNoticeThough...` |
 | 1480051123 | 153 | 151, when it was 90 | Its clock was 40 s ahead. It lost the lead at once, but its wrong age lived on in the followers | `shortLivedLeaderWithAWrongWallClock...` |
 
-These three tests, and a fourth for [the deadlock](hang-141-a-fresh-copy-stopped-short.md), fail at 6fb37ca6 under each of seven seeds of their rig.
+These three tests, and a fourth for [the deadlock](bugs/hang-141-a-fresh-copy-stopped-short.md), fail at 6fb37ca6 under each of seven seeds of their rig.
 
 ## How far should the log's clock reach?
 
@@ -63,7 +63,7 @@ for 200 s, while one, two or all were killed or stopped 46 times. Five subscribe
 | with this change | 0 of 83,927 | 0 of 500, by the stricter rule |
 
 Both real ones came from tied nodes just after all three had been stopped. That fits a follower that had the bytes and heard of their commit only on waking, which is
-[wrong-82](wrong-82-a-healed-follower-served-stale-untold.md). Both seeds have a restarted leader, as in wrong-123. We cannot prove that the original two had either cause.
+[wrong-82](bugs/wrong-82-a-healed-follower-served-stale-untold.md). Both seeds have a restarted leader, as in wrong-123. We cannot prove that the original two had either cause.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # Recognising a data folder that is a copy
 
 **Problem.** Backups that were put back on a majority of rebooted hosts passed for disks that had lost power, and the stream went on from them
-([loss-25](loss-25-old-copies-on-rebooted-hosts.md)). `--trust-disk` vouched for one just as blindly ([loss-22](loss-22-a-vouched-vote-skipped-the-store.md)).
+([loss-25](bugs/loss-25-old-copies-on-rebooted-hosts.md)). `--trust-disk` vouched for one just as blindly ([loss-22](bugs/loss-22-a-vouched-vote-skipped-the-store.md)).
 Both entries said that no fix was possible, as the bytes are the same. That was a wrong guess: a file system knows more of a file than its bytes.
 
 ## What shows a copy

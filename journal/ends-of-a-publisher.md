@@ -8,7 +8,7 @@ and a close, and the example engine told them apart by comparing English sentenc
 | option | verdict |
 |---|---|
 | A fourth `Outcome`, or a third component of `Unknown` | Existing switches and record patterns would not compile. |
-| Call it *refused* | False: the message may be in the stream, or a standby may be sending it ([wrong-4](wrong-4-refused-but-in-the-stream.md)). |
+| Call it *refused* | False: the message may be in the stream, or a standby may be sending it ([wrong-4](bugs/wrong-4-refused-but-in-the-stream.md)). |
 | Throw | `publishAsync` promises a future that never fails. |
 | `Gateway.hasEnded` and `endedBy` | Built. By itself it lets a new program stop at any end, but an old one still loops. |
 | Let the leader compare an ended gateway's retry | Built. By itself it ends the old loop, and tells the owner which orders are live. |
@@ -18,8 +18,8 @@ A revoked or closed client cannot ask, so its messages stay *unknown*.
 
 ## An accepted loss ends every publisher
 
-**The problem.** Publishers tried to work out whether they had lost anything, and opened again if not. Three fixes later, [wrong-16](wrong-16-wrong-reasons-after-a-loss.md) and
-[wrong-125](wrong-125-an-earlier-session-hides-the-loss.md) were still open, and [wrong-87](wrong-87-a-gateway-was-not-told-of-its-loss.md) could report a loss as a conflict.
+**The problem.** Publishers tried to work out whether they had lost anything, and opened again if not. Three fixes later, [wrong-16](bugs/wrong-16-wrong-reasons-after-a-loss.md) and
+[wrong-125](bugs/wrong-125-an-earlier-session-hides-the-loss.md) were still open, and [wrong-87](bugs/wrong-87-a-gateway-was-not-told-of-its-loss.md) could report a loss as a conflict.
 What would tell the cases apart is in the part that was lost.
 
 **The rule.** A fence names its history, and its holder counts only in that one.

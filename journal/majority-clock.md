@@ -12,4 +12,4 @@ clock, takes the latest time that a majority has reached, and holds its stamps w
 **The price.** With only a bare majority running, two clocks that disagree cannot be told apart, and we believe the earlier. If that one is wrong, timestamps stand still until the third node is back.
 Believing the later would make the same mistake permanent.
 
-**Since then.** They [no longer stand still](wrong-29-one-wrong-clock-in-a-bare-majority.md).
+**Since then.** They [no longer stand still](bugs/wrong-29-one-wrong-clock-in-a-bare-majority.md).

@@ -26,7 +26,7 @@ round trips, since distance is no queue. Silence changes nothing, so no caller i
 |---|---|
 | The lane's queue is bounded too | Another connection's runaway puts up to 512 KiB in front of everyone on that lane. We had taken this for a fault of the client alone |
 | Turns go by bytes | Three gateways with large messages take most of each round |
-| A held caller's turn is kept for 1 ms, while the cluster is slow | A thread has only one message waiting, and loses its turn while it fetches the next. An independent trial found shares 91 times apart, for messages of 200 and 20,000 bytes; then they were within 1.6 and 1.4, and **2.17** in the last check, which is [open](bugs.md#open) |
+| A held caller's turn is kept for 1 ms, while the cluster is slow | A thread has only one message waiting, and loses its turn while it fetches the next. An independent trial found shares 91 times apart, for messages of 200 and 20,000 bytes; then they were within 1.6 and 1.4, and **2.17** in the last check, which is [open](bugs/bugs.md#open) |
 | A message whose turn comes too late for an answer is refused, if others wait and nothing depends on its number | Each turn goes to a gateway's oldest message, which then times out. One with many threads would never be acknowledged |
 | A draining outbox lets one message in each half timeout | The bound itself would get `pub --seq` refused, which [a slow store](slow-store.md) must not do |
 

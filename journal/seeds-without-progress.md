@@ -27,7 +27,7 @@ The peers even took back the later segments from it. A subscriber from the start
 
 ## 963049997: the only node that had passed the roll call cleared nobody
 
-This is the second bug of [hang-141](hang-141-a-fresh-copy-stopped-short.md). After a loss of power on every host, the first node to pass the roll call heard too few peers to become fit to upload.
+This is the second bug of [hang-141](bugs/hang-141-a-fresh-copy-stopped-short.md). After a loss of power on every host, the first node to pass the roll call heard too few peers to become fit to upload.
 Only a fit node cleared its peers, but any cleared node answered their calls, so nobody uploaded.
 
 Two scripts missed it. A node that is merely behind is fit while it has old segments to upload, and one moment of fitness clears all its peers. `RollCallAfterPowerLossTest` therefore has five nodes,

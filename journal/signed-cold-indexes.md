@@ -1,7 +1,7 @@
 # Signed indexes in the cold tier
 
-**Problem.** A cold read was held only against checksums, which is [wrong-35](wrong-35-forged-segment-is-served.md) for the store. In the simulator, an object that was changed under its checksums was served and restored from, and the nodes recycled their sound copies for it.
-With a [list of stores](loss-31-the-cold-tier-is-one-copy.md), it would also have been copied.
+**Problem.** A cold read was held only against checksums, which is [wrong-35](bugs/wrong-35-forged-segment-is-served.md) for the store. In the simulator, an object that was changed under its checksums was served and restored from, and the nodes recycled their sound copies for it.
+With a [list of stores](bugs/loss-31-the-cold-tier-is-one-copy.md), it would also have been copied.
 
 | option | result |
 |---|---|

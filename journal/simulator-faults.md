@@ -46,7 +46,7 @@ to see whether the harm itself would show.
 | stale strides | `StreamReader.verifies` does not compare epochs | 10,000 | 3 | 4,653 | a stalled reader; in seed 9,085, a message that was never committed is delivered |
 | returning host | `Election.learn` never starts over, and `Tally` and `Leader.onReport` do not compare admission numbers | 500 | 17 | 4 | it follows in good standing, or its vote elects a leader |
 | | the same, with no host known to the checker as replaced | 5,000 | 3 | 610 | a leader lacks what a follower has committed |
-| double vote | `Election.onHeartbeat` does not close the ballot | 100,000 | 0 | | **missed.** Only `EmptyStandingTest` holds it. Seed 94,749 raised a false alarm, [since mended](bugs.md#in-the-simulator-and-the-harness) |
+| double vote | `Election.onHeartbeat` does not close the ballot | 100,000 | 0 | | **missed.** Only `EmptyStandingTest` holds it. Seed 94,749 raised a false alarm, [since mended](bugs/bugs.md#in-the-simulator-and-the-harness) |
 | garbled leader | `Follower.absorb` throws instead of calling `reject` | 500 | 37 | 3 | a healthy follower stops |
 
 ## What failed, and what we guessed wrong
@@ -64,7 +64,7 @@ to see whether the harm itself would show.
 - **A returning host first got a new monotonic clock,** so its old shared memory looked current for ever, and readers on it stalled.
 - **A returning host was first called healed too soon,** before any leader had taken it back. Behind that false alarm was [a real bug](admission-numbers.md).
 
-What the new seeds found in the system is in [bugs.md](bugs.md).
+What the new seeds found in the system is in [bugs.md](bugs/bugs.md).
 
 ## What the checker still misses
 
@@ -74,7 +74,7 @@ this epoch's marker failed none; `QuorumTest` holds that rule. Where disks have 
 ## The long run
 
 At a9fceaf, 100,000 seeds took 506 s on 14 threads, and one failed: 14528, in which the rule for late readers
-[blamed one node for another's traffic](bugs.md#in-the-simulator-and-the-harness). At 7c9563f, with later changes to the system, 10,000 seeds passed,
+[blamed one node for another's traffic](bugs/bugs.md#in-the-simulator-and-the-harness). At 7c9563f, with later changes to the system, 10,000 seeds passed,
 but 14528 failed in another way, as the same rule had overlooked a relay.
 
-At f0fa087, 100,000 seeds passed. The run before it had failed on seed 81880, where the checker [chose the wrong one of two batches](bugs.md#in-the-simulator-and-the-harness). An independent reader accepted both changes to the checker.
+At f0fa087, 100,000 seeds passed. The run before it had failed on seed 81880, where the checker [chose the wrong one of two batches](bugs/bugs.md#in-the-simulator-and-the-harness). An independent reader accepted both changes to the checker.

@@ -88,10 +88,10 @@ before, after fixes for what that had found. Every failure of the system was a l
 | 188efc9 | 1 |
 | e3c114d | 0 |
 | ed35445 | 0 |
-| 67dfc4d | 2, both [the checker's own fault](bugs.md#in-the-simulator-and-the-harness) |
+| 67dfc4d | 2, both [the checker's own fault](bugs/bugs.md#in-the-simulator-and-the-harness) |
 | 8ba3e6c, the same system | 0 |
 | aa8ac65 and 021a7e0 | 0 |
-| 625cd1a | 1: [a stale commit position](a-stale-commit.md) |
+| 625cd1a | 1: [a stale commit position](bugs/a-stale-commit.md) |
 | 6c01891, e3c8d47, 8dfa85b and a87bf1b | 0 |
 
 At ed35445, `./kestrel chaos --seconds 480` also passed four times side by side (seeds 95000 and 95100 on 3 nodes, 95200 and 95300 on 5): 445 faults,
@@ -100,7 +100,7 @@ the simulator overloading the host: 314 faults, 7.0M messages, and at most 16.4 
 An independent reader accepted the checker's correction, and three planted bugs failed the same seeds with it as without.
 
 At 021a7e0 it passed on four separate machines of 8 cores (seeds 98000 and 98100 on 3 nodes, 98200 and 98300 on 5): 7.7M messages, and at most 5.0 s without service.
-Just before, three of four runs there had failed, each as a node found [its port taken](bugs.md#in-the-simulator-and-the-harness). They passed with the same seeds once the
+Just before, three of four runs there had failed, each as a node found [its port taken](bugs/bugs.md#in-the-simulator-and-the-harness). They passed with the same seeds once the
 harness chose its ports elsewhere, a change that an independent reader accepted.
 At 8dfa85b it passed in the same way (seeds 99000 to 99300): 7.6M messages, and at most 3.8 s without service. So it did at a87bf1b (seeds 100000 to 100300), with 7.7M messages.
 

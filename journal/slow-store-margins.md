@@ -12,7 +12,7 @@ With both, none of 23 runs missed. The slowest second on the slowest stores stil
 
 **Cost.** The throttle sets in up to a third of the watermark earlier while room is being freed.
 
-**Other attempts at the floor on the slowest second.** When [tickets began to wait for a majority](wrong-37-a-rejected-login-fenced-later.md), the draws shifted, and the slowest store gave 10,024 bytes in one second against a
+**Other attempts at the floor on the slowest second.** When [tickets began to wait for a majority](bugs/wrong-37-a-rejected-login-fenced-later.md), the draws shifted, and the slowest store gave 10,024 bytes in one second against a
 floor of 10,080. It missed on 6 of 18 seeds. A low second seems to need both a sag of the rate before room is freed, and the debt of a large message. Three changes to `RoomThrottle` were tried, and none was kept, as each still missed:
 paying what exceeds 100 ms of debt in instalments (7 of 24 seeds), putting off half of every charge (5 of 24, and it breaks `RoomThrottleTest`), and smoothing the room over 6 s instead of 3 (2 of 18, for about 1% of the store's speed).
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[wrong-40](wrong-40-a-late-login-fenced-its-own-client.md): a login that a tunnel had held, and that its client had given up, fenced that client's live session. Three
+[wrong-40](bugs/wrong-40-a-late-login-fenced-its-own-client.md): a login that a tunnel had held, and that its client had given up, fenced that client's live session. Three
 heuristics had narrowed it: dating a login from its connection, dating a connection from a relay's pause, and waiting 100 ms for a close. None could end it, as the
 late login is byte for byte a live one. Separately, a session's name held 19 random bits, so one take-over in 524,288 gave a standby the name of the publisher that it replaced, which could then fence it.
 

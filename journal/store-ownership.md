@@ -1,6 +1,6 @@
 # Who may change the cold store
 
-This closes [loss-15](loss-15-drill-wrote-to-the-real-store.md), [loss-45](loss-45-a-given-up-store-was-taken-for-a-restore.md) and the second bug of [hang-141](hang-141-a-fresh-copy-stopped-short.md), and removes the cause of [hang-65](hang-65-a-claim-from-a-fast-clock.md).
+This closes [loss-15](bugs/loss-15-drill-wrote-to-the-real-store.md), [loss-45](bugs/loss-45-a-given-up-store-was-taken-for-a-restore.md) and the second bug of [hang-141](bugs/hang-141-a-fresh-copy-stopped-short.md), and removes the cause of [hang-65](bugs/hang-65-a-claim-from-a-fast-clock.md).
 
 ## The problem
 

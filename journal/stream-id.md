@@ -1,6 +1,6 @@
 # Each founding is a stream with an ID
 
-This closes [loss-1](loss-1-bare-mount-taken-for-the-store.md) and [hang-47](hang-47-a-relay-kept-a-later-history.md).
+This closes [loss-1](bugs/loss-1-bare-mount-taken-for-the-store.md) and [hang-47](bugs/hang-47-a-relay-kept-a-later-history.md).
 
 **The problem.** A cluster that is formatted again has the same cluster ID and keys, and starts at position 0. Nothing but its bytes named it. A store, a relay and a subscriber each had a heuristic with a timeout, and nodes and publishers had none.
 A folder of the first stream could win an election in the second, and a publisher hung until the new epochs passed the old.

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 import org.opentest4j.TestAbortedException;
 
 /**
- * A test that is expected to fail, because it shows a bug in the README's known issues. It runs, and a failed assertion
+ * A test that is expected to fail, because it shows a bug in docs/known-issues.md. It runs, and a failed assertion
  * counts as skipped. Any other exception fails the build, and so does a pass: either the bug is mended, or the test
  * no longer reaches it.
  */
@@ -21,7 +21,7 @@ import org.opentest4j.TestAbortedException;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownIssue.Handler.class)
 @interface KnownIssue {
-    /** The bug's name in the README. */
+    /** The bug's name in docs/known-issues.md. */
     String value();
 
     /** JUnit closes this after a test's last case. A test with parameters shows its bug if any of its cases fails. */

@@ -24,4 +24,4 @@ Those took all of its time, so it stayed overloaded. The copy only made the firs
 
 **What it does not cover.** If each envelope costs a fifth more than in the test, the simulated sequencer stays behind with the fix too.
 
-**Open again.** The test had passed by the luck of its seed: [it is slow on 13 seeds of 16](timing-tests-on-many-seeds.md#other-tests-on-other-seeds).
+**Open again.** The test had passed by the luck of its seed: [it is slow on 13 seeds of 16](../timing-tests-on-many-seeds.md#other-tests-on-other-seeds).

@@ -1,6 +1,6 @@
 # loss-36: two holes in accepting a loss
 
-**Found by** the [model](../verification/model/README.md#accepting-a-loss) of `--accept-loss`, in its first runs. Both were then shown in the simulator, not on real processes.
+**Found by** the [model](../../verification/model/README.md#accepting-a-loss) of `--accept-loss`, in its first runs. Both were then shown in the simulator, not on real processes.
 
 **An invitation could be taken twice.** A founder with an empty log heard the old leader wake, and went back to the old history, forgetting its ballot. Its invitation still held, so it came back in good standing, and could vote
 twice in one epoch. Now a node that leaves a history to which it was invited draws a new nonce.

@@ -17,5 +17,5 @@ and not that it is fenced. The relay also waits 100 ms for a close, and looks pa
 A login was sent at some time between its connection and its arrival, so it now challenges a holder with the first time, and holds the ID with the second. The difference travels in four unused bytes of `OPEN`, which an earlier
 release's leader ignores (`SoupBinTcpIT.aLoginOnASpareConnectionIsNotFencedByAnOpeningThatBeganBeforeIt`).
 
-**What was left,** until [logins became a compare-and-set](soupbintcp-take-over.md). If the connection itself reaches the relay late, as through a tunnel or a lost handshake (but [no longer a paused relay](wrong-98-a-login-waited-at-a-paused-relay.md)), only the close can give the login away. One whose close is over 100 ms behind it, or that has a message behind it,
+**What was left,** until [logins became a compare-and-set](../soupbintcp-take-over.md). If the connection itself reaches the relay late, as through a tunnel or a lost handshake (but [no longer a paused relay](wrong-98-a-login-waited-at-a-paused-relay.md)), only the close can give the login away. One whose close is over 100 ms behind it, or that has a message behind it,
 is byte for byte a live client's. A Login Request carries no time, and a standard client answers nothing before it is accepted. A packet sent ahead of Login Accepted would draw a reset from a closed socket, but that is held up wherever the close is, and a tunnel takes the packet itself. A new name for each session would order them, but would shut out a client whose Login Accepted was lost.

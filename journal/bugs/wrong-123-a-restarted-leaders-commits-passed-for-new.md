@@ -14,4 +14,4 @@
 In the simulator's seed 962010695 the last leader's clock was far behind, so its stamps stood still, and a message of 51 ms passed for 338. The simulator's rule allows for timestamps only once the new
 leader's marker is committed, so it fails that seed. The rule has not been changed.
 
-**The rest.** A second check showed that the whole log is dated by its last timestamp, so one recent message hides the age of those before it: `evenIfARecentMessageFollowsIt`. That is mended, and timestamps date nothing: [the commit times are now in the log](commit-times-in-the-log.md).
+**The rest.** A second check showed that the whole log is dated by its last timestamp, so one recent message hides the age of those before it: `evenIfARecentMessageFollowsIt`. That is mended, and timestamps date nothing: [the commit times are now in the log](../commit-times-in-the-log.md).

@@ -38,4 +38,4 @@ The cost: if every node starts without its witness while the store has no room f
 
 **A probe cleared a drill.** A process that had seen any probe, as on its bare mount point, was cleared by the first identity that it then read. Now only the node that writes the identity is, and its peers learn that from it (`drillThatFirstSaw...`).
 
-**Later.** [A new history now changes only its own objects](store-ownership.md).
+**Later.** [A new history now changes only its own objects](../store-ownership.md).

@@ -19,7 +19,7 @@ owes it too, or that a majority has confirmed since. Any other leader gives up w
 
 - *An old copy that the store does not show up.* It is byte for byte the disk of a node that lost power at the moment of the copy. Only the absent node knows better, and the flag is the operator's choice not to wait for it.
   No record can help: what was written after the copy is not in it, the reboot cleared the host's memory, and the other running node was down meanwhile. Nor can its age, as a node may have been off for as long.
-  That holds only of a copy block for block: [copies of the files are now recognised](copied-folders.md). `UnseenRollbackTest` shows this case and the next.
+  That holds only of a copy block for block: [copies of the files are now recognised](../copied-folders.md). `UnseenRollbackTest` shows this case and the next.
 - *The old host of a vouched copy, until a majority without it has saved the new number.* That host and the node that was absent are just as they were before the move, and are a majority with witnesses. A record would have to
   reach one of them before the first acknowledgment, and the flag is used when neither can be reached. So `status` warns, and the old host must stay down until then.
 - *A node that counts before its first scrub.* This one loses nothing: its vote rests on its log's end, and what it adds to a commit is newly written. Rot in an older segment is never served, and is a loss only once

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Later.** [The record is now checked against the segments](what-a-loss-may-destroy.md).
+**Later.** [The record is now checked against the segments](../what-a-loss-may-destroy.md).

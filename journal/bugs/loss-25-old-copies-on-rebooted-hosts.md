@@ -6,7 +6,7 @@
 
 **Cause.** What could show a disk to be old is its witness, which a reboot clears; a peer's disk; and the cold tier ([loss-12](loss-12-old-copies-acknowledged-while-the-store-was-out.md)). Here none is left.
 
-**No fix seemed possible in the nodes.** That holds only of a copy block for block: [copies of the files are now recognised](copied-folders.md). Take a cluster that lost power at the moment of the backup, and stayed off until now. It has the same disks, memory, store and clocks, and promise 1 requires it to carry on unaided.
+**No fix seemed possible in the nodes.** That holds only of a copy block for block: [copies of the files are now recognised](../copied-folders.md). Take a cluster that lost power at the moment of the backup, and stayed off until now. It has the same disks, memory, store and clocks, and promise 1 requires it to carry on unaided.
 Only clients know better, and a cluster cannot wait for clients that may never come.
 
 **The runbook led there**, as an independent check found. It said to give each node its best folder. With backups on two of three, `--accept-loss` found that the cluster could go on, changed nothing, and 199 lost positions were used again.

@@ -6,6 +6,6 @@
 
 **Cause.** A restarted leader dates what it finds on its disk by the timestamps, and the last leader's trailed its own clock. That was always so from its first commit. Since [wrong-123](wrong-123-a-restarted-leaders-commits-passed-for-new.md) it is so from its election.
 
-**Fix.** Timestamps date nothing: [the commit times are now in the log](commit-times-in-the-log.md). That entry traces five more seeds.
+**Fix.** Timestamps date nothing: [the commit times are now in the log](../commit-times-in-the-log.md). That entry traces five more seeds.
 
 **Test.** `UnheardCommitTest.norDoesARestartedLeaderWhosePredecessorsClockWasBehind`, and `NewLeaderAgeTest`.

@@ -21,4 +21,4 @@ the jump of the first, as a loss takes all that its store has for committed (`St
 
 **Cost.** One listing before a store is first told of a history. The nodes also stop if a host that was given up has uploaded beyond the surviving stream before then, or if it has later and the store loses its object `history`.
 
-**Later.** [A store is now marked before it is left](store-ownership.md#marking-a-store-that-is-left).
+**Later.** [A store is now marked before it is left](../store-ownership.md#marking-a-store-that-is-left).

@@ -15,4 +15,4 @@ Its last 50 acknowledged messages were overwritten from the store, and `verify` 
 
 **What it does not cover.** [The flag may go to another node](loss-141-the-flag-went-to-another-node.md). A disk records a commit up to 10 ms late. If all that differs is later than that record, it passes for a tail that was never committed.
 
-**Later.** [A tail that differs is now kept aside](what-a-loss-may-destroy.md).
+**Later.** [A tail that differs is now kept aside](../what-a-loss-may-destroy.md).

@@ -17,6 +17,6 @@ is refused as before; otherwise it ends as `LOST` at once. Twins send the same b
 **What it does not cover.** If the dead leader's disk also has this publisher's own first try at the fence, behind those messages, the publisher holds the ID still. Its next message is then refused as a conflict, which does not name the loss.
 Nor does a cluster without a cold tier know where to cut a folder that has messages which an earlier loss gave up. The runbook had said that it does.
 
-**Later.** An accepted loss now [ends every publisher](ends-of-a-publisher.md), which closes the cases of publishers above.
+**Later.** An accepted loss now [ends every publisher](../ends-of-a-publisher.md), which closes the cases of publishers above.
 
-**Later.** [A note beside the cluster file now records the loss](what-a-loss-may-destroy.md#when-no-trace-is-left).
+**Later.** [A note beside the cluster file now records the loss](../what-a-loss-may-destroy.md#when-no-trace-is-left).

@@ -1,6 +1,6 @@
 # loss-110: on five nodes, a vouched copy and its original could elect two leaders of one epoch
 
-**Found by** the [model](../verification/model/README.md), in the work on [hang-95](hang-95-vouched-nodes-admitted-nobody.md). It has not been seen on real processes.
+**Found by** the [model](../../verification/model/README.md), in the work on [hang-95](hang-95-vouched-nodes-admitted-nobody.md). It has not been seen on real processes.
 
 **How it showed.** Two nodes stood in one epoch. The vouched copy elected one, and three nodes saved its number, which ended the warning. The original host came back, and voted for the other, which had been frozen with one vote in hand.
 

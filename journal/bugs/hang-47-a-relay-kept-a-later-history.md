@@ -11,4 +11,4 @@ the operator has declared lost, which is worse. A fix needs an identity for each
 
 **Test.** `MissingOrExpiredTest.relayThatHasSeenALossAcceptedFollowsAClusterThatIsFormattedAgain`, which is expected to fail.
 
-**Later.** [Each founding now has an ID](stream-id.md).
+**Later.** [Each founding now has an ID](../stream-id.md).

@@ -7,6 +7,6 @@
 **Cause.** A deadlock. A follower that had missed heartbeats held commits back from its feed, as it could not date them. It was elected with 356352 committed and 351016 published, and
 published no more before its first commit. That commit needed the other follower, which copied from that feed, and goes live only near the commit.
 
-**Fix.** A leader [dates and publishes all that is committed](commit-times-in-the-log.md) when it is elected.
+**Fix.** A leader [dates and publishes all that is committed](../commit-times-in-the-log.md) when it is elected.
 
 **Test.** `NewLeaderAgeTest.followerThatMissedHeartbeatsFeedsACatchUpBeforeItsFirstCommitAsLeader`. A first script, with the other follower simply down, passed without the fix. The script now keeps it answering heartbeats, but gives it no data.

@@ -12,4 +12,4 @@ A whole fix needs the answer to an opening to identify the client's last message
 
 **Test.** `AcceptLossTest.evenIfItsOwnEarlierSessionHasThoseNumbers`, which is expected to fail.
 
-**Later.** An accepted loss now [ends every publisher](ends-of-a-publisher.md), which closes the cases of publishers above.
+**Later.** An accepted loss now [ends every publisher](../ends-of-a-publisher.md), which closes the cases of publishers above.

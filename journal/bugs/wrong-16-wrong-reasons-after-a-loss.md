@@ -24,4 +24,4 @@ opened, the cluster failed, and S is away. The surviving disks are the same in b
 with the majority, and S cannot wait for P to confirm, or a dead P could never be replaced. So P either carries on in both worlds or stops in both. Ending every publisher at a loss was weighed, and would break the promise that clients which
 lost nothing carry on, at every accepted loss and for every gateway. So this one case stays a known issue: `AcceptLossTest.publisherThatWasCutOffStaysFencedThoughThatFenceWasLostAndItsSuccessorIsAway`.
 
-**Later.** An accepted loss now [ends every publisher](ends-of-a-publisher.md), which closes the cases of publishers above.
+**Later.** An accepted loss now [ends every publisher](../ends-of-a-publisher.md), which closes the cases of publishers above.

@@ -30,4 +30,4 @@ another identity, compares the store with its log, and stops, within about 10 s.
 `claim-store`. A folder store gets a read of 40 bytes before each write and after each miss; a bucket only with each listing and deletion. Reading it
 around each call to a bucket too cost up to a tenth of a slow store's speed in `SlowStoreScenarioTest`. A bucket [can be swapped too](loss-26-an-empty-bucket-was-adopted.md), so it is now also read before a local copy goes.
 
-**Later.** [Each founding now has an ID](stream-id.md).
+**Later.** [Each founding now has an ID](../stream-id.md).

@@ -5,7 +5,7 @@
 **How it showed.** A lost store was replaced by the runbook, and while the stream was quiet the hosts were replaced one at a time. The new store stayed empty, every node said that all was stored,
 and 16 segments that had been on all three disks were then nowhere.
 
-**Cause.** A new copy [starts ahead of the recycling](copying-against-recycling.md), past what the leader has found in the store. That look could be days old, and of another store. Only recycling looked again.
+**Cause.** A new copy [starts ahead of the recycling](../copying-against-recycling.md), past what the leader has found in the store. That look could be days old, and of another store. Only recycling looked again.
 
 **Fix.** A copy skips only as many segments as the leader has recycled in the last 5 s (`Retention.soonDueEnd`). Those are about to get their second look from the nodes that have them, and on a quiet stream or
 in an outage nothing is skipped. And when the store's identity changes, a node forgets what it has found there, looks again, and uploads what is missing.

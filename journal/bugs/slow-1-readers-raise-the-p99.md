@@ -1,6 +1,6 @@
 # slow-1: on thin links, readers raise the publishers' p99 by more than half (open)
 
-**Found by** the strict form of `FullLinkTest`, and on separate machines ([the link's scheduler](link-scheduler.md)).
+**Found by** the strict form of `FullLinkTest`, and on separate machines ([the link's scheduler](../link-scheduler.md)).
 
 **How it shows.** With quick disks and links of 5 MB/s, one live reader and three replays on each node raise the p99 from 1.7 ms to 2.6, which is 1.55 times. Forty readers that start together raise it about sixfold for a moment.
 

@@ -15,7 +15,7 @@
 - A reader says when it has been away from its socket, and such an answer times no round trip, as in Karn's algorithm.
 - The time that a datagram takes to send is no longer worked out from a rate that has been cut. At the floor that came to 30 ms, and hid the delay from the trial.
 
-Raising the tolerance by learning alone had been [tried](link-scheduler.md), and learned the node's own queue. Floors at a multiple of the stream's rate would fill a link that really is narrow.
+Raising the tolerance by learning alone had been [tried](../link-scheduler.md), and learned the node's own queue. Floors at a multiple of the stream's rate would fill a link that really is narrow.
 
 Two changes make the tests of full links hold across seeds. A slow start steps back at its first queue, without waiting for the second round. One late sample no longer sets the plateau too low.
 
@@ -33,7 +33,7 @@ publishers on a link that really was full, so it is the longest.
 The bound is now also four times that variation (`soDoThoseFarFromSuchALeader`). Publishers that really fill the link keep 98% of their rate, as before (`FullLinkTest.theyKeepItHoweverFewOrFarTheLeadersReadersAre`).
 Distant readers whose own path jitters as well gain nothing from this.
 
-**Heavy loss.** At two datagrams in five, each reader's window sat at its least, which [`PathLoss`](loss-and-congestion.md#cuts-that-do-not-lessen-the-loss) mends. The node also overstated the loss, as repairs that went out of turn did not count as sent, and took a half for
+**Heavy loss.** At two datagrams in five, each reader's window sat at its least, which [`PathLoss`](../loss-and-congestion.md#cuts-that-do-not-lessen-the-loss) mends. The node also overstated the loss, as repairs that went out of turn did not count as sent, and took a half for
 a crowd's overrun. That limit is now 0.6. `orEvenTwoInFive` holds on 14 seeds of 16, against 4 with the old controller of the link.
 
 That costs something: a crowd that no follower can serve overflows its links 15% more often, and gets 2% less. A limit of 0.65 held on all 16, for 29% more overflow. So did going by the mean of a few spans, but that let the crowd overflow 2.4 times as often.

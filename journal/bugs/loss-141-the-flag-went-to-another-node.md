@@ -15,4 +15,4 @@
 **What is left.** The stream still goes on from the store's copy. If the two streams used different epochs, the files pass for a tail that was never committed, and go: `orIfTheOldCopiesUsedAnotherEpoch`.
 Every founder would have to compare its log with the store before it joins. That changes how a history is founded, and has not been tried.
 
-**Later.** [Every founder now compares its log, and keeps what differs](what-a-loss-may-destroy.md).
+**Later.** [Every founder now compares its log, and keeps what differs](../what-a-loss-may-destroy.md).

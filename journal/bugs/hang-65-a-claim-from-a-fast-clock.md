@@ -13,4 +13,4 @@ Nor can the command rely on asking the nodes, which may be down, or have another
 
 **Cost.** One option, and a second command for the operator.
 
-**Later.** [Claims no longer go by a clock](store-ownership.md#claims-without-a-clock), and `--after` is gone.
+**Later.** [Claims no longer go by a clock](../store-ownership.md#claims-without-a-clock), and `--after` is gone.

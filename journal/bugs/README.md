@@ -1,0 +1,238 @@
+# Notes on bugs
+
+Each note says how a bug was found, its cause, and the fix at that time. A later [decision](../README.md) may have replaced that fix.
+The bugs that are open now are the [known issues](../../docs/known-issues.md).
+
+## Bugs without a number
+
+- [A crowd of replays hid the queue that it made](a-crowd-hid-its-queue.md)
+- [A marker passed for a subscriber's lag](a-marker-passed-for-lag.md)
+- [A cluster that could elect, but never commit](a-stale-commit.md)
+- [The bugs that were found up to 9013643](bugs.md)
+- [After an accepted loss, one more wiped disk could stop uploads for good](chain-of-seals-lost-after-a-loss.md)
+- [The commit window could leave a slow disk half idle](commit-window-starved-a-disk.md)
+- [Two simulator seeds that failed at 9013643](two-seeds-of-9013643.md)
+- [One host name that did not resolve stopped everything from starting](unresolved-names.md)
+
+## Bugs, from 9013643 on
+
+They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *crash*, *access* that should be denied, and a *hang*.
+
+- [loss-1: a bare mount point passed for an empty store](loss-1-bare-mount-taken-for-the-store.md)
+- [loss-2: a follower deleted its archive on the leader's word](loss-2-one-budget-erased-all.md)
+- [loss-3: a start cut a committed log at a flipped bit, and called the disk intact](loss-3-a-start-cut-the-committed-log.md)
+- [loss-4: a failed `stat` was taken for a missing file](loss-4-failed-stat-taken-for-absence.md)
+- [loss-5: one damaged stride cost every older segment](loss-5-damage-cost-sound-segments.md)
+- [loss-6: after `--trust-disk` on a copy, the replaced host still counted](loss-6-trust-disk-left-the-old-host-trusted.md)
+- [loss-7: a witness that was restored with its disk vouched for it](loss-7-a-witness-on-a-disk.md)
+- [loss-8: a refused start threw the witness away](loss-8-a-refused-start-forgot-the-witness.md)
+- [loss-9: writes were acknowledged from a file that had lost its name](loss-9-acknowledged-from-a-nameless-file.md)
+- [loss-10: a log older than 1,024 elections was dropped](loss-10-old-epochs-restarted-the-copy.md)
+- [loss-11: copies were recycled that the store had lost](loss-11-recycled-without-a-second-look.md)
+- [loss-12: old copies acknowledged messages at used positions, though the store could prove them old](loss-12-old-copies-acknowledged-while-the-store-was-out.md)
+- [loss-13: `--accept-loss` gave up what had survived](loss-13-accept-loss-gave-up-what-survived.md)
+- [loss-14: a left-over `--accept-loss` gave up the only good node, or made a loss where there was none](loss-14-a-left-over-flag.md)
+- [loss-15: a drill on spare hosts wrote to the real cluster's store](loss-15-drill-wrote-to-the-real-store.md)
+- [loss-16: young messages expired everywhere](loss-16-young-messages-expired.md)
+- [loss-17: the scrub never got round](loss-17-the-scrub-never-got-round.md)
+- [loss-18: the first release misread a folder after a loss, and an interrupted upgrade left no ballot](loss-18-downgrade-and-upgrade.md)
+- [loss-19: a broken answer from S3 was taken for a missing object, or an empty bucket](loss-19-a-broken-s3-answer-taken-for-absence.md)
+- [loss-20: with another `segment`, `--accept-loss` took a full cold tier for an empty one](loss-20-another-segment-size-hid-the-cold-tier.md)
+- [loss-21: new hosts skipped what the store had once held](loss-21-new-hosts-skipped-on-stale-proof.md)
+- [loss-22: a vote that rested on `--trust-disk` let the winner skip the comparison with the store](loss-22-a-vouched-vote-skipped-the-store.md)
+- [loss-23: a backup could be restored only once](loss-23-a-backup-could-be-restored-only-once.md)
+- [loss-24: clocks that stepped ahead expired young messages](loss-24-clocks-stepped-ahead.md)
+- [loss-25: old copies on rebooted hosts are taken for current](loss-25-old-copies-on-rebooted-hosts.md)
+- [loss-26: an S3 server that came back empty was taken for the store](loss-26-an-empty-bucket-was-adopted.md)
+- [loss-27: a sector that every disk tore at a power loss took acknowledged messages with it](loss-27-torn-sector.md)
+- [loss-28: under expire_by_size, a passing read error deleted sound segments](loss-28-a-passing-read-error-expired-sound-segments.md)
+- [loss-29: rot in the cold tier was not noticed while a node could mend it](loss-29-cold-rot-is-not-noticed.md)
+- [loss-31: what has left the disks is one copy](loss-31-the-cold-tier-is-one-copy.md)
+- [loss-35: a bit that flips in a node's heap is believed](loss-35-a-flipped-bit-in-the-heap.md)
+- [loss-36: two holes in accepting a loss](loss-36-two-holes-that-the-model-found.md)
+- [loss-37: `--accept-loss` gave up a running node of a later history](loss-37-a-running-survivor-was-given-up.md)
+- [loss-38 and hang-56: old copies that had held an election outranked the current disks](loss-38-old-copies-outranked-current-disks.md)
+- [loss-45: a restore took a store that was given up, and then hid the present one](loss-45-a-given-up-store-was-taken-for-a-restore.md)
+- [loss-46: first files that were put back from a backup were recycled](loss-46-first-files-that-were-put-back-were-recycled.md)
+- [loss-75: with a cold tier, empty folders gave up the survivor](loss-75-empty-folders-gave-up-the-survivor.md)
+- [loss-85: expiry in a folder store removed a link to a subfolder, however much that held](loss-85-expiry-removed-a-link.md)
+- [loss-90: a passing read error was taken for a bad sector](loss-90-a-passing-read-error-taken-for-a-bad-sector.md)
+- [loss-96: an upgrade deleted messages at once under `expire_by_size`](loss-96-an-upgrade-expired-by-size.md)
+- [loss-97: a damaged or unrelated `history` skipped the check for an overlooked store](loss-97-a-damaged-history-hid-the-present-store.md)
+- [loss-103: nodes recycled a segment whose object they had found rotten](loss-103-known-rot-was-recycled.md)
+- [loss-104: damaged copies were set aside while the node that could mend them was down](loss-104-copies-were-set-aside-while-a-peer-was-down.md)
+- [loss-110: on five nodes, a vouched copy and its original could elect two leaders of one epoch](loss-110-a-vouched-node-voted-twice.md)
+- [loss-111: a current folder was overwritten by old copies that had used its epoch again](loss-111-epochs-and-lengths-passed-for-a-match.md)
+- [loss-130: lengthening `retention` ended the doubt about a clock](loss-130-a-longer-retention-ended-the-doubt.md)
+- [loss-131: timestamps that were ahead excused a later step](loss-131-a-timestamp-excused-a-later-step.md)
+- [loss-132: a node on a new folder followed one peer's wrong time](loss-132-a-newcomer-followed-one-peer.md)
+- [loss-133: a node's count of the log's age outlasted an accepted loss](loss-133-sightings-outlasted-an-accepted-loss.md)
+- [loss-140: accepting a loss overwrote a current folder's last segment with another stream's](loss-140-a-current-folder-was-overwritten-from-the-store.md)
+- [loss-141: a current folder was dropped if another node had `--accept-loss`](loss-141-the-flag-went-to-another-node.md)
+- [loss-142: in a restore, empty peers talked the restored node into a wrong clock](loss-142-empty-peers-vouched-for-a-wrong-clock.md)
+- [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
+- [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
+- [wrong-3, for publishers: a retry was called expired, and so sequenced, though its first copy was kept](wrong-3-retry-called-expired-though-kept.md)
+- [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
+- [wrong-4: messages were called refused, and were in the stream](wrong-4-refused-but-in-the-stream.md)
+- [wrong-5 and hang-6: a stale source called itself current](wrong-5-stale-source-called-current.md)
+- [wrong-6: a fenced twin was let in again](wrong-6-fenced-twin-came-back.md)
+- [wrong-7: an opening that was old, had failed or was rejected fenced the live publisher](wrong-7-old-opening-fenced-the-live-publisher.md)
+- [wrong-8: a twin that had missed a number could never publish again](wrong-8-twin-never-rejoined.md)
+- [wrong-9: `sub --to TIME` ended early](wrong-9-to-time-ended-early.md)
+- [wrong-10: a stale message came with no notice](wrong-10-stale-and-not-told.md)
+- [wrong-11: a message that was called unknown lost its number](wrong-11-unknown-lost-its-number.md)
+- [wrong-12: outcomes were never reported](wrong-12-outcomes-never-reported.md)
+- [wrong-13: `verify` passed what it had not read, and failed what was sound](wrong-13-verify-erred-both-ways.md)
+- [wrong-14: other bytes were called sequenced, and both twins were told "duplicate"](wrong-14-sequenced-or-duplicate-without-proof.md)
+- [wrong-15: a healthy cluster gave false errors](wrong-15-false-errors-from-a-healthy-cluster.md)
+- [wrong-16: after an accepted loss, clients were given wrong reasons and answers](wrong-16-wrong-reasons-after-a-loss.md)
+- [wrong-17: `/ready` and `status` said that all was well when it was not](wrong-17-all-is-well-when-it-is-not.md)
+- [wrong-18: the examples published wrong trades, died on a bad order, and invited a double order](wrong-18-examples-misled.md)
+- [wrong-19: a subscriber was told of a lag that it did not have](wrong-19-age-too-high.md)
+- [wrong-20: `verify --data` failed on a sound backup that was mounted read-only](wrong-20-verify-needed-write-access.md)
+- [wrong-21: a leader that woke from a pause stamped messages before they were sent](wrong-21-woken-leader-stamped-in-the-past.md)
+- [wrong-22: a replay from the start was told that the start had expired](wrong-22-start-moved-on.md)
+- [wrong-23: the Python publisher, once fenced, logged in again and fenced its successor](wrong-23-fenced-script-took-its-id-back.md)
+- [wrong-24: after a listener threw a checked exception, later messages were told others' outcomes](wrong-24-checked-exception-shifted-answers.md)
+- [wrong-25: a failure to write the output was taken for a lost connection](wrong-25-failed-output-was-retried.md)
+- [wrong-26: a flipped bit in the client table went unnoticed](wrong-26-client-table-had-no-checksum.md)
+- [wrong-27: `verify` passed a stream whose beginning was gone](wrong-27-verify-passed-a-lost-start.md)
+- [wrong-28: `verify --cluster` called intact what it had not read or compared](wrong-28-verify-passed-what-it-had-not-compared.md)
+- [wrong-29: one wrong clock in a bare majority stopped the timestamps, or set them ahead](wrong-29-one-wrong-clock-in-a-bare-majority.md)
+- [wrong-30: `verify --cluster` printed a head for bytes that it had not read](wrong-30-verify-printed-a-head-it-had-not-read.md)
+- [wrong-31: a relay served the stream of a cluster that had been formatted again](wrong-31-a-relay-outlived-its-cluster.md)
+- [wrong-32: `verify`, `doctor`, `status` and SoupBinTCP logins misled in small ways](wrong-32-tools-misled-in-small-ways.md)
+- [wrong-33: a cut-off follower and the wait for the cold tier raised no alert](wrong-33-trouble-raised-no-alert.md)
+- [wrong-34: a reader with the nodes' key was told that the cold tier had lost the stream](wrong-34-nodes-key-could-not-read-the-cold-tier.md)
+- [wrong-35: a segment that was changed under its checksums was served](wrong-35-forged-segment-is-served.md)
+- [wrong-36: a leader that had been replaced turned clients down from its stale table](wrong-36-a-cut-off-leader-said-no.md)
+- [wrong-37: a SoupBinTCP login that had been rejected fenced the live publisher afterwards](wrong-37-a-rejected-login-fenced-later.md)
+- [wrong-38: a reader was told "missing" of what a slow node kept](wrong-38-missing-though-a-slow-node-had-it.md)
+- [wrong-39: damage where no seal was yet was reported, and not mended](wrong-39-damage-in-a-blank-seal.md)
+- [wrong-40: a SoupBinTCP login that the network had held back fenced its client's later session](wrong-40-a-late-login-fenced-its-own-client.md)
+- [wrong-45: expired segments were uploaded again, and left a gap](wrong-45-expired-segments-were-uploaded-again.md)
+- [wrong-70: `verify` passed a store that had lost all that only it held](wrong-70-verify-passed-a-gutted-store.md)
+- [wrong-71: an earlier build's object `history` was believed though it was damaged](wrong-71-a-bare-history-was-believed.md)
+- [wrong-72: `verify` passed the store that a move had given up](wrong-72-verify-passed-a-given-up-store.md)
+- [wrong-75: openings were ordered by a clock that steps](wrong-75-openings-were-ordered-by-a-clock-that-steps.md)
+- [wrong-80: a subscriber was told that it fell behind, after a fail-over that followed lost heartbeats](wrong-80-a-false-notice-after-lost-heartbeats.md)
+- [wrong-81: `verify` named damage that it had not come to](wrong-81-verify-named-a-later-position.md)
+- [wrong-82: a follower that had been cut off served its backlog as new](wrong-82-a-healed-follower-served-stale-untold.md)
+- [wrong-83: after two losses, a subscriber was sent past a whole history](wrong-83-a-second-loss-misdirected-readers.md)
+- [wrong-85: a failed publish did not say that its opening may have fenced the holder](wrong-85-a-failed-publish-had-fenced.md)
+- [wrong-86: clients were misled in five small ways](wrong-86-clients-misled-in-small-ways.md)
+- [wrong-87: after an accepted loss, a gateway whose acknowledged messages were gone carried on untold](wrong-87-a-gateway-was-not-told-of-its-loss.md)
+- [wrong-98: a SoupBinTCP login that waited at a paused relay fenced a standby](wrong-98-a-login-waited-at-a-paused-relay.md)
+- [wrong-101: a segment that its seal had rejected left traces](wrong-101-a-rejected-segment-left-traces.md)
+- [wrong-120: a host whose clock has stood still takes old messages for new](wrong-120-a-clock-that-stood-still.md)
+- [wrong-121: after an accepted loss, a resumed gateway carried on untold](wrong-121-a-resumed-gateway-was-not-told-of-its-loss.md)
+- [wrong-122: a replaced SoupBinTCP publisher whose logins were slow was never told that it was fenced](wrong-122-a-late-login-was-never-told-fenced.md)
+- [wrong-123: a restarted leader's old commits passed for new](wrong-123-a-restarted-leaders-commits-passed-for-new.md)
+- [wrong-124: a follower that had held its readers back handed them the backlog as new, once it led](wrong-124-a-held-back-follower-led-untold.md)
+- [wrong-125: after an accepted loss, a gateway's own earlier session hides its lost messages](wrong-125-an-earlier-session-hides-the-loss.md)
+- [wrong-126: a restarted leader takes recent messages for old, if its predecessor's clock was behind](wrong-126-a-needless-notice-after-a-restart.md)
+- [wrong-130: a start with clocks ahead passed lost objects off as expired](wrong-130-a-wrong-start-excused-lost-objects.md)
+- [wrong-140: a restore did not name the hole between a folder and an older copy of the store](wrong-140-a-restore-did-not-name-a-hole.md)
+- [wrong-141: a reader with another `segment` was told that kept messages had expired](wrong-141-a-readers-own-segment-size.md)
+- [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
+- [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
+- [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
+- [crash-4: sessions that were allowed did not fit the heap](crash-4-sessions-outgrew-the-heap.md)
+- [crash-5: a temporary folder that is `noexec` or full stopped every node at the first upload](crash-5-zstd-could-not-load.md)
+- [crash-6: the seals of a lost history condemned the new one](crash-6-seals-of-a-lost-history.md)
+- [crash-7: an out-of-date witness marked current disks as lost](crash-7-an-old-witness-condemned-current-disks.md)
+- [crash-8: damage that peers could repair stopped a node](crash-8-bad-sector-and-missing-file.md)
+- [crash-9: full shared memory ended a client, and a stalled subscriber kept a node from starting](crash-9-shared-memory-and-clients.md)
+- [crash-10: the files of seals used up the disk's slack](crash-10-seals-filled-the-disk.md)
+- [crash-11: growing the leader's disk first killed both followers](crash-11-growing-the-leader-first.md)
+- [crash-12: `--accept-loss` could not start on a full disk that was a little behind the cold tier](crash-12-accept-loss-on-a-full-disk.md)
+- [crash-13: a backlog of deletions starved recycling](crash-13-expiry-starved-recycling.md)
+- [crash-14: the `expire_by_size` remedy stranded the old leader](crash-14-remedy-stranded-the-old-leader.md)
+- [crash-15: a store that was full at the upgrade never had room again](crash-15-a-store-that-was-full-at-the-upgrade.md)
+- [crash-17: a disk that was full in another way stopped its node](crash-17-full-in-other-ways.md)
+- [crash-25: the store's object `history` had no checksum](crash-25-the-stores-history-had-no-checksum.md)
+- [crash-92: a rename or a start that found no room stopped its node](crash-92-a-rename-or-a-start-without-room.md)
+- [crash-105: a misdirected write passed for another cluster's ballot](crash-105-a-stray-slot-passed-for-a-ballot.md)
+- [access-1: replayed datagrams between nodes were believed](access-1-replayed-datagrams.md)
+- [access-2: one publish key ran leader after leader out of heap](access-2-client-ids-filled-the-heap.md)
+- [access-3: a publisher over shared memory could stop a node, or rewrite its stream](access-3-publishers-could-write-shared-memory.md)
+- [access-4: requests to the metrics port cost elections, and blocked `/ready`](access-4-metrics-port-had-no-bounds.md)
+- [access-5: one key could lock the others out](access-5-one-key-locked-others-out.md)
+- [access-6: a revoked key read from a node that was cut off, or was never told](access-6-revoked-keys-got-back-in.md)
+- [access-7: a revoked relay key read on, and could feed a false stream](access-7-a-relays-key-derived-all-readers.md)
+- [access-8: guesses at a SoupBinTCP password were not limited](access-8-password-guesses-had-no-limit.md)
+- [access-9: an overheard SoupBinTCP login can be used again](access-9-soup-password-in-the-clear.md)
+- [access-10: a leaked nodes' key meant a new cluster](access-10-nodes-key-could-not-be-changed.md)
+- [access-85: a revocation that timed out was not noted in `revoked-keys`](access-85-a-revocation-was-not-noted.md)
+- [hang-1: one slow disk kept a majority from electing a leader, or from keeping one](hang-1-one-slow-disk.md)
+- [hang-2: a leader that served nobody led for ever](hang-2-leader-that-served-nobody.md)
+- [hang-3: readers waited for ever](hang-3-source-that-supplies-nothing.md)
+- [hang-4: the link's controller starved readers on idle links](hang-4-the-link-starved-readers.md)
+- [hang-5: a new `mtu` or `session_window` stranded running clients](hang-5-ends-disagreed-on-sizes.md)
+- [hang-6: two relays that named each other froze the stream](hang-6-ring-of-relays.md)
+- [hang-7: a search never ended](hang-7-searches-never-ended.md)
+- [hang-8: publishers on far or thin links stopped for good, and a backlog waited out one timeout after another](hang-8-far-and-thin-links.md)
+- [hang-9: one long message ended every SoupBinTCP reader, and hung clients were never dropped](hang-9-soup-sessions-ended-or-never-did.md)
+- [hang-10: replays that the link held back kept a feed's slots](hang-10-replays-kept-their-slots.md)
+- [hang-11: lowering `disk_budget` stopped all commits](hang-11-lower-budget-stopped-commits.md)
+- [hang-12: once the temporary folder had been swept, no node could read S3](hang-12-s3-socket-swept.md)
+- [hang-14: one retry that met a hung store blocked its client's retries from the disk](hang-14-hung-look-up-blocked-later-retries.md)
+- [hang-15: while a folder store hung, SIGTERM left a node half stopped for 20 s](hang-15-hung-store-half-stopped-a-node.md)
+- [hang-16: a subscriber that was drained only now and then got nothing](hang-16-periodic-reader-starved.md)
+- [hang-17: subscriptions that waited on virtual threads stopped every other virtual thread](hang-17-virtual-threads-starved.md)
+- [hang-18: the example engine published nothing until its 200th order](hang-18-engine-withheld-its-trades.md)
+- [hang-19: S3 settings that were given as Java properties did not reach a node's client](hang-19-s3-properties-did-not-reach-nodes.md)
+- [hang-20: a dead relay in a time namespace stayed current](hang-20-lease-by-another-clock.md)
+- [hang-21: retries of old numbers stopped the leader for full collections](hang-21-retries-forced-full-collections.md)
+- [hang-22: a relay dropped a SoupBinTCP publisher that was taking its answers](hang-22-soup-dropped-a-slow-publisher.md)
+- [hang-23: a majority in good standing stopped publishing for a store's outage](hang-23-needless-wait-for-the-store.md)
+- [hang-24: founders went back and forth between two histories](hang-24-founders-went-back-and-forth.md)
+- [hang-25: a moment without file descriptors ended a subscription](hang-25-no-descriptors-ended-a-subscription.md)
+- [hang-26: another host's clock looked like a queue](hang-26-another-clock-looked-like-a-queue.md)
+- [hang-27: a full leader offered the lead only to a follower whose disk hung](hang-27-hung-successor-asked-for-ever.md)
+- [hang-28: one node's slow path to the store throttled the whole cluster](hang-28-slow-uploader-held-the-cluster.md)
+- [hang-29: a catch-up stayed with a slow source](hang-29-catch-up-stayed-with-a-slow-source.md)
+- [hang-30: a node whose disk hung named a start that only it still had](hang-30-a-hung-node-named-the-start.md)
+- [hang-31: once a lane's inbox socket was deleted, no new publisher got shared memory](hang-31-deleted-inbox.md)
+- [hang-32: a node that had set its log aside took its own seals for signs of damage](hang-32-seal-of-a-log-set-aside.md)
+- [hang-33: readers waited for ever at damage in the only copy](hang-33-a-damaged-last-copy-held-readers.md)
+- [hang-34: `verify --cluster` waited 9 s for each segment that expired before it was stored](hang-34-verify-waited-for-what-had-expired.md)
+- [hang-35: a reader that could reach only a relay waited in silence once that had moved on](hang-35-only-a-relay-in-reach.md)
+- [hang-36: with jumbo frames, a path that lost full datagrams kept its leader and its readers](hang-36-repairs-trickled-under-jumbo-frames.md)
+- [hang-37: a thread that waited in a Subscription could not be interrupted](hang-37-subscription-ignored-interrupts.md)
+- [hang-38: after a cleaner had emptied the shared-memory folder, no new subscriber got shared memory](hang-38-deleted-stream-file.md)
+- [hang-39: a twin that was catching up kept another's old number from being looked up](hang-39-twins-shared-one-look-up.md)
+- [hang-40: the example in Publisher's Javadoc spun for ever once it was fenced](hang-40-an-example-spun-once-fenced.md)
+- [hang-41: a full leader stayed, though a majority had room](hang-41-a-full-leader-stayed.md)
+- [hang-42: a node that heard no peer kept the upload lease](hang-42-a-deaf-node-kept-the-upload-lease.md)
+- [hang-43: `sub --to TIME` never ended for a distant client on a quiet stream](hang-43-to-time-never-ended-far-away.md)
+- [hang-45: a catch-up never ends on a disk that is no faster than the stream](hang-45-a-disk-slower-than-the-stream.md)
+- [hang-46: a torn block of seals ended sealing and expiry for good](hang-46-a-torn-block-of-seals.md)
+- [hang-47: a relay that has seen a loss accepted does not follow a cluster that is formatted again](hang-47-a-relay-kept-a-later-history.md)
+- [hang-65: one claim from a fast clock made every later store unusable](hang-65-a-claim-from-a-fast-clock.md)
+- [hang-75: a fresh copy had nothing to copy](hang-75-a-fresh-copy-with-nothing-to-copy.md)
+- [hang-76: the upload lease went to a node that was cut off](hang-76-the-lease-went-to-a-node-that-was-cut-off.md)
+- [hang-77: a roll call that could not be read](hang-77-an-unreadable-roll-call.md)
+- [hang-78: clocks that were ahead for a moment stopped expiry](hang-78-a-step-ahead-stopped-expiry.md)
+- [hang-80: a distant subscriber that needs its relay never finished a replay](hang-80-a-distant-relay-seemed-silent.md)
+- [hang-85: `Kestrel.close` could deadlock with a publisher, and a second call returned early](hang-85-close-held-a-monitor.md)
+- [hang-86: a new `shared_memory` strands a publisher that insists on shared memory](hang-86-a-new-shared-memory-folder.md)
+- [hang-87: a client looked for a node's shared memory under the first address of its name](hang-87-shared-memory-under-a-names-first-address.md)
+- [hang-91: disks without inodes passed for a lost majority](hang-91-no-inodes-was-no-majority.md)
+- [hang-93: one garbled read at a start was taken for damage](hang-93-one-garbled-read-at-a-start.md)
+- [hang-94: disks that take no write pass for a lost majority](hang-94-a-disk-that-takes-no-write.md)
+- [hang-95: beside a node that was vouched for, five nodes admitted nobody while one was down](hang-95-vouched-nodes-admitted-nobody.md)
+- [hang-99: subscribers waited in silence after the cluster was formatted again](hang-99-subscribers-outlived-their-cluster.md)
+- [hang-100: without inodes, the log took the last file that the seals could have had](hang-100-the-seals-were-left-no-file.md)
+- [hang-102: a wrong seal on the last copy left no way on but to cut the log](hang-102-a-wrong-seal-on-the-last-copy.md)
+- [hang-106: every node overwrote the seals that it could not read](hang-106-unreadable-seals-were-overwritten.md)
+- [hang-120: a second `Kestrel.close` could wait for good](hang-120-a-second-close-waited-for-good.md)
+- [hang-121: a running reader never said that its key was no longer accepted](hang-121-a-running-reader-hid-a-bad-key.md)
+- [hang-122: a moment's shortage of threads ended a loop for good](hang-122-one-thread-too-few.md)
+- [hang-130: an old backup's files left its node no room](hang-130-old-files-left-no-room.md)
+- [hang-140: a gateway that could not open its socket kept a descriptor](hang-140-a-failed-gateway-kept-a-descriptor.md)
+- [hang-141: a follower that copied afresh stopped short of its leader's end](hang-141-a-fresh-copy-stopped-short.md)
+- [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
+- [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
+- [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)
