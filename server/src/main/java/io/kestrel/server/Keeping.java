@@ -188,8 +188,12 @@ final class Keeping implements Retention.Custody {
 
     private BooleanSupplier addColdReader(Network network) {
         Memory memory = node.host().memory();
-        Tiers tiers =
-                new Tiers(storage.segments, storage.segments.expiry(), tier, access.newReader(store), node.counters());
+        Tiers tiers = new Tiers(
+                storage.segments,
+                storage.segments.expiry(),
+                tier,
+                access.newReplayReader(store, network),
+                node.counters());
         return coldReaders.addThread(network, new StreamReader(storage.terms, tiers, node.geometry()), memory);
     }
 

@@ -6,10 +6,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 
 /** What a node's threads have found out about objects whose indexes bear no signature of the present key. It is only a cache. */
@@ -20,7 +18,8 @@ public final class ProvenObjects {
     /** Some 4 MB with segments of the usual size. */
     private static final int MAX_OBJECTS = 1 << 10;
 
-    private static final long PATIENCE_SECONDS = 10;
+    /** A pause lasts up to a millisecond. */
+    private static final int MAX_PAUSES = 10_000;
 
     /** Seals to which the chain has been followed, by their segments. */
     final Map<Long, Imprint> seals = leastRecentlyUsed(MAX_SEALS);
@@ -33,34 +32,25 @@ public final class ProvenObjects {
     /** @param layout a hash of the pieces' checksums, as two versions of zstd may compress a segment differently */
     record ObjectId(Imprint seal, int layout) {}
 
-    private record Proof(Lock lock, AtomicReference<List<Hash>> pieceHashes) {}
+    private record Proof(AtomicBoolean isBeingChecked, AtomicReference<List<Hash>> pieceHashes) {}
 
     /**
      * The hashes of the pieces of an object that has been seen to match its seal; null if it does not. A replay reads several strides
      * at once, so one thread checks the object while the others wait for it, unless its store seems to hang.
      */
-    List<Hash> pieceHashes(ObjectId id, Supplier<List<Hash>> check) {
-        Proof proof = proofs.computeIfAbsent(id, _ -> new Proof(new ReentrantLock(), new AtomicReference<>()));
-        boolean isLocked = proof.pieceHashes.get() == null && tryLock(proof.lock);
-        try {
-            if (proof.pieceHashes.get() == null) {
-                proof.pieceHashes.compareAndSet(null, check.get());
+    List<Hash> pieceHashes(ObjectId id, Supplier<List<Hash>> check, Runnable pause) {
+        Proof proof = proofs.computeIfAbsent(id, _ -> new Proof(new AtomicBoolean(), new AtomicReference<>()));
+        for (int pauses = 0; proof.pieceHashes.get() == null; pauses++) {
+            if (proof.isBeingChecked.compareAndSet(false, true) || pauses == MAX_PAUSES) {
+                try {
+                    return proof.pieceHashes.updateAndGet(known -> known != null ? known : check.get());
+                } finally {
+                    proof.isBeingChecked.set(false);
+                }
             }
-            return proof.pieceHashes.get();
-        } finally {
-            if (isLocked) {
-                proof.lock.unlock();
-            }
+            pause.run();
         }
-    }
-
-    private static boolean tryLock(Lock lock) {
-        try {
-            return lock.tryLock(PATIENCE_SECONDS, TimeUnit.SECONDS);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
+        return proof.pieceHashes.get();
     }
 
     private static <K, V> Map<K, V> leastRecentlyUsed(int capacity) {

@@ -23,6 +23,7 @@ public final class SealCheck {
 
     final IndexSigner signer;
     final ProvenObjects proven;
+    final Runnable pause;
 
     private final LongFunction<Imprint> ownSeals;
     private final LongPredicate askPeers;
@@ -31,13 +32,16 @@ public final class SealCheck {
     /**
      * @param ownSeals gives null for a segment whose seal this node lacks, as it does all from before its folder was made
      * @param askPeers has a seal fetched from the peers, or compared with theirs, in the background; false if none can be asked
+     * @param pause lets this thread sleep for up to a millisecond while another checks an object for it
      */
     public SealCheck(
             IndexSigner signer,
             ProvenObjects proven,
             LongFunction<Imprint> ownSeals,
             LongPredicate askPeers,
-            NanoClock clock) {
+            NanoClock clock,
+            Runnable pause) {
+        this.pause = pause;
         this.signer = signer;
         this.proven = proven;
         this.ownSeals = ownSeals;

@@ -103,7 +103,8 @@ public final class StoreReader {
         ObjectBuffer object = shared.object;
         return seals.proven.pieceHashes(
                 id,
-                () -> object.download(store, index) && object.matchesSeal(index) ? object.pieceHashes(index) : null);
+                () -> object.download(store, index) && object.matchesSeal(index) ? object.pieceHashes(index) : null,
+                seals.pause);
     }
 
     private boolean readPiece(Index index, int piece, UnsafeBuffer into) {

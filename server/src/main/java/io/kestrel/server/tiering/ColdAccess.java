@@ -10,7 +10,9 @@ import io.kestrel.archive.cold.SealCheck;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.log.Memory;
 import io.kestrel.server.Context;
+import io.kestrel.transport.Network;
 import io.kestrel.transport.Secret;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 
@@ -39,13 +41,23 @@ public final class ColdAccess {
     }
 
     public ColdReader newReader(Store store) {
+        return newReader(store, () -> {});
+    }
+
+    /** For one of several threads that serve a replay. It sleeps on that network while another thread checks the same object. */
+    public ColdReader newReplayReader(Store store, Network network) {
+        return newReader(store, () -> network.await(TimeUnit.MILLISECONDS.toNanos(1)));
+    }
+
+    private ColdReader newReader(Store store, Runnable pause) {
         Memory memory = node.host().memory();
         SealCheck seals = new SealCheck(
                 newSigner(),
                 proven,
                 segments.catalog(memory)::get,
                 askPeers,
-                node.host().clock());
+                node.host().clock(),
+                pause);
         return new ColdReader(store, node.geometry(), memory, seals, onUnsound);
     }
 
