@@ -59,7 +59,7 @@ public final class Hasher {
         return Hash.read(new UnsafeBuffer(sha256.digest(second.bytes())), 0);
     }
 
-    private static MessageDigest sha256() {
+    static MessageDigest sha256() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {

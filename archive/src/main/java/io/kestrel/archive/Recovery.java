@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the end of the log after a start, and loads its tail into the term buffers. The newest checkpoint says how far
  * the log was committed, so only the segments from there on are read. The log ends at the first batch that does not
- * verify, or before the first segment that is not the one that was sealed. No segment that follows is deleted, as it may be the only copy; the writer overwrites it as the log grows again.
+ * verify, or before the first segment that its seal or its keyed hashes reject. No segment that follows is deleted, as it may be the only copy; the writer overwrites it as the log grows again.
  */
 public final class Recovery {
     /** The files are intact, but not this cluster's. */
@@ -55,6 +55,7 @@ public final class Recovery {
     /** The segments that have passed their checksums but not their seals. */
     private final Set<Long> forged = new HashSet<>();
 
+    private LoadCheck check;
     private long end;
     private int lastEpoch;
     private int lastCrc;
@@ -78,7 +79,7 @@ public final class Recovery {
         if (mendLastBlock()) {
             findEnd(terms, chain, listener);
         }
-        segments.setLoadedEnd(end);
+        segments.setLoaded(check.result(end));
     }
 
     private void findEnd(TermBuffers terms, Chain chain, Listener listener) {
@@ -166,7 +167,7 @@ public final class Recovery {
         long statedCommit = record.position(history) > end ? record.position(history) : 0;
         boolean isFirstCopy = broken >= segments.givenUpBefore();
         boolean isDamage =
-                statedCommit > 0 || record.epoch(history) > lastEpoch || (isFirstCopy && catalog.read(broken) != null);
+                statedCommit > 0 || forged.contains(broken) || record.epoch(history) > lastEpoch || (isFirstCopy && catalog.read(broken) != null);
         boolean hasRemains = false;
         Long segment = segments.atOrBefore(Long.MAX_VALUE);
         while (segment != null && segment >= broken) {
@@ -211,6 +212,7 @@ public final class Recovery {
         chain.startAt(segment);
         Chain scout = new Chain(geometry);
         scout.startAt(segment);
+        check = new LoadCheck(segments, terms, segment);
         lastEpoch = 0;
         markersHaveMacs = false;
         listener.onStart(segment);
@@ -239,10 +241,12 @@ public final class Recovery {
                         segment,
                         catalog.offset(segment),
                         catalog.name(segment));
-                segments.countForged();
-                forged.add(segment);
-                return false;
+                return reject(segment);
             }
+        }
+        if (check.isForged(segment, scout.position())) {
+            LOG.warn("The segment at position {} has been changed since this node wrote it, so the log ends there", segment);
+            return reject(segment);
         }
         Ring ring = terms.ring();
         while (chain.extend(ring.buffer(), ring.offset(chain.position()), scout.position() - chain.position())
@@ -254,6 +258,12 @@ public final class Recovery {
                     chain.batch().wrap(ring.buffer(), ring.offset(chain.batch().position())));
         }
         return chain.position() == segment + geometry.segmentBytes();
+    }
+
+    private boolean reject(long segment) {
+        segments.countForged();
+        forged.add(segment);
+        return false;
     }
 
     /** Returns whether the segment is whole. A read may be garbled on its way, so a break counts only if a second read has it too. */

@@ -1,5 +1,8 @@
 package io.kestrel.archive;
 
+import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.Map;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
@@ -31,10 +34,13 @@ public final class Sealer {
     private final Counters counters;
     private final UnsafeBuffer stride;
     private final Hasher hasher;
-    private final int[] strideHashes;
+    private final MissedHashes missed;
     private final NavigableSet<Long> doubts = new ConcurrentSkipListSet<>();
 
     private final NavigableMap<Long, Hash> offered = new ConcurrentSkipListMap<>();
+    /** In the order in which they were computed. */
+    private final Map<Long, Hash> recentDigests = Collections.synchronizedMap(new LinkedHashMap<>());
+
     private volatile long sealedEnd;
     private volatile long missingAnchor = -1;
     private volatile Imprint storedAnchor;
@@ -44,7 +50,6 @@ public final class Sealer {
 
     private long hashedEnd;
     private Hash digest;
-    private boolean wasHashedAhead;
 
     private long reviewAt;
     private long reviewDueNs = Long.MIN_VALUE;
@@ -57,7 +62,7 @@ public final class Sealer {
         this.reader = reader;
         this.catalog = new Catalog(segments.disk(), memory, geometry);
         this.counters = counters;
-        this.strideHashes = segments.strideHashes().newHashes();
+        this.missed = new MissedHashes(segments);
         this.stride = memory.allocate(geometry.strideBytes());
     }
 
@@ -157,18 +162,14 @@ public final class Sealer {
         missingAnchor = isAnchored() ? -1 : frontier();
         if (digest != null) {
             Imprint own = new Imprint(segment, hashedEnd, last == null ? Hash.ORIGIN : last.head(), digest);
-            if (!wasHashedAhead) {
-                segments.strideHashes()
-                        .put(segment, strideHashes, segments.strideHashes().version());
-            }
-            store(own);
+            onHashed(segment, digest);
+            record(own);
             return true;
         }
         long readyEnd = isAnchored() ? Math.min(durable, reader.commit()) : 0;
         long end = segment + geometry.segmentBytes();
         digest = end <= readyEnd && !offered.isEmpty() ? offered.get(segment) : null;
-        wasHashedAhead = digest != null;
-        if (wasHashedAhead) {
+        if (digest != null) {
             counters.increment(Counter.SEGMENTS_HASHED_AHEAD);
             hashedEnd = end;
             return true;
@@ -177,30 +178,37 @@ public final class Sealer {
             return false;
         }
         hasher.add(stride, stride.capacity());
-        segments.strideHashes().note(strideHashes, hashedEnd, stride);
+        missed.onStride(hashedEnd, stride, end <= readyEnd);
         hashedEnd += stride.capacity();
         digest = hashedEnd == end ? hasher.finish() : null;
         return true;
     }
 
-    /** Takes an imprint for true, in the place of any other for its segment. */
-    public void record(Imprint imprint) {
-        store(imprint);
-        segments.strideHashes().forget(imprint.segment(), imprint.end());
-    }
-
-    /** A majority has the second imprint. Bytes that matched the first need not wait for the scrub to be found wrong. */
+    /** A majority has the second imprint. Bytes that are known to have another digest are condemned, and any others are proven again. */
     public void overrule(Imprint own, Imprint agreed) {
         int resets = segments.resets();
-        boolean isForged =
-                !own.digest().equals(agreed.digest()) && segments.strideHashes().has(own.segment());
+        if (!own.digest().equals(agreed.digest())) {
+            if (own.digest().equals(recentDigests.get(own.segment()))) {
+                segments.condemnInMemoryToo(own.segment(), resets);
+            } else {
+                segments.strideHashes().forget(own.segment());
+            }
+        }
         record(agreed);
-        if (isForged) {
-            segments.condemnInMemoryToo(own.segment(), resets);
+    }
+
+    /** For any thread: this node's bytes of the segment have that digest. */
+    void onHashed(long hashed, Hash itsDigest) {
+        synchronized (recentDigests) {
+            recentDigests.put(hashed, itsDigest);
+            if (recentDigests.size() > MAX_DOUBTS) {
+                recentDigests.remove(recentDigests.keySet().iterator().next());
+            }
         }
     }
 
-    private void store(Imprint imprint) {
+    /** Takes an imprint for true, in the place of any other for its segment. */
+    public void record(Imprint imprint) {
         try {
             if (!catalog.put(imprint, sealedEnd)) {
                 reviewDueNs = Long.MIN_VALUE;
@@ -227,7 +235,7 @@ public final class Sealer {
     /** A new history has other bytes from that segment on, so the chain goes on from the imprint before it. */
     public void forgetFrom(long changed) {
         catalog.eraseFrom(changed);
-        segments.strideHashes().forget(changed, Long.MAX_VALUE);
+        recentDigests.clear();
         offered.clear();
         doubts.clear();
         storedAnchor = null;

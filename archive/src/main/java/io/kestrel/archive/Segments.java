@@ -51,6 +51,7 @@ public final class Segments implements Shelf {
     private final NavigableSet<Long> files = new TreeSet<>();
     private final StrideSet damaged;
     private final StrideHashes strideHashes;
+    private final Unproven unproven;
     /** Those of the damaged strides that no peer could read either. */
     private final StrideSet damagedEverywhere;
     /** Those of the damaged strides that would pass their checksums. */
@@ -67,7 +68,7 @@ public final class Segments implements Shelf {
     private volatile long lastUnopened = -1;
     private volatile long damagedInMemory = -1;
     private volatile long lastCopyEnd = -1;
-    private volatile long loadedEnd;
+    private volatile LoadedLog loaded = LoadedLog.NONE;
     private volatile long forgedInMemoryEnd;
     private LongToIntFunction epochs = _ -> ANY_EPOCH;
 
@@ -78,7 +79,8 @@ public final class Segments implements Shelf {
         this.counters = counters;
         this.damagedEverywhere = new StrideSet(geometry.strideBytes());
         this.damaged = new StrideSet(geometry.strideBytes());
-        this.strideHashes = new StrideHashes(geometry);
+        this.strideHashes = new StrideHashes(disk, smallFiles.memory(), geometry, this::oldest);
+        this.unproven = new Unproven(strideHashes, geometry);
         this.startFile = smallFiles.open(START);
         disk.syncFolder();
         this.expiry = new Expiry(smallFiles);
@@ -90,6 +92,7 @@ public final class Segments implements Shelf {
         List<String> names = disk.list();
         for (String name : names) {
             aside.onListed(name);
+            strideHashes.onListed(name);
             long position = positionOf(name);
             if (position >= 0 && position == geometry.segmentStart(position)) {
                 files.add(position);
@@ -112,8 +115,12 @@ public final class Segments implements Shelf {
 
     /** Negative if that is not a segment's name. */
     public static long positionOf(String name) {
+        return positionOf(name, SUFFIX);
+    }
+
+    static long positionOf(String name, String suffix) {
         String digits = name.substring(0, Math.min(name.length(), NAME_DIGITS));
-        boolean named = name.equals(digits + SUFFIX) && digits.chars().allMatch(HexFormat::isHexDigit);
+        boolean named = name.equals(digits + suffix) && digits.chars().allMatch(HexFormat::isHexDigit);
         return named ? HexFormat.fromHexDigitsToLong(digits) : -1;
     }
 
@@ -215,11 +222,20 @@ public final class Segments implements Shelf {
 
     @Override
     public boolean admits(long stride, UnsafeBuffer bytes) {
-        boolean isForged = strideHashes.contradicts(stride, bytes);
+        boolean isForged = strideHashes.contradicts(stride, bytes, 0);
         if (isForged) {
             condemn(geometry.segmentStart(stride), resets);
         }
         return !isForged;
+    }
+
+    @Override
+    public boolean withholds(long stride) {
+        return unproven.withholds(stride);
+    }
+
+    public Unproven unproven() {
+        return unproven;
     }
 
     public StrideHashes strideHashes() {
@@ -261,7 +277,7 @@ public final class Segments implements Shelf {
         long last = segment + geometry.segmentBytes() - geometry.strideBytes();
         if (resets == expectedResets && segment >= oldest && !(forged.contains(segment) && forged.contains(last))) {
             countForged();
-            if (segment < loadedEnd) {
+            if (segment < loaded.end()) {
                 forgedInMemoryEnd = Math.max(forgedInMemoryEnd, segment + geometry.segmentBytes());
             }
             counters.increment(Counter.DAMAGED_STRIDES);
@@ -271,6 +287,7 @@ public final class Segments implements Shelf {
                 forged.add(stride);
                 damaged.add(stride);
             }
+            strideHashes.forget(segment);
         }
     }
 
@@ -286,9 +303,23 @@ public final class Segments implements Shelf {
         counters.increment(Counter.FORGED_SEGMENTS);
     }
 
-    /** What memory has before that position came from this disk, and is no better than it. */
-    void setLoadedEnd(long position) {
-        loadedEnd = position;
+    /** A majority has another batch at that position, which the start loaded. The caller must stop the node. */
+    public void rejectAtNextStart(long history, long position) {
+        TailHash unmatchable = new TailHash();
+        unmatchable.end = position + Long.BYTES;
+        unmatchable.signedEnd = strideHashes.newMac().signEnd(unmatchable.end);
+        commitRecord.pinTailHash(history, unmatchable);
+        condemnInMemoryToo(geometry.segmentStart(position), resets);
+    }
+
+    /** What memory has of that came from this disk, and is no better than it. */
+    void setLoaded(LoadedLog log) {
+        loaded = log;
+        strideHashes.setFreshFrom(log.provenEnd() >= log.end() ? geometry.segmentStart(log.end()) : log.end());
+    }
+
+    public LoadedLog loaded() {
+        return loaded;
     }
 
     /** Memory may hold a condemned segment before this position, so it must give up all before it. */
@@ -327,6 +358,12 @@ public final class Segments implements Shelf {
             LOG.info("Repaired the archive at position {}", stride);
         }
         damaged.remove(stride);
+    }
+
+    /** Before a start overwrites the segment with the cold tier's copy, in which the last markers may differ from this disk's. */
+    public void forgetHashesOf(long segment) {
+        commitRecord.dropTailHash();
+        strideHashes.forget(segment);
     }
 
     /** Writes and syncs one stride, which the disk's writer must not be using. */
@@ -420,6 +457,8 @@ public final class Segments implements Shelf {
             dropEarlier();
             return;
         }
+        // It may come from a file that has lain aside while the node was stopped.
+        strideHashes.forget(segment);
         disk.rename(EARLIER, name(segment));
         disk.syncFolder();
         files.add(segment);
@@ -436,6 +475,7 @@ public final class Segments implements Shelf {
     public synchronized void reset(long segment, long tailStart) {
         commitRecord.clear();
         resets++;
+        strideHashes.forgetAll();
         while (!files.isEmpty() && files.first() < oldest) {
             disk.delete(name(files.pollFirst()));
         }
@@ -455,7 +495,7 @@ public final class Segments implements Shelf {
         }
         damaged.clear();
         forged.clear();
-        loadedEnd = 0;
+        setLoaded(LoadedLog.NONE);
         forgedInMemoryEnd = 0;
     }
 

@@ -42,6 +42,11 @@ public interface Shelf {
         return true;
     }
 
+    /** Whether the stride must not be served yet, as nothing shows so far that its segment is the one that was sealed. */
+    default boolean withholds(long stride) {
+        return false;
+    }
+
     /** The stride should have been here and intact, but was not. */
     void onDamage(long stride);
 

@@ -25,23 +25,39 @@ public final class StreamReader {
     private final Chain chain;
     private final ReadGate gate;
     private final LongSupplier commit;
+    private final boolean servesOthers;
 
     public StreamReader(TermBuffers terms, Shelf shelf, Geometry geometry) {
         this(terms, shelf, geometry, ReadGate.OPEN);
     }
 
+    /** For what goes to readers. It leaves out what the shelf {@linkplain Shelf#withholds withholds}. */
     public StreamReader(TermBuffers terms, Shelf shelf, Geometry geometry, ReadGate gate) {
-        this(terms, shelf, geometry, gate, terms::commit);
+        this(terms, shelf, geometry, gate, terms::commit, true);
     }
 
-    /** @param commit how far the log is committed, which a node that is recovering knows but does not publish */
+    /**
+     * For a node's care of its own disk, which needs unproven segments too.
+     *
+     * @param commit how far the log is committed, which a node that is recovering knows but does not publish
+     */
     public StreamReader(TermBuffers terms, Shelf shelf, Geometry geometry, ReadGate gate, LongSupplier commit) {
+        this(terms, shelf, geometry, gate, commit, false);
+    }
+
+    private StreamReader(TermBuffers terms, Shelf shelf, Geometry geometry, ReadGate gate, LongSupplier commit, boolean servesOthers) {
+        this.servesOthers = servesOthers;
         this.commit = commit;
         this.terms = terms;
         this.shelf = shelf;
         this.geometry = geometry;
         this.chain = new Chain(geometry);
         this.gate = gate;
+    }
+
+    /** A reader like this one, for bytes that will leave the node. */
+    public StreamReader provenOnly() {
+        return new StreamReader(terms, shelf, geometry, gate, commit, true);
     }
 
     public Geometry geometry() {
@@ -77,6 +93,9 @@ public final class StreamReader {
         }
         if (!knowsEpochsOf(stride)) {
             return stride < shelf.oldest() ? EXPIRED : UNREADABLE;
+        }
+        if (servesOthers && shelf.withholds(stride)) {
+            return shelf.isMissing(stride) ? MISSING : UNREADABLE;
         }
         int pieceBytes = gate.enter();
         if (pieceBytes == 0) {

@@ -1,93 +1,223 @@
 package io.kestrel.archive;
 
 import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import io.kestrel.log.StreamId;
+import java.io.UncheckedIOException;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A short keyed hash of each stride of the segments that this process has held against their seals. A seal covers a whole
- * segment, and these let one stride be checked by itself. They are only a cache, in memory. Any thread may use it.
+ * A keyed hash of each stride of this node's full segments. A seal covers a whole segment, and these let one stride be checked by
+ * itself. The key is not in the data folder, so whoever changes a segment can destroy its hashes, but cannot make new ones.
+ *
+ * <p>Hashes that are missing or damaged, or are of another key, history or stream, are simply unknown. They condemn nothing: their
+ * segment waits in {@link Unproven}. Any thread may use this, and may be blocked by the disk.
  */
 public final class StrideHashes {
-    /** A terabyte of segments of the usual size, in some 6 MB. */
-    private static final int MAX_SEGMENTS = 1 << 14;
+    /**
+     * Whose hashes they are.
+     *
+     * @param historyAt the ID of the history in which the byte at a position was written
+     */
+    public record Owner(Hash secret, LongUnaryOperator historyAt, LongSupplier streamId) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(StrideHashes.class);
+
+    /** A quarter of a terabyte of segments of the usual size, in under 3 MB. */
+    private static final int MAX_CACHED = 1 << 12;
+
+    /** What one thread needs for one call. */
+    private record Tools(StrideMac mac, UnsafeBuffer record) {}
 
     private final Geometry geometry;
-    /** The least recently used comes first. */
-    private final SequencedMap<Long, int[]> bySegment = new LinkedHashMap<>(16, 0.75f, true);
+    private final Memory memory;
+    private final HashFiles files;
+    private final LongSupplier oldest;
+    private final Deque<Tools> idleTools = new ConcurrentLinkedDeque<>();
+    /** The least recently used comes first. Its lock is never held during a call to the disk. */
+    private final SequencedMap<Long, SegmentHashes> cache = new LinkedHashMap<>(16, 0.75f, true);
 
-    private long key = 0x9E37_79B9_7F4A_7C15L;
-    private int version;
+    private Owner owner = new Owner(Hash.ORIGIN, _ -> 0, () -> StreamId.UNKNOWN);
+    private volatile int version;
+    private volatile long freshFrom;
 
-    StrideHashes(Geometry geometry) {
+    StrideHashes(Disk disk, Memory memory, Geometry geometry, LongSupplier oldest) {
         this.geometry = geometry;
+        this.memory = memory;
+        this.files = new HashFiles(disk, geometry);
+        this.oldest = oldest;
     }
 
-    /** Before any thread reads: a secret that is not in the data folder. */
-    public void setKey(long secret) {
-        key = secret;
+    /** Before anything is hashed. */
+    public void setOwner(Owner newOwner) {
+        owner = newOwner;
     }
 
-    /** Whether those are known not to be the bytes that were sealed there. */
-    boolean contradicts(long stride, DirectBuffer bytes) {
-        int[] hashes = get(geometry.segmentStart(stride));
-        return hashes != null && hashes[index(stride)] != hash(bytes);
-    }
-
-    /** Whether the segment's bytes have been seen to match its present seal. */
-    boolean has(long segment) {
+    public boolean has(long segment) {
         return get(segment) != null;
     }
 
-    /** Room for one segment's hashes. */
-    int[] newHashes() {
-        return new int[geometry.segmentBytes() / geometry.strideBytes()];
+    /** As {@link #has}, but it does not look on the disk. */
+    boolean isCached(long segment) {
+        return cached(segment) != null && has(segment);
     }
 
-    void note(int[] hashes, long stride, DirectBuffer bytes) {
-        hashes[index(stride)] = hash(bytes);
+    /** Whether this process has written the segment, and nothing has cast doubt on it since. It then needs no proof. */
+    boolean isFresh(long segment) {
+        return segment >= freshFrom;
     }
 
-    /** How often seals have been replaced. */
-    synchronized int version() {
+    void setFreshFrom(long position) {
+        freshFrom = position;
+    }
+
+    /** Whether the stride at that offset is known not to be the one that was committed. */
+    boolean contradicts(long stride, DirectBuffer buffer, int offset) {
+        SegmentHashes known = get(geometry.segmentStart(stride));
+        if (known == null) {
+            return false;
+        }
+        Tools tools = takeTools();
+        long hash = tools.mac.of(stride, buffer, offset, geometry.strideBytes());
+        idleTools.push(tools);
+        return hash != known.of(index(stride));
+    }
+
+    /** How often hashes have been given up. What was computed before the last time is not taken. */
+    public int version() {
         return version;
     }
 
-    /** Those hashes are of bytes that matched the segment's seal, as that was at the given {@link #version}. */
-    synchronized void put(long segment, int[] hashes, int versionOfSeal) {
-        if (version == versionOfSeal) {
-            bySegment.put(segment, hashes.clone());
+    /** Takes those for the hashes of the segment's true bytes, unless the {@link #version} has changed since the first was read. */
+    synchronized void put(long segment, long[] hashes, int versionAtStart) {
+        SegmentHashes known = new SegmentHashes(historyOf(segment), owner.streamId.getAsLong(), hashes);
+        if (version == versionAtStart && !known.isSameAs(cached(segment))) {
+            remember(segment, known, versionAtStart);
+            save(segment, known);
         }
-        if (bySegment.size() > MAX_SEGMENTS) {
-            bySegment.pollFirstEntry();
+    }
+
+    /** The segment or its seal has turned out wrong, so its hashes may be wrong too. */
+    synchronized void forget(long segment) {
+        freshFrom = Math.max(freshFrom, segment + geometry.segmentBytes());
+        save(segment, null);
+        synchronized (cache) {
+            version = version + 1;
+            cache.remove(segment);
         }
     }
 
-    /** The seals between those positions have been replaced or erased. */
-    synchronized void forget(long start, long end) {
-        version++;
-        bySegment.keySet().removeIf(segment -> segment >= start && segment < end);
-    }
-
-    private synchronized int[] get(long segment) {
-        return bySegment.get(segment);
-    }
-
-    private int index(long stride) {
-        return (int) (stride - geometry.segmentStart(stride)) / geometry.strideBytes();
-    }
-
-    /** Multiply and fold, as in wyhash. Unlike a CRC it is not linear, so no change is known to leave it alone whatever the key. */
-    private int hash(DirectBuffer bytes) {
-        long hash = fold(key, ~key);
-        for (int at = 0; at < geometry.strideBytes(); at += 2 * Long.BYTES) {
-            hash = fold(bytes.getLong(at) ^ key, bytes.getLong(at + Long.BYTES) ^ hash);
+    /** Before the log is set aside. The caller syncs the folder. */
+    synchronized void forgetAll() {
+        files.deleteBefore(Long.MAX_VALUE);
+        synchronized (cache) {
+            version = version + 1;
+            cache.clear();
         }
-        return Long.hashCode(hash);
     }
 
-    private static long fold(long first, long second) {
-        return (first * second) ^ Math.multiplyHigh(first, second);
+    void onListed(String name) {
+        files.onListed(name);
+    }
+
+    StrideMac newMac() {
+        return new StrideMac(owner.secret, geometry.strideBytes());
+    }
+
+    /** Room for one segment's hashes. */
+    long[] newHashes() {
+        return new long[strides()];
+    }
+
+    /** The place in {@link #newHashes} of the stride that holds that position. */
+    int index(long position) {
+        return (int) (position - geometry.segmentStart(position)) / geometry.strideBytes();
+    }
+
+    long historyAt(long position) {
+        return owner.historyAt.applyAsLong(position);
+    }
+
+    private SegmentHashes get(long segment) {
+        SegmentHashes known = cached(segment);
+        if (known == null) {
+            int versionAtStart = version;
+            known = load(segment);
+            remember(segment, known, versionAtStart);
+        }
+        boolean isOfThisLog = known != null
+                && known.history == historyOf(segment)
+                && !StreamId.differ(known.streamId, owner.streamId.getAsLong());
+        return isOfThisLog ? known : null;
+    }
+
+    private SegmentHashes cached(long segment) {
+        synchronized (cache) {
+            return cache.get(segment);
+        }
+    }
+
+    private void remember(long segment, SegmentHashes known, int versionAtStart) {
+        synchronized (cache) {
+            if (known != null && version == versionAtStart) {
+                cache.put(segment, known);
+            }
+            if (cache.size() > MAX_CACHED) {
+                cache.pollFirstEntry();
+            }
+        }
+    }
+
+    private SegmentHashes load(long segment) {
+        Tools tools = takeTools();
+        try {
+            return files.read(segment, tools.record)
+                    ? SegmentHashes.read(tools.record, segment + geometry.segmentBytes(), strides(), tools.mac)
+                    : null;
+        } catch (UncheckedIOException e) {
+            LOG.debug("The hashes of the segment at position {} cannot be read: {}", segment, e.getMessage());
+            return null;
+        } finally {
+            idleTools.push(tools);
+        }
+    }
+
+    /** Null erases the record. After a failure the next process only has to prove the segment again. */
+    private void save(long segment, SegmentHashes known) {
+        Tools tools = takeTools();
+        try {
+            tools.record.setMemory(0, files.recordBytes, (byte) 0);
+            if (known != null) {
+                known.write(tools.record, segment + geometry.segmentBytes(), tools.mac);
+                files.prepare(segment, oldest.getAsLong());
+            }
+            files.write(segment, tools.record);
+        } catch (UncheckedIOException e) {
+            LOG.debug("The hashes of the segment at position {} cannot be saved: {}", segment, e.getMessage());
+        } finally {
+            idleTools.push(tools);
+        }
+    }
+
+    private Tools takeTools() {
+        Tools idle = idleTools.poll();
+        return idle != null ? idle : new Tools(newMac(), memory.allocate(files.recordBytes));
+    }
+
+    private long historyOf(long segment) {
+        return historyAt(segment + geometry.segmentBytes() - 1);
+    }
+
+    private int strides() {
+        return geometry.segmentBytes() / geometry.strideBytes();
     }
 }

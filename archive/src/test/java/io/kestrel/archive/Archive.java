@@ -124,7 +124,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
     }
 
     void recordCommit() {
-        segments.commitRecord().advance(0, epoch, commit);
+        segments.commitRecord().advance(0, epoch, commit, new TailHash());
     }
 
     void sync() {

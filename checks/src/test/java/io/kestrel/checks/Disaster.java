@@ -68,7 +68,7 @@ final class Disaster {
     final Cluster cluster;
     final Program relay;
 
-    private final Key nodeKey;
+    private Key nodeKey;
     final Machine relayHost;
     private final Map<Long, String> byPosition = new HashMap<>();
     private final Map<Long, String> byNumber = new HashMap<>();
@@ -435,6 +435,12 @@ final class Disaster {
 
     void await(String what, BooleanSupplier condition) {
         assertThat(world.runUntil(condition, 20 * World.SECOND)).as(what).isTrue();
+    }
+
+    /** For the nodes and clients that start from now on. */
+    void replaceNodeKey() {
+        nodeKey = Key.found(cluster.id(), world.random());
+        relay.kill();
     }
 
     Key key(Grant grant) {

@@ -19,9 +19,6 @@ import org.junit.jupiter.api.Test;
 
 /** One node's segment is changed in a way that its checksums cannot show. */
 class ForgedSegmentTest extends LossScenario {
-    /** CRC32C's polynomial. Flipping its bits anywhere in a batch leaves the checksum as it was. */
-    private static final long POLYNOMIAL = 0x1_05EC_76F1L;
-
     /** Where a batch has its timestamp, and a frame its sequence number. */
     private static final int TIME = 24;
 
@@ -44,8 +41,7 @@ class ForgedSegmentTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("wrong-35")
-    void norIsItIfTheNodeWasStoppedMeanwhile() {
+    void messageThatWasChangedWhileItsNodeWasStoppedIsNotServed() {
         site(0).kill();
         forge();
         restartWithoutScrub();
@@ -54,8 +50,7 @@ class ForgedSegmentTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("wrong-35")
-    void norIsItIfItsSegmentHasNoSealYet() {
+    void messageThatWasChangedInTheUnfinishedSegmentIsNotServed() {
         position = writer.acknowledged.lastKey();
         cluster.world.runFor(World.SECOND);
         site(0).kill();
@@ -184,12 +179,7 @@ class ForgedSegmentTest extends LossScenario {
     }
 
     private void forge(int offset) {
-        String file = Segments.name(position - position % SEGMENT_BYTES);
-        for (int bit = 0; bit < Long.SIZE; bit++) {
-            if ((POLYNOMIAL >> bit & 1) != 0) {
-                site(0).drive.folder().flipBit(file, offset + bit / 8, bit % 8);
-            }
-        }
+        new FolderForger(site(0)).changeBytesAt((position & -SEGMENT_BYTES) + offset);
     }
 
     /** The scrub would get round so small an archive at once. */

@@ -110,6 +110,24 @@ class SealsIT {
     }
 
     @Test
+    void segmentsThatWereForgedWhileTheirNodeWasStoppedAreReplacedBeforeItServesThem() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "scrub_per_second=0")) {
+            long old = seal(cluster, 10);
+            long last = cluster.publish(2, "the last word\n");
+            List<Entry> stream = cluster.replay("--node=0");
+            cluster.kill(List.of(0));
+
+            Tampering.forgeAndUnseal(cluster.data(0), old);
+            Tampering.forgeAndUnseal(cluster.data(0), last);
+            cluster.start(0);
+            cluster.awaitHealthy();
+
+            assertThat(cluster.replay("--node=0").equals(stream)).as("the replay is unchanged").isTrue();
+            assertThat(cluster.metric(0, "kestrel_forged_segments_total")).isGreaterThanOrEqualTo(2);
+        }
+    }
+
+    @Test
     void forgeryInTheOldestSegmentIsFoundThoughItsSealWasRemoved() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3, "expire_by_size=true", SMALL_DISK)) {
             List<JsonNode> acks = publish(cluster, 1, 14);

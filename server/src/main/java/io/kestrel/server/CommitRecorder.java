@@ -1,5 +1,7 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.TailHash;
+import io.kestrel.archive.LogHasher;
 import io.kestrel.archive.CommitRecord;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.consensus.EpochTable;
@@ -11,7 +13,7 @@ import org.agrona.concurrent.NanoClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The thread that keeps the {@link CommitRecord} close behind the log. It has no other work, so that none can delay this. */
+/** The thread that keeps the {@link CommitRecord} close behind the log, with the hashes of what is committed. It has no other work, so that none can delay this. */
 final class CommitRecorder implements Worker {
     private static final Logger LOG = LoggerFactory.getLogger(CommitRecorder.class);
     private static final long GAP_NS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -25,10 +27,14 @@ final class CommitRecorder implements Worker {
     private final Network network;
     private final Storage storage;
     private final DiskWriter writer;
+    private final LogHasher hasher;
 
     private long startedNs = NOT_WRITING;
     private long lastWriteNs;
     private long dueNs = Long.MIN_VALUE;
+    /** The log is hashed at every look, before it leaves memory, but on a slow or failing disk the record waits until this time. */
+    private long writeDueNs = Long.MIN_VALUE;
+
     private boolean isFailing;
 
     CommitRecorder(NanoClock clock, Network network, Storage storage, DiskWriter writer) {
@@ -36,6 +42,7 @@ final class CommitRecorder implements Worker {
         this.network = network;
         this.storage = storage;
         this.writer = writer;
+        this.hasher = new LogHasher(storage.segments, storage.terms);
     }
 
     @Override
@@ -50,7 +57,8 @@ final class CommitRecorder implements Worker {
             // The quicker of two, so that one stall does not hold the record back.
             long writeNs = Math.min(lastWriteNs, nowNs - startedNs);
             lastWriteNs = nowNs - startedNs;
-            dueNs = nowNs + Math.clamp(GAP_PER_WRITE_TIME * writeNs, GAP_NS, RETRY_NS);
+            dueNs = nowNs + GAP_NS;
+            writeDueNs = nowNs + Math.clamp(GAP_PER_WRITE_TIME * writeNs, GAP_NS, RETRY_NS);
             startedNs = NOT_WRITING;
         }
         if (nowNs < dueNs) {
@@ -58,7 +66,7 @@ final class CommitRecorder implements Worker {
         }
         dueNs = nowNs + GAP_NS;
         try {
-            if (advance()) {
+            if (advance(nowNs >= writeDueNs)) {
                 isFailing = false;
                 startedNs = nowNs;
                 return 1;
@@ -71,7 +79,7 @@ final class CommitRecorder implements Worker {
                         e.getMessage());
             }
             isFailing = true;
-            dueNs = nowNs + RETRY_NS;
+            writeDueNs = nowNs + RETRY_NS;
         }
         return 0;
     }
@@ -96,15 +104,16 @@ final class CommitRecorder implements Worker {
      * The order of the reads matters. The known commit is cleared before a history changes or the log is set aside, and it
      * passes a truncation's point only after the writer has carried that out.
      */
-    private boolean advance() {
+    private boolean advance(boolean mayWrite) {
         CommitRecord record = storage.segments.commitRecord();
         synchronized (record) {
             long history = storage.history().id();
             long commit = storage.knownCommit();
             long position = Math.min(commit, writer.durable());
             EpochTable epochs = storage.ledger.epochs().table();
-            return position > Math.max(epochs.start(), storage.segments.oldest())
-                    && record.advance(history, epochs.at(position - 1), position);
+            TailHash tail = hasher.advance(history, position);
+            return mayWrite && position > Math.max(epochs.start(), storage.segments.oldest())
+                    && record.advance(history, epochs.at(position - 1), position, tail);
         }
     }
 }

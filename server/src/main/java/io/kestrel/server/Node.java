@@ -260,6 +260,9 @@ public final class Node implements AutoCloseable {
         workers.add(new TailCopier(tail, tailNetwork));
         workers.add(new CommitRecorder(host.clock(), resources.network(), storage, writer));
         Collections.addAll(workers, feeds);
+        SegmentProver prover = new SegmentProver(node, resources.network(), storage, keeping.sealer);
+        resources.add(prover::close);
+        workers.add(prover);
     }
 
     private Retention addHousekeeping(
@@ -345,7 +348,7 @@ public final class Node implements AutoCloseable {
         Replicator[] replicators = IntStream.range(0, node.members().size())
                 .filter(peer -> peer != node.id())
                 .mapToObj(peer ->
-                        new Replicator(node, peer, storage.terms, storage.history(), challenges, resources.network()))
+                        new Replicator(node, peer, storage, challenges, resources.network()))
                 .toArray(Replicator[]::new);
         Collections.addAll(workers, replicators);
         return replicators;

@@ -297,6 +297,10 @@ final class Replica {
         return storage.hasJoined();
     }
 
+    boolean mayPublish() {
+        return standing && !storage.isWithheld();
+    }
+
     void onJoined() {
         storage.onJoined();
     }
@@ -313,7 +317,7 @@ final class Replica {
         storage.setKnownCommit(commit());
 
         // A fresh copy knows of no revocation until it has its first checkpoint.
-        long end = standing && ledger.epochs().last() != 0 ? dater.date() : 0;
+        long end = mayPublish() && ledger.epochs().last() != 0 ? dater.date() : 0;
         if (end > published) {
             if (published == 0) {
                 terms.setStreamId(ledger.streamId());

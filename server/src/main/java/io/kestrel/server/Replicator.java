@@ -35,6 +35,7 @@ final class Replicator implements Worker, Outflow.Source {
     private final Context node;
     private final int follower;
     private final long address;
+    private final Storage storage;
     private final TermBuffers terms;
     private final Network network;
     private final Socket socket;
@@ -67,15 +68,16 @@ final class Replicator implements Worker, Outflow.Source {
     private long sentNs;
     private long heardNs;
 
-    Replicator(Context node, int follower, TermBuffers terms, History history, Challenges challenges, Network network) {
+    Replicator(Context node, int follower, Storage storage, Challenges challenges, Network network) {
         this.node = node;
         this.follower = follower;
         this.address = node.cluster().peerAddress(follower);
-        this.terms = terms;
+        this.storage = storage;
+        this.terms = storage.terms;
         this.network = network;
         this.socket = node.open(network, node.cluster().replicatorAddress(node.id(), follower));
         this.wire = new Wire(node.settings().datagramBytes());
-        this.history = history;
+        this.history = storage.history();
         this.seal = Peers.seal(node, history);
         this.challenges = challenges;
         this.number = node.host().random().nextLong();
@@ -195,7 +197,7 @@ final class Replicator implements Worker, Outflow.Source {
             flow = 0;
         }
         echoNs = Math.max(echoNs, want.echoNs());
-        if (want.flow() > flow) {
+        if (want.flow() > flow && !storage.isWithheldFrom(want.received())) {
             flow = want.flow();
             outflow.restartAt(want.received());
             wire.begin(replicate);

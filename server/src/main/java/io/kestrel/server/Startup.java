@@ -53,6 +53,7 @@ final class Startup implements Recovery.Listener {
 
     /** Throws if the verdict refuses the start. Otherwise {@link #finish} must follow. */
     void begin() {
+        storage.setHistory(identity.found() != null ? identity.found().history() : History.ORIGINAL);
         Recovery recovery = recover();
         Anchor found = new Anchor(segments.smallFiles().disk());
         List<Slots<?>> boundFiles =
@@ -152,8 +153,7 @@ final class Startup implements Recovery.Listener {
 
     private void judge(Recovery recovery, boolean isCopy) {
         HardState found = identity.found();
-        History history = found != null ? found.history() : History.ORIGINAL;
-        storage.setHistory(history);
+        History history = storage.history();
         standing = Standing.decide(new Standing.Evidence(
                 node.id(),
                 found,

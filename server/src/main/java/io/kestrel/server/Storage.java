@@ -1,5 +1,7 @@
 package io.kestrel.server;
 
+import io.kestrel.archive.StrideHashes;
+import io.kestrel.archive.Hash;
 import io.kestrel.archive.Cut;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.ReadGate;
@@ -60,6 +62,7 @@ final class Storage implements AutoCloseable {
 
     private volatile long sealsErasedFrom;
     private volatile boolean hasJoined;
+    private volatile long servableEnd = Long.MAX_VALUE;
     private volatile History history = History.ORIGINAL;
 
     /** The store, which may be null, is touched only to accept a loss. */
@@ -83,8 +86,8 @@ final class Storage implements AutoCloseable {
         this.stream = new SharedStream(memory, node.settings(), node.cluster().feedAddress(node.id()));
         this.terms = stream.terms;
         this.scheduler = new DiskScheduler(node.host().clock(), node.settings(), terms::commit, node.counters());
-        segments.strideHashes()
-                .setKey(node.key().root().derive("strides", node.id()).firstWord());
+        Hash secret = Hash.parse(node.key().root().derive("strides").toHex());
+        segments.strideHashes().setOwner(new StrideHashes.Owner(secret, at -> history.idAt(at), ledger::streamId));
         segments.checkEpochsWith(new EpochIndex(ledger.epochs(), segments, terms, this::knownCommit, memory));
         this.startup = new Startup(node, this);
         try {
@@ -173,6 +176,20 @@ final class Storage implements AutoCloseable {
         }
     }
 
+    /** For any thread: whether the commit has passed bytes that must not leave the node before the {@link TailCheck} is done with them. */
+    boolean isWithheld() {
+        return knownCommit() > servableEnd;
+    }
+
+    /** For any thread: whether a follower that has the log up to that position would be sent such bytes. */
+    boolean isWithheldFrom(long position) {
+        return isWithheld() && position < segments.loaded().end();
+    }
+
+    void setServableEnd(long position) {
+        servableEnd = position;
+    }
+
     /** For the node's care of its own disk, which must not wait for standing: it may need room to gain that. */
     StreamReader ownReader(ReadGate gate) {
         return new StreamReader(terms, segments, node.geometry(), gate, this::knownCommit);
@@ -180,7 +197,7 @@ final class Storage implements AutoCloseable {
 
     /** For a thread whose work frees room, and which may sleep until the disk is its to read. */
     StreamReader reclaimReader(Network network) {
-        return ownReader(scheduler.blockingGate(ReadClass.RECLAIM, network));
+        return ownReader(scheduler.blockingGate(ReadClass.RECLAIM, network)).provenOnly();
     }
 
     /** For the disk's writer, before it saves a history in which the log may hold other bytes from that position on. */

@@ -152,6 +152,7 @@ public final class ColdImport {
         }
         UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
         for (long segment = start; segment < end; segment += bytes(1)) {
+            segments.forgetHashesOf(segment);
             for (long at = segment; at < segment + bytes(1); at += stride.capacity()) {
                 read(at, stride);
                 segments.overwrite(at, stride);

@@ -15,6 +15,8 @@ public final class Tiers implements Shelf {
     private final ColdReader cold;
     private final Counters counters;
     private long missing = -1;
+    /** Whether the last read was from the local disk. */
+    private boolean wasLocal;
 
     public Tiers(Shelf local, Expiry expiry, ColdTier tier, ColdReader cold, Counters counters) {
         this.local = local;
@@ -32,7 +34,8 @@ public final class Tiers implements Shelf {
     @Override
     public boolean read(long stride, UnsafeBuffer into, int pieceBytes) {
         missing = -1;
-        if (stride >= local.oldest()) {
+        wasLocal = stride >= local.oldest();
+        if (wasLocal) {
             return local.read(stride, into, pieceBytes);
         }
         try {
@@ -50,6 +53,16 @@ public final class Tiers implements Shelf {
             tier.onFailure(e.getMessage());
         }
         return false;
+    }
+
+    @Override
+    public boolean admits(long stride, UnsafeBuffer bytes) {
+        return !wasLocal || local.admits(stride, bytes);
+    }
+
+    @Override
+    public boolean withholds(long stride) {
+        return stride >= local.oldest() && local.withholds(stride);
     }
 
     @Override

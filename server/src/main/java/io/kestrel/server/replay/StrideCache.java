@@ -49,6 +49,7 @@ public final class StrideCache implements AutoCloseable {
         private Ticket reader;
         private boolean isAwaited;
         private boolean wasUsed;
+        private boolean wasReadAhead;
         private long touchedNs;
         private long sliceEndsNs;
         private long firstUsedNs;
@@ -100,6 +101,11 @@ public final class StrideCache implements AutoCloseable {
             }
             askedNs = nowNs;
             Slot slot = partition.find(stride);
+            if (slot != null && slot.wasReadAhead && slot.request.isDone() && slot.hasFailed()) {
+                // Its segment may have been proven or repaired since, and each failure costs the reader a time slice.
+                slot.stride = NONE;
+                slot = null;
+            }
             last = slot;
             lastPartition = partition;
             if (slot == null) {
@@ -207,7 +213,7 @@ public final class StrideCache implements AutoCloseable {
     public void serve(long nowNs) {
         for (Partition partition : partitions) {
             for (Ticket first; (first = partition.queue.peek()) != null; first.leaveQueue()) {
-                if (partition.find(first.wanted) == null && !partition.load(first.wanted, first, nowNs)) {
+                if (partition.find(first.wanted) == null && !partition.load(first.wanted, first, false, nowNs)) {
                     break;
                 }
             }
@@ -252,14 +258,14 @@ public final class StrideCache implements AutoCloseable {
                 long stride = from + (long) ahead * geometry.strideBytes();
                 if (stride >= terms.floor()
                         || !queue.isEmpty()
-                        || (find(stride) == null && !load(stride, reader, nowNs))) {
+                        || (find(stride) == null && !load(stride, reader, true, nowNs))) {
                     return;
                 }
             }
         }
 
         /** Returns false if no slot is free. The cache grows rather than evict what another reader may be about to use. */
-        boolean load(long stride, Ticket reader, long nowNs) {
+        boolean load(long stride, Ticket reader, boolean isReadAhead, long nowNs) {
             Slot slot = null;
             for (int i = 0; i < slots.size(); i++) {
                 Slot other = slots.get(i);
@@ -284,6 +290,7 @@ public final class StrideCache implements AutoCloseable {
             slot.reader = reader;
             slot.isAwaited = !queue.isEmpty();
             slot.wasUsed = false;
+            slot.wasReadAhead = isReadAhead;
             slot.touchedNs = nowNs;
             slot.sliceEndsNs = NONE;
             slot.request =
