@@ -31,6 +31,7 @@ tests:
       - {series: 'kestrel_leader{cluster="c", instance="cut"}', values: -1+0x5}
       - {series: 'kestrel_leader{cluster="c", instance="voting"}', values: 0+0x4 -1}
       - {series: 'kestrel_forged_segments_total{cluster="c", instance="forged"}', values: 0 0 1 1 1 1}
+      - {series: 'kestrel_failed_opens_total{cluster="c", instance="shut"}', values: 0 0 1 1 1 1}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -38,6 +39,7 @@ tests:
           - {labels: '{alertname="KestrelAwaitingColdTier", instance="leader"}', value: 1}
           - {labels: '{alertname="KestrelNodeCutOff", instance="cut"}', value: 1}
           - {labels: '{alertname="KestrelSegmentForged", instance="forged"}', value: 1}
+          - {labels: '{alertname="KestrelFileCannotBeOpened", instance="shut"}', value: 1}
 
   - name: what a node counts before its first scrape raises an alert, and an old count does not
     interval: 1m

@@ -152,6 +152,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damage on its disk. It repairs that from its peers, but check the disk."
 
+      - alert: KestrelFileCannotBeOpened
+        expr: |
+          increase(kestrel_failed_opens_total[1h]) > 0
+            or (kestrel_failed_opens_total > 0 unless kestrel_failed_opens_total offset 1h)
+            or (kestrel_failed_opens_total > 0 and kestrel_uptime_seconds < 3600)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot open a segment, which its log names. Check that file's owner and the disk."
+
       - alert: KestrelSegmentForged
         expr: |
           increase(kestrel_forged_segments_total[1h]) > 0

@@ -19,14 +19,14 @@ plain use. With `replay_per_second` at 16 MiB, the wait was 4 s; readers took th
 - The unfinished segment has no seal to be held against. Once it is full, the node's own seal differs from the majority's, and that now condemns it at once.
 - Memory gives up a condemned segment that the start had loaded, and repairs of it come from a peer.
 
-**Still open.**
+**Left open at that time,** and since closed by [keyed hashes on the disk](../keyed-hashes-on-disk.md).
 
 - A change to an older segment while the node is stopped is served until the scrub comes. Hashes that are kept on the disk would close that without a wait, at the price of a new file; that has not been tried.
 - A change to the unfinished segment is served until that is full, which on a quiet stream may be days. Comparing it with a peer's was considered, and not built. One peer cannot say which copy is right, so readers would wait for two more after every start; and the
   only remedy is to cut acknowledged messages off the log on their word.
 - Whoever can rewrite a segment can rewrite its seal and hashes too, and so make the node lie. No check on that node can rule that out; readers would have to compare two nodes.
 
-**Test.** `ForgedSegmentTest`; its tests of an older segment and of the unfinished one are expected to fail. `SealsIT` now forges a second time before it reseals, as `verify`'s own read has the first forgery replaced.
+**Test.** `ForgedSegmentTest`; its tests of an older segment and of the unfinished one were expected to fail. `SealsIT` now forges a second time before it reseals, as `verify`'s own read has the first forgery replaced.
 For a while it also verified only from that segment on, because of [wrong-81](wrong-81-verify-named-a-later-position.md).
 
 **Cost.** Up to 6 MB of heap. The short hash took 0.24 ms a MiB on a crowded host, in the sealer and in each read from the disk; that is 6% of a core at peak.
