@@ -166,8 +166,10 @@ public final class Recovery {
         CommitRecord record = segments.commitRecord();
         long statedCommit = record.position(history) > end ? record.position(history) : 0;
         boolean isFirstCopy = broken >= segments.givenUpBefore();
-        boolean isDamage =
-                statedCommit > 0 || forged.contains(broken) || record.epoch(history) > lastEpoch || (isFirstCopy && catalog.read(broken) != null);
+        boolean isDamage = statedCommit > 0
+                || forged.contains(broken)
+                || record.epoch(history) > lastEpoch
+                || (isFirstCopy && catalog.read(broken) != null);
         boolean hasRemains = false;
         Long segment = segments.atOrBefore(Long.MAX_VALUE);
         while (segment != null && segment >= broken) {
@@ -245,7 +247,9 @@ public final class Recovery {
             }
         }
         if (check.isForged(segment, scout.position())) {
-            LOG.warn("The segment at position {} has been changed since this node wrote it, so the log ends there", segment);
+            LOG.warn(
+                    "The segment at position {} has been changed since this node wrote it, so the log ends there",
+                    segment);
             return reject(segment);
         }
         Ring ring = terms.ring();

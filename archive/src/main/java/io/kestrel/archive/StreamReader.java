@@ -45,7 +45,13 @@ public final class StreamReader {
         this(terms, shelf, geometry, gate, commit, false);
     }
 
-    private StreamReader(TermBuffers terms, Shelf shelf, Geometry geometry, ReadGate gate, LongSupplier commit, boolean servesOthers) {
+    private StreamReader(
+            TermBuffers terms,
+            Shelf shelf,
+            Geometry geometry,
+            ReadGate gate,
+            LongSupplier commit,
+            boolean servesOthers) {
         this.servesOthers = servesOthers;
         this.commit = commit;
         this.terms = terms;

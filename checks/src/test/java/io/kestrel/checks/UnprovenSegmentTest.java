@@ -29,7 +29,8 @@ class UnprovenSegmentTest extends LossScenario {
 
     @ParameterizedTest
     @CsvSource({"true, false", "false, true", "true, true"})
-    void forgedSegmentIsReplacedUnservedThoughItsSealIsRewrittenOrItsHashesAreRemoved(boolean reseals, boolean removesHashes) {
+    void forgedSegmentIsReplacedUnservedThoughItsSealIsRewrittenOrItsHashesAreRemoved(
+            boolean reseals, boolean removesHashes) {
         site(0).kill();
         FolderForger forger = new FolderForger(site(0)).changeMessage(old);
         if (reseals) {

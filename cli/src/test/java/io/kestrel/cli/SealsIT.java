@@ -122,7 +122,9 @@ class SealsIT {
             cluster.start(0);
             cluster.awaitHealthy();
 
-            assertThat(cluster.replay("--node=0").equals(stream)).as("the replay is unchanged").isTrue();
+            assertThat(cluster.replay("--node=0").equals(stream))
+                    .as("the replay is unchanged")
+                    .isTrue();
             assertThat(cluster.metric(0, "kestrel_forged_segments_total")).isGreaterThanOrEqualTo(2);
         }
     }

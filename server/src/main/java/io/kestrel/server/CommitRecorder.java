@@ -1,9 +1,9 @@
 package io.kestrel.server;
 
-import io.kestrel.archive.TailHash;
-import io.kestrel.archive.LogHasher;
 import io.kestrel.archive.CommitRecord;
 import io.kestrel.archive.DiskWriter;
+import io.kestrel.archive.LogHasher;
+import io.kestrel.archive.TailHash;
 import io.kestrel.consensus.EpochTable;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
@@ -112,7 +112,8 @@ final class CommitRecorder implements Worker {
             long position = Math.min(commit, writer.durable());
             EpochTable epochs = storage.ledger.epochs().table();
             TailHash tail = hasher.advance(history, position);
-            return mayWrite && position > Math.max(epochs.start(), storage.segments.oldest())
+            return mayWrite
+                    && position > Math.max(epochs.start(), storage.segments.oldest())
                     && record.advance(history, epochs.at(position - 1), position, tail);
         }
     }

@@ -1,16 +1,16 @@
 package io.kestrel.server;
 
-import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import io.kestrel.archive.HashedSegment;
 import io.kestrel.archive.Imprint;
 import io.kestrel.archive.Sealer;
 import io.kestrel.transport.Network;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,9 +101,10 @@ final class DigestVote {
         int nodes = node.cluster().size();
         boolean isAwaited = hasReader.test(segment);
         int ayes = tally.ayes.cardinality();
-        boolean isClosed = IntStream.range(0, nodes).allMatch(id -> tally.answered.get(id) || unanswered[id] > QUESTIONS);
+        boolean isClosed =
+                IntStream.range(0, nodes).allMatch(id -> tally.answered.get(id) || unanswered[id] > QUESTIONS);
         boolean isDisputed = !tally.noes.isEmpty() && tally.noes.cardinality() >= ayes;
-        boolean isCarried = ayes > nodes / 2 || (isClosed && isAwaited && !isDisputed);
+        boolean isCarried = ayes >= node.members().majoritySize() || (isClosed && isAwaited && !isDisputed);
         if (isCarried) {
             storage.segments.unproven().accept(tally.subject);
         } else if (isClosed && isAwaited && !tally.wasReported) {
@@ -134,7 +135,9 @@ final class DigestVote {
     /** A peer whose seals have not got that far has not answered, as it may have one in a moment. */
     private void onAccount(Account heard) {
         Imprint seal = heard.imprint();
-        if (seal == null || seal.segment() < heard.asked() || heard.history() != storage.history().id()) {
+        if (seal == null
+                || seal.segment() < heard.asked()
+                || heard.history() != storage.history().id()) {
             return;
         }
         unanswered[heard.node()] = 0;

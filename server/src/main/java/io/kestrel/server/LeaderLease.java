@@ -23,7 +23,7 @@ final class LeaderLease {
     void renew(long newConfirmedNs, long nowNs) {
         confirmedNs = newConfirmedNs;
         currentForNs = Math.max(nowNs, confirmedNs + SharedStream.leaseNs(node.settings())) - nowNs;
-        if (currentForNs > 0 && replica.mayPublish()) {
+        if (currentForNs > 0 && replica.mayServe()) {
             replica.terms.markConfirmed(replica.terms.commit() >= replica.commit() ? confirmedNs : Long.MIN_VALUE);
             replica.terms.markCurrentUntil(nowNs + currentForNs);
         }

@@ -347,8 +347,7 @@ public final class Node implements AutoCloseable {
     private Replicator[] addReplicators(Context node, Storage storage, Challenges challenges) {
         Replicator[] replicators = IntStream.range(0, node.members().size())
                 .filter(peer -> peer != node.id())
-                .mapToObj(peer ->
-                        new Replicator(node, peer, storage, challenges, resources.network()))
+                .mapToObj(peer -> new Replicator(node, peer, storage, challenges, resources.network()))
                 .toArray(Replicator[]::new);
         Collections.addAll(workers, replicators);
         return replicators;

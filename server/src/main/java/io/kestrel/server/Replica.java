@@ -297,7 +297,7 @@ final class Replica {
         return storage.hasJoined();
     }
 
-    boolean mayPublish() {
+    boolean mayServe() {
         return standing && !storage.isWithheld();
     }
 
@@ -317,7 +317,7 @@ final class Replica {
         storage.setKnownCommit(commit());
 
         // A fresh copy knows of no revocation until it has its first checkpoint.
-        long end = mayPublish() && ledger.epochs().last() != 0 ? dater.date() : 0;
+        long end = mayServe() && ledger.epochs().last() != 0 ? dater.date() : 0;
         if (end > published) {
             if (published == 0) {
                 terms.setStreamId(ledger.streamId());

@@ -1,14 +1,14 @@
 package io.kestrel.server;
 
-import io.kestrel.archive.StrideHashes;
-import io.kestrel.archive.Hash;
 import io.kestrel.archive.Cut;
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.Hash;
 import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.Slots;
 import io.kestrel.archive.SmallFiles;
 import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.StrideHashes;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Settings;

@@ -70,7 +70,8 @@ final class TailCheck implements AutoCloseable {
 
     /** A log that has been set aside, or has entered another history, is no longer the one that was loaded. */
     boolean isOver() {
-        return position >= end || peer == node.id()
+        return position >= end
+                || peer == node.id()
                 || position < reader.oldest()
                 || segments.resets() != resets
                 || storage.history().id() != history;
@@ -133,7 +134,8 @@ final class TailCheck implements AutoCloseable {
             int offset = (int) (position - stride);
             int bytes = (int) Math.min(batch.wrap(ours, offset).length(), limit - position);
             if (!new UnsafeBuffer(ours, offset, bytes).equals(new UnsafeBuffer(theirs.buffer(), offset, bytes))) {
-                onDifference(batch.crc() == new Batch().wrap(theirs.buffer(), offset).crc(), nowNs);
+                onDifference(
+                        batch.crc() == new Batch().wrap(theirs.buffer(), offset).crc(), nowNs);
                 return;
             }
             position += bytes;
@@ -147,13 +149,17 @@ final class TailCheck implements AutoCloseable {
     /** Unless the checksums show both logs to be of one stream, the peers may be old copies that have gone on by themselves. */
     private void onDifference(boolean hasSameChecksum, long nowNs) {
         if (!differing.get(peer)) {
-            LOG.warn("Node {} has other bytes at position {}; start every node, and run `kestrel verify`", peer, position);
+            LOG.warn(
+                    "Node {} has other bytes at position {}; start every node, and run `kestrel verify`",
+                    peer,
+                    position);
             differing.set(peer);
         }
-        if (differing.cardinality() > node.cluster().size() / 2 && (hasSameChecksum || storage.hasJoined())) {
+        if (differing.cardinality() >= node.members().majoritySize() && (hasSameChecksum || storage.hasJoined())) {
             segments.rejectAtNextStart(history, position);
-            throw new KestrelException("The batch at position " + position + " was changed on this node's disk, as a"
-                    + " majority has another; find out who can write there, and start the node again to copy it from them.");
+            throw new KestrelException(
+                    "The batch at position " + position + " was changed on this node's disk, as a"
+                            + " majority has another; find out who can write there, and start the node again to copy it from them.");
         }
         tryNextPeer(nowNs);
     }
