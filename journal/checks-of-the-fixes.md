@@ -48,7 +48,7 @@ Independent checks found 63 bugs in 9013643, about 20 more while those were bein
 The model has five new rules for standing, and fails without each. It now has the wait for the cold tier's comparison too, but not `--trust-disk`. `--accept-loss` has a model of its own, without a cold tier or old copies.
 
 Several simulated tests of throughput and latency pass on their own seed but not on every other, as they did at 9013643. Most were given margin by changes to flow control. What is left, on other seeds:
-`CrowdedFollowerTest` fails 2 times in 32, `SlowStoreScenarioTest` 1 in 56 and `IdleLinkTest` 1 in 100; at 20dc3a8, `FullLinkTest` about one case in 16, `CrowdTest` up to 3 in 50, and `BusyDiskScenarioTest` 1 in 30. Any change that moves the random draws may meet them. `IdleLinkTest.orEvenTwoInFive` did fail at 0ec59b3b, which is hang-4. It passes again only because later changes moved the draws.
+`CrowdedFollowerTest` fails 2 times in 32, `SlowStoreScenarioTest` 1 in 56 and `IdleLinkTest` 1 in 100; at 20dc3a8, `FullLinkTest` about one case in 16, `CrowdTest` up to 3 in 50, and `BusyDiskScenarioTest` 1 in 30. Any change that moves the random draws may meet them. `IdleLinkTest.subscribersKeepUpThoughTwoDatagramsInFiveAreLost` did fail at 0ec59b3b, which is hang-4. It passes again only because later changes moved the draws.
 
 ## Speed
 

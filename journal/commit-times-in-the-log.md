@@ -22,7 +22,7 @@ These three tests, and a fourth for [the deadlock](bugs/hang-141-a-fresh-copy-st
 
 | option | for | against |
 |---|---|---|
-| A reading in every batch, and age counted from the append | It deletes `CommitTimes`, its cache, `CommitAges`, `InheritedAge` and all waiting | It changes the promise. After any slow commit, every subscriber that has read all there is would be told that it fell behind. `norDoesALeaderThatKnowsThatItDidNotCommit` and the simulator's rule against false alarms both forbid that. Every batch grows by 8 bytes |
+| A reading in every batch, and age counted from the append | It deletes `CommitTimes`, its cache, `CommitAges`, `InheritedAge` and all waiting | It changes the promise. After any slow commit, every subscriber that has read all there is would be told that it fell behind. `leaderThatKnowsThatItDidNotCommitGivesNoNeedlessNotice` and the simulator's rule against false alarms both forbid that. Every batch grows by 8 bytes |
 | Keep everything, and put the log's clock in the timestamps' place | The smallest change; it mends wrong-126 | One date for the whole log leaves wrong-123, and the other patches stay |
 | A follower dates what it missed from the append | No waiting | Too old by the commit's latency: in 963057360 the message was 203 ms from its append and 198 from its commit, against a limit of 200 |
 | **Age from the commit, written in the log** | Whoever has the bytes has their ages, after any restart, pause or catch-up | `CommitTimes` stays, as the way to tell readers |

@@ -53,7 +53,7 @@ probes also add to the load of a leader that is merely late.
 **Problem.** 10% loss at 1M a second still collapsed, with a simulated p99 of 1.3 s. Chance put too many rounds over the usual loss and a sixteenth.
 
 **Decision.** A window that overflows a queue by under a half stops doing so once it has been cut by a third. If the loss is still there then, or at the least window, the cuts are undone, and that loss and two
-standard deviations are tolerated for 256 rounds (`PathLoss`). The test is `LossyLinkTest.oneInTenIsLostAndAMillionASecondAreStillHeld`.
+standard deviations are tolerated for 256 rounds (`PathLoss`). The test is `LossyLinkTest.oneDatagramInTenIsLostAndAMillionASecondAreStillHeld`.
 
 | rule | p99 in ms, on six to eight seeds | bytes that overflow a full link for 100 delivered, at queues of 2, 6 and 20 ms |
 |---|--:|---|

@@ -7,6 +7,6 @@ rate went on growing between the two rounds that a cut takes.
 
 **Fix.** In the round after that reader has shown a queue, the least delay of any reader counts.
 
-**Test.** `CrowdTest.theirReplaysNeverFillTheQueueThatAcknowledgmentsWaitIn`, unchanged. On the same seeds the queue still overflows on 3, by some 10 datagrams where it was about 80.
+**Test.** `CrowdTest.replaysOfACrowdNeverFillTheQueueThatAcknowledgmentsWaitIn`, unchanged. On the same seeds the queue still overflows on 3, by some 10 datagrams where it was about 80.
 
 **Cost.** None known.

@@ -10,6 +10,6 @@
 
 **Tried and left out.** Renames that set the log aside still stop the node. When they waited too, the files that had not yet been moved lay before the log's start, and the repeated step deleted them as expired. A start finishes that work safely.
 
-**Tests.** `CopyOnWriteTest.recyclingWaitsForRoomToRename`, `nodesThatAreRebootedMeanwhileWaitToo` and `nodeThatHasNoRoomToSetItsLogAsideKeepsEveryFile`.
+**Tests.** `CopyOnWriteTest.recyclingWaitsForRoomToRename`, `nodesThatAreRebootedOnFullDisksWaitForRoom` and `nodeThatHasNoRoomToSetItsLogAsideKeepsEveryFile`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** While there are no inodes, the last expired file is neither recycled nor deleted if the seal of the log's first segment has no file yet.
 
-**Test.** `InodesTest.andOneWhoseSealingTrailsItsLog`.
+**Test.** `InodesTest.clusterGoesOnThoughItsSealingTrailsItsLog`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Still open.** That file has only the last block, of 32 seals. A seal that is lost on every node is not computed again, though its segment is there and the next seal could confirm it; that has not been tried.
 
-**Tests.** `PassingReadErrorTest.uploadsGoOnThough...`; `soTheyDoIfTheSealsOfAnEarlierBlock...` is expected to fail.
+**Tests.** `PassingReadErrorTest.uploadsGoOnThough...`; `uploadsGoOnThoughEveryNodeHasLostTheSealsOfAnEarlierBlock` is expected to fail.
 
 **Cost.** None.

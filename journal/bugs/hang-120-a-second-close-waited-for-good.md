@@ -8,6 +8,6 @@
 
 **Fix.** It waits for 5 s at most.
 
-**Test.** `KestrelTest.butItDoesNotWaitForGoodOnACallbackThatWaitsForIt`.
+**Test.** `KestrelTest.secondCloseDoesNotWaitForGoodOnACallbackThatWaitsForIt`.
 
 **Cost.** If a close's callbacks take longer than that, a second call returns before all outcomes are reported. The first call still waits for a callback that is running on the client's own thread, so callbacks must not block.

@@ -9,6 +9,6 @@
 **Still open.** The files could be released by the setting and the clock that are in doubt. But if the store has lost those objects, the files are the last copy, and a mistake in either would then delete it.
 The node catches up when the wait ends, and its warning now names the files.
 
-**Tests.** In `RetentionGraceTest`: `nodeWhoseOldFilesLeaveItNoRoomNamesThem`, and `andCatchesUpWithNoOperator`, which is expected to fail.
+**Tests.** In `RetentionGraceTest`: `nodeWhoseOldFilesLeaveItNoRoomNamesThem`, and `nodeWhoseOldFilesLeaveItNoRoomCatchesUpWithNoOperator`, which is expected to fail.
 
 **Cost.** None.

@@ -8,9 +8,9 @@
 
 **Fix.** A source that supplies nothing has no say about a position that is on record as expired. A reader from the start then looks again, and any other is told that it has expired.
 
-**Test.** `MissingOrExpiredTest.soDoesOneThatWasToldTheStartByANodeWhoseDiskHangs`.
+**Test.** `MissingOrExpiredTest.readerLooksAgainIfItWasToldTheStartByANodeWhoseDiskHangs`.
 
 **Cost.** None.
 
 **After the fix.** An independent check found that a node whose reads hang, but which still sends its accounts, kept the others from calling anything expired. What is too old by a majority's
-clocks and settings has now expired, whoever still holds it (`andOneWhoseNodeStillTellsItsPeersThatItKeepsTheStart`).
+clocks and settings has now expired, whoever still holds it (`readerLooksAgainIfItsHungNodeStillTellsItsPeersThatItKeepsTheStart`).

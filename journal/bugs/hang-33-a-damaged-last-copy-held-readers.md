@@ -17,17 +17,17 @@ Any other damaged stride that no answering peer has is called *missing*, as a ho
 An independent check of 3303f0c2 found the second form with real processes, and with seed 914009316.
 
 **Damage in every copy** still held readers, as a further check showed: each node took its peers' claims for copies. A stride is now missing too once every peer that answers has said that it cannot
-read it. A peer that is merely slow says no such thing (`soIsOneThatComesToDamageInEveryCopy`, `damageIsNotMissingWhileSlowPeersHaveASoundCopy`).
+read it. A peer that is merely slow says no such thing (`replayThatComesToDamageInEveryCopyIsToldSo`, `damageIsNotMissingWhileSlowPeersHaveASoundCopy`).
 A wide hole took minutes to ask about, stride by stride, so one such answer stands for its whole run of damage (`wideHoleInEveryCopyHoldsNoReader`). A reader that is tied to one node
 may thus be told "missing" of a stride in that run which a peer has yet to supply.
 
-**With a cold tier** readers are told too, whether the store's copy is gone, rotten or not yet made (`soItIsWithAColdTier...`, `soItIsIfTheDamageCameBeforeTheUpload`).
+**With a cold tier** readers are told too, whether the store's copy is gone, rotten or not yet made (`replayIsToldOfDamageThatTheColdTierHasNoSoundCopyOf`, `replayIsToldOfDamageThatCameBeforeTheUpload`).
 
 **Uploads** did not go past such a segment, so the disks filled for good. Once it is the first on a disk and due to be recycled, and its damage has been beyond repair for 10 s while every member answers, the node now sets its file aside, without recording it as expired.
-The uploads then go on from the log's new start. Nothing is deleted (`uploadsGoOnPastDamageInEveryCopy`, `soTheyDoIf...`).
+The uploads then go on from the log's new start. Nothing is deleted (`uploadsGoOnPastDamageInEveryCopy`, `uploadsGoOnIfEveryCopyIsDamagedAfterTheUploadAndTheStoresToo`, `uploadsGoOnIfEveryCopyIsCutShort`, `uploadsGoOnIfNoCopyCanBeRead`).
 The cost: until then, uploads stop 16 segments after it. Afterwards its sound strides are not served, and its file takes room until it is older than the retention.
 
-An independent check found that a file which was cut short on every node was never set aside. It is now (`soTheyDoIfEveryCopyIsCutShort`). At first so was one that gave read errors, but a further check showed that
+An independent check found that a file which was cut short on every node was never set aside. It is now (`uploadsGoOnIfEveryCopyIsCutShort`). At first so was one that gave read errors, but a further check showed that
 copies which could have mended each other were then lost to an error that passed (`copiesThatCouldNotBeRead...`).
 
 **Still open.** While a member does not answer, or the copies give read errors, the uploads wait, as [going on lost what it could have mended](loss-104-copies-were-set-aside-while-a-peer-was-down.md). To go on safely, files that were set aside would have to be mended from each other.

@@ -26,17 +26,17 @@ publishers can wait in it.
 
 **A leader that holds publishers back** for slow commits makes no trial, so under jitter its own readers still got only their floor. Replication may be what fills its link. No pause of
 the readers would shorten that queue, and giving them more would not lengthen it, as the commit window would take the difference from the publishers. But a reader's datagrams would wait in that queue too, so it is
-no longer than a reader's whole round trip. Such a leader now believes no more of its peers' delay than that (`soDoThoseOfALeaderThatHoldsPublishersBack`). With the shortest recent round trip as the bound, readers took 5% from
+no longer than a reader's whole round trip. Such a leader now believes no more of its peers' delay than that (`subscribersKeepUpWithALeaderThatHoldsPublishersBack`). With the shortest recent round trip as the bound, readers took 5% from
 publishers on a link that really was full, so it is the longest.
 
 **Distant readers** of such a leader still starved, as their round trip bounds nothing. But replication comes in bursts, so on a link that it fills, round trips vary; and they do as soon as readers take more than is spare.
-The bound is now also four times that variation (`soDoThoseFarFromSuchALeader`). Publishers that really fill the link keep 98% of their rate, as before (`FullLinkTest.theyKeepItHoweverFewOrFarTheLeadersReadersAre`).
+The bound is now also four times that variation (`distantSubscribersKeepUpWithALeaderThatHoldsPublishersBack`). Publishers that really fill the link keep 98% of their rate, as before (`FullLinkTest.publishersKeepTheirRateHoweverFewOrFarTheLeadersReadersAre`).
 Distant readers whose own path jitters as well gain nothing from this.
 
 **Heavy loss.** At two datagrams in five, each reader's window sat at its least, which [`PathLoss`](../loss-and-congestion.md#cuts-that-do-not-lessen-the-loss) mends. The node also overstated the loss, as repairs that went out of turn did not count as sent, and took a half for
-a crowd's overrun. That limit is now 0.6. `orEvenTwoInFive` holds on 14 seeds of 16, against 4 with the old controller of the link.
+a crowd's overrun. That limit is now 0.6. `subscribersKeepUpThoughTwoDatagramsInFiveAreLost` holds on 14 seeds of 16, against 4 with the old controller of the link.
 
 That costs something: a crowd that no follower can serve overflows its links 15% more often, and gets 2% less. A limit of 0.65 held on all 16, for 29% more overflow. So did going by the mean of a few spans, but that let the crowd overflow 2.4 times as often.
 
-**Open.** At one in two, readers get about two thirds of a stream of 1 MB/s (`orEveryOtherOne`). Each byte then needs one of repair, which is all that a reader earns, and that limit guards against a reader that only ever asks again. At two in five, one unlucky span can still put the trial off until the rate is too low to be cut to a third.
+**Open.** At one in two, readers get about two thirds of a stream of 1 MB/s (`subscribersKeepUpThoughEveryOtherDatagramIsLost`). Each byte then needs one of repair, which is all that a reader earns, and that limit guards against a reader that only ever asks again. At two in five, one unlucky span can still put the trial off until the rate is too low to be cut to a third.
 Letting a reader earn two bytes of repair for each was tried, also with the limits of tolerated loss raised to two thirds for a reader and 0.7 for the link. None of that passed on any of six seeds.

@@ -13,6 +13,6 @@ The same check suspected a second way, which the simulator then showed: objects 
 The file is written within an election timeout of the finding; a node that dies sooner, or whose disk takes no write, is like one that has not read the object.
 Exempting nothing that was on the disk at a start would need no file, but a node with a slow path would then read its whole disk's worth after every restart.
 
-**Tests.** `ColdRotTest.nodeThatFoundRotKeepsItsCopy...`, whose case with a restart fails without the saved range, and `objectsThatHaveLongWaited...`. `soIsAllOfItAfterAHang...` damages every object, as `soItIsAfterTheStoreHasHung` once did; its calls fail in the end, so that no segment has left before the rot.
+**Tests.** `ColdRotTest.nodeThatFoundRotKeepsItsCopy...`, whose case with a restart fails without the saved range, and `objectsThatHaveLongWaited...`. `everyRottedObjectIsUploadedAgainAfterAHangThatNoCallSurvives` damages every object, as `rottedObjectsAreUploadedAgainAfterTheStoreHasHung` once did; its calls fail in the end, so that no segment has left before the rot.
 
 **Cost.** A node whose downloads of an object keep failing no longer recycles it on a peer's word. After an outage of over a minute, up to 16 more objects are read.

@@ -8,6 +8,6 @@
 
 **Fix.** A segment is set aside for the uploads' sake only while every member answers.
 
-**Test.** `MissingOrExpiredTest.damageIsMendedByANodeThatReturns...`. It replaces `holeThatUploadsHavePassed...`, whose demand that publishing go on meanwhile is now `soTheyDoWhileTheOnlyNodeWithASoundCopyIsDown`, and is expected to fail.
+**Test.** `MissingOrExpiredTest.damageIsMendedByANodeThatReturns...`. It replaces `holeThatUploadsHavePassed...`, whose demand that publishing go on meanwhile is now `uploadsGoOnWhileTheOnlyNodeWithASoundCopyIsDown`, and is expected to fail.
 
 **Cost.** With such damage on all the nodes that run, uploads wait for the absent one, and publishes are refused once the disks are full. That much of hang-33 is open again.

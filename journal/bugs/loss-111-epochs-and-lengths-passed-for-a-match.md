@@ -10,7 +10,7 @@ With a cold tier that had taken the old copies' segments, it copied afresh, and 
 **Fix.** Bytes decide. A node takes other seals only once a peer's batch has joined its chain of checksums, or a majority has taken one of its own. If none joins for 2 s, it logs the error of loss-38. A node in good standing refuses like any other.
 A file that was set aside is compared with the store (`AsideCheck`), and is kept, with an error, if the two have different batches of one epoch.
 
-**Test.** `OldCopiesTest.norDoesItTakeTheirSeals...` and `filesOfACurrentFolderAreKept...`.
+**Test.** `OldCopiesTest.currentDiskTakesNoSealsFromOldCopiesThoughTheirEpochIsTheSameOrItsHostWasNotRebooted` and `filesOfACurrentFolderAreKept...`.
 
 On a quiet stream no batch comes, so a follower's wrong seal was never put right, and `SealsIT` failed whenever its node had not been the leader. A log that ends on the leader's last byte, in its epoch, now counts as joined too.
 Old copies that end on that very byte would pass for the same stream.

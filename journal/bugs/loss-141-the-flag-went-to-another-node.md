@@ -8,7 +8,7 @@
 
 **Fix.** A file that was set aside is compared with the log as it is with the store (`AsideCheck`). It is kept, with an error, if the two have different batches of one epoch.
 
-**Test.** `OldCopiesTest.soTheyAreIfTheLossIsAcceptedOnAnEmptyFolder`.
+**Test.** `OldCopiesTest.filesOfACurrentFolderAreKeptIfTheLossIsAcceptedOnAnEmptyFolder`.
 
 **Cost.** Such files take room until their retention has passed, or an operator moves them.
 

@@ -9,6 +9,6 @@
 **Fix.** Damage no longer deletes anything. Such a segment is [set aside](hang-33-a-damaged-last-copy-held-readers.md), and only if 16 fresh reads of the stride all succeed with wrong bytes, while as many of a later stride, in between, are right. If it reads well, the mark goes.
 The first fix also took a failed read for damage, if a later segment could be read. An independent check then lost most of a stream to errors that came and went. The second trusted one read, and lost segments to reads that came back garbled.
 
-**Test.** `MissingOrExpiredTest.readErrorsThatPassCostTheOnlyCopyNothing`, `norDoReadErrorsThatComeAndGo` and `norDoReadsThatComeBackGarbled`.
+**Test.** `MissingOrExpiredTest.readErrorsThatPassCostTheOnlyCopyNothing`, `readErrorsThatComeAndGoCostTheOnlyCopyNothing` and `readsThatComeBackGarbledCostTheOnlyCopyNothing`.
 
 **Cost.** The file takes room until the budget needs it. While the errors last, a replay of what only that node has is told that it is missing or damaged. With a bad sector in the first segment, so is a reader from the start, until that segment expires.

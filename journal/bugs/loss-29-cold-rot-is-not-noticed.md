@@ -29,9 +29,9 @@ An independent check of the fix found that a node which returned with the last s
 
 The store's own checksum was not used: S3 reports the one from the upload, and a folder has none.
 
-**Tests.** `ColdRotTest`, `TrailTest`, `AcceptLossKeepsTest.norDoesItRecycle...`, `OffloadScenarioTest.majorityWithSlowPaths...` and `uploadsGoOnWhile...`, and `StoreIdentityTest.objectThatRotsWhileTheNodesHaveItsSegmentIsUploadedAgain`.
+**Tests.** `ColdRotTest`, `TrailTest`, `AcceptLossKeepsTest.survivorWithAFullDiskDoesNotRecycleASegmentWhoseObjectHasRotted`, `OffloadScenarioTest.majorityWithSlowPaths...` and `uploadsGoOnWhile...`, and `StoreIdentityTest.objectThatRotsWhileTheNodesHaveItsSegmentIsUploadedAgain`.
 
-`soItIsAfterTheStoreHasHung` used to damage objects that had already left every disk, so it passed or failed by chance. It now damages only what the nodes have, with eight seeds, of which three failed before the fix.
+`rottedObjectsAreUploadedAgainAfterTheStoreHasHung` used to damage objects that had already left every disk, so it passed or failed by chance. It now damages only what the nodes have, with eight seeds, of which three failed before the fix.
 
 **Cost.** Once its disk is two thirds full, every node downloads the whole compressed stream once. With three nodes the store carries five times that stream where it carried two. A store that cannot do so holds publishers back until the older segments on the disks have been read.
 In the simulator, with disks of 48 segments and a store that suddenly carries 0.5 segments a second, the first four minutes took 62 segments where they took 98, with stalls of up to 13 s after the first half minute, where the longest was 4 s.

@@ -13,7 +13,7 @@ nothing of the new history is uploaded to it, and the node stops and names the t
 An independent check found that a last index without its object counted as such a segment, and stopped a true restore. Only a segment that could have been imported counts (`AcceptLossMishapTest.lastIndexWithoutItsObject...`).
 
 Another found that a second loss, accepted beyond the present store's end, got past this and hid 2,064 of 3,096 messages: only the latest loss's end was looked at. A store that has missed several losses is now searched from
-the jump of the first, as a loss takes all that its store has for committed (`StoreIdentityTest.norDoesItOnceASecondLoss...`, and `ownStoreThatLosesItsRecordOfTwoLossesIsToldAgain` for a true store).
+the jump of the first, as a loss takes all that its store has for committed (`StoreIdentityTest.lossOnAGivenUpStoreHidesNothingOnceASecondLossIsAcceptedBeyondThePresentStoresEnd`, and `ownStoreThatLosesItsRecordOfTwoLossesIsToldAgain` for a true store).
 
 **Still open.** The loss is still accepted on the old store. That is byte for byte the store of a cluster that lost every disk just before the move, and `claim-store` cannot mark what lies under a mount.
 

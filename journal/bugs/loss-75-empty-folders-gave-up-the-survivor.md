@@ -8,6 +8,6 @@
 
 **Fix.** Only a log, or a disk that is not marked as lost, lets absent nodes be given up. That only takes steps away from the model.
 
-**Test.** `AcceptLossKeepsTest.norDoesOneThatNamesTheHistoryWhichTheColdTierTellsOf`.
+**Test.** `AcceptLossKeepsTest.flagThatNamesTheColdTiersHistoryDoesNotGiveUpASlowHost`.
 
 **Cost.** With every disk lost, a second loss needs all nodes started, as the first does.

@@ -9,6 +9,6 @@
 **Fix.** A store with a damaged object is taken to know the latest of the nodes' histories of which it has an object, and is searched as such. Two histories part at the first jump that only one of them has.
 That also decides which seals a node erases, and how much of its log may enter another history.
 
-**Test.** `StoreIdentityTest.norDoesItIfThePresentStoresRecordOfItsHistoryIsDamaged`; `HistoryTest.historiesPartAtTheFirstJumpThatOnlyOneOfThemHas`.
+**Test.** `StoreIdentityTest.lossOnAGivenUpStoreHidesNothingThoughThePresentStoresRecordOfItsHistoryIsDamaged`; `HistoryTest.historiesPartAtTheFirstJumpThatOnlyOneOfThemHas`.
 
 **Cost.** A listing for each loss before a damaged object is replaced. If it is both damaged and of an earlier history that the nodes never knew, that history's own objects are not searched.

@@ -33,4 +33,4 @@ reaches back so far, and the timestamps are used. Followers are told these ages 
 append. Tests: `UnheardCommitTest`. Cost: after an outage of over `behind_after`, a notice also comes before inherited messages that had not been committed; they are that old all the same. Wrong clocks can cause or hide one after a restart of the new leader.
 
 A further check paused the follower that was then elected, and it dated the message from its waking. Data now counts as received no later than an election timeout after the heartbeat before it was sent
-(`orIfTheNewLeaderFindsItInItsSocketAfterAPause`).
+(`oldMessageComesWithANoticeIfTheNewLeaderFindsItInItsSocketAfterAPause`).

@@ -15,4 +15,4 @@ takes 31 ns against 29. But it needs a native buffer for each thread, which publ
 
 **Why no fix is complete.** What a host has in its sockets and memory after a hidden pause is, bit for bit, what it would have without one. Only a round trip to another host before each delivery could tell them apart, and the pause may come just after that.
 
-**Test.** `UnheardCommitTest.subscriberIsToldAfterAPauseThatNoClockOnItsHostCounted`, which is expected to fail. `orIfTheSubscribersHostWasPaused` and `orIfADeposedLeaderFindsItsFollowersReportsAfterAPause` show that a pause which the clock counts is told.
+**Test.** `UnheardCommitTest.subscriberIsToldAfterAPauseThatNoClockOnItsHostCounted`, which is expected to fail. `oldMessageComesWithANoticeIfTheSubscribersHostWasPaused` and `oldMessageComesWithANoticeIfADeposedLeaderFindsItsFollowersReportsAfterAPause` show that a pause which the clock counts is told.

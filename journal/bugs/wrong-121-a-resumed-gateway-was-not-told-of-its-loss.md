@@ -9,7 +9,7 @@
 **Fix.** After a loss, a resumed publisher whose client has messages opens again only as a resumption. If the surviving holder has its resume code, the surviving messages are its own, though [perhaps not those that were acknowledged](wrong-125-an-earlier-session-hides-the-loss.md). If not, its first fence is gone, and so is all that it had sent, and it ends as `LOST`.
 A leader now marks that denial with the value -1, which no earlier client reads.
 
-**Test.** `AcceptLossTest.soIsOneThatHasBeenResumedSince`; `resumedPublisherThatLostOnlyFencesCarriesOn` holds the other side.
+**Test.** `AcceptLossTest.resumedPublisherIsToldOfItsLostMessages`; `resumedPublisherThatLostOnlyFencesCarriesOn` holds the other side.
 
 **Cost.** Such a publisher also ends if it had sent nothing, as it cannot know that; its reason says "any messages". An earlier release's leader does not mark the denial, so the publisher is then told that it is fenced.
 A gateway that was opened anew is a new publisher, and is not told of what its predecessors had sent.

@@ -8,10 +8,10 @@
 
 **Fix.** A leader dates what it has found committed on its disk as soon as it is elected, by the timestamps as before. So its first heartbeat carries the age.
 
-**Test.** `UnheardCommitTest.orIfARestartedLeaderNeedsTheFollowerThatLacksItForItsFirstCommit`.
+**Test.** `UnheardCommitTest.oldMessageComesWithANoticeIfARestartedLeaderNeedsTheFollowerThatLacksIt`.
 
 **Cost.** An age that is taken from timestamps is out by as much as the two leaders' clocks differ, and that can now cause [a needless notice](wrong-126-a-needless-notice-after-a-restart.md) before the new leader's first commit too.
 In the simulator's seed 962010695 the last leader's clock was far behind, so its stamps stood still, and a message of 51 ms passed for 338. The simulator's rule allows for timestamps only once the new
 leader's marker is committed, so it fails that seed. The rule has not been changed.
 
-**The rest.** A second check showed that the whole log is dated by its last timestamp, so one recent message hides the age of those before it: `evenIfARecentMessageFollowsIt`. That is mended, and timestamps date nothing: [the commit times are now in the log](../commit-times-in-the-log.md).
+**The rest.** A second check showed that the whole log is dated by its last timestamp, so one recent message hides the age of those before it: `oldMessageComesWithANoticeThoughARecentOneFollowsIt`. That is mended, and timestamps date nothing: [the commit times are now in the log](../commit-times-in-the-log.md).

@@ -8,6 +8,6 @@
 
 **Fix.** `InheritedAge` keeps when each part came, in a `CommitTimes` of its own, and dates each from that.
 
-**Test.** `UnheardCommitTest.orIfThatFollowerLeadsBeforeAnyHeartbeatComes`.
+**Test.** `UnheardCommitTest.oldMessageComesWithANoticeIfAFollowerLeadsBeforeAnyHeartbeatComes`.
 
 **Cost.** 3 KB, and one more sample, of about 25 ns, in each cycle in which a follower takes in messages.

@@ -8,4 +8,4 @@
 
 **Fix.** Timestamps date nothing: [the commit times are now in the log](../commit-times-in-the-log.md). That entry traces five more seeds.
 
-**Test.** `UnheardCommitTest.norDoesARestartedLeaderWhosePredecessorsClockWasBehind`, and `NewLeaderAgeTest`.
+**Test.** `UnheardCommitTest.restartedLeaderWhosePredecessorsClockWasBehindGivesNoNeedlessNotice`, and `NewLeaderAgeTest`.

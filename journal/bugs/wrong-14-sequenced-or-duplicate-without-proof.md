@@ -22,4 +22,4 @@ failure to the rule that they held the success to, and the audit now demands *un
 **The rest.** Whose copy a message is now always comes from the log: a look-up in the archive reads the twin records on its way to the message (`TrueOutcomeTest.twinThatResendsToALeaderWhichHasForgottenTheNumberIsNotToldOfADuplicate`).
 That needs the record in the message's own segment, and a message that spilled into the next had left it behind (`LedgerTest.twinsMessageHasItsRecordInItsOwnSegment`). The table of recent numbers holds the whole
 token instead of 16 bits of it, which costs 2 more bytes for each. The client had also taken any number below its highest for one that it had offered before
-(`TrueOutcomeTest.twinThatOffersOutOfOrderIsToldOfItsOwnCopyToo`). It now notes up to 1,024 ranges that it has passed over and that the stream has not reached.
+(`TrueOutcomeTest.twinThatOffersOutOfOrderIsToldOfItsOwnCopy`). It now notes up to 1,024 ranges that it has passed over and that the stream has not reached.

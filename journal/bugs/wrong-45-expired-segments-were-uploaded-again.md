@@ -10,6 +10,6 @@ The store then began with a few expired segments and a gap, at which every repla
 **Fix.** A file that is set aside is not uploaded if it lies before the store's first segment and has expired: by the record of expiry, or, as a restore may have lost that, because age explains the store's start.
 The test showed a second road: the node uploaded from its log before it had set that aside. So an expired segment of the log is not uploaded either, if the log ends before the store begins.
 
-**Tests.** `RetentionGraceTest.backupThatIsOlderThanTheRetentionPutsNothingBackInTheStore` and `norDoesANodeThatReturnsAfterTheRetentionWasLengthened`.
+**Tests.** `RetentionGraceTest.backupThatIsOlderThanTheRetentionPutsNothingBackInTheStore` and `nodeThatReturnsAfterTheRetentionWasLengthenedPutsNothingBackInTheStore`.
 
 **Cost.** Such files take room until the retention in force has passed, or an operator moves them.

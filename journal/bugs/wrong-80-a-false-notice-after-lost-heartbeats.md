@@ -11,6 +11,6 @@
 **The other seed** was the check's mistake. In 940013367 every node had restarted, so the new leader went by timestamps, as documented. Its clock was some 8 ms ahead of the last leader's, and it took an inherited message of 198 ms for 200.5.
 The check allowed for timestamps, but only for the newest, which a third leader had made by then. It now also takes the first of each leader in between. The "14 ms" in its report counted from the commit, and not from the append.
 
-**Tests.** `UnheardCommitTest.norDoesANewLeaderThatGotTheMessageAfterLosingHeartbeats`; `CheckerTest.afterARestartAnAlarmMayGoBy...`, which also holds the check to its bound.
+**Tests.** `UnheardCommitTest.newLeaderThatGotTheMessageAfterLosingHeartbeatsGivesNoNeedlessNotice`; `CheckerTest.afterARestartAnAlarmMayGoBy...`, which also holds the check to its bound.
 
 **Cost.** None. A node that is paused *and* loses heartbeats cannot tell when in that gap its data came. It takes the earliest time, as a needless notice is safer than none. To know, each datagram of data would have to carry the leader's clock.

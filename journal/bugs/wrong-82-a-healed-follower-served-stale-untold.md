@@ -9,6 +9,6 @@
 **Fix.** If the last heartbeat is over 100 ms old, readers get nothing beyond its commit until the next. That covers the markers in the log as well, which also got round the wait for a new leader's ages.
 A heartbeat now carries the ages of all commits since the last one that the follower answered, even of bytes that it has.
 
-**Test.** `UnheardCommitTest.orIfDataReachesAFollowerLongBeforeAHeartbeat`.
+**Test.** `UnheardCommitTest.oldMessageComesWithANoticeIfItReachesAFollowerLongBeforeAHeartbeat`.
 
 **Cost.** After such a gap a follower's readers wait for one heartbeat, 50 ms at most; and for as long as heartbeats alone are lost. Heartbeats to a follower that is over 50 ms away carry a few more ages, of 16 bytes each.

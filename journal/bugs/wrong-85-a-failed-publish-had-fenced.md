@@ -9,6 +9,6 @@ Also, a message that failed at once behind a jammed connection renewed its gatew
 
 **Fix.** The reason of a message that fails before its gateway has opened ends in "whoever had the client ID may have been fenced", if that is so. It is still *refused*, as it is not in the stream. Only a message that waits renews an opening.
 
-**Test.** `FencingTest.messageThatWaitedForSuchAnOpeningSaysSo` and `messageThatFailsAtOnceLeavesNoOpeningBehind`.
+**Test.** `FencingTest.messageThatWaitedForAnOpeningThatMayHaveFencedSaysSo` and `messageThatFailsAtOnceLeavesNoOpeningBehind`.
 
 **Cost.** After such a jam, the gateway opens at its next call, and not by itself.

@@ -49,7 +49,7 @@ class AcceptLossKeepsTest extends LossScenario {
     }
 
     @Test
-    void norDoesOneThatNamesTheHistoryWhichTheColdTierTellsOf() {
+    void flagThatNamesTheColdTiersHistoryDoesNotGiveUpASlowHost() {
         begin(1, true);
         acceptTheLossOfEveryDisk();
         Writer later = cluster.writer(2).publish(200);
@@ -239,7 +239,7 @@ class AcceptLossKeepsTest extends LossScenario {
     }
 
     @Test
-    void startOfASegmentThatOnlyAPeerHasIsNotDroppedEither() {
+    void startOfASegmentThatOnlyAPeerHasIsNotDropped() {
         begin(1, true);
         long segment = unfinishedSegmentWithAMessage();
         Folder behind = site(1).backUp();
@@ -308,7 +308,7 @@ class AcceptLossKeepsTest extends LossScenario {
     }
 
     @Test
-    void norDoesItRecycleASegmentWhoseObjectHasRotted() {
+    void survivorWithAFullDiskDoesNotRecycleASegmentWhoseObjectHasRotted() {
         begin(1, true);
         writer.publish(2000);
         cluster.world.runFor(SECOND);

@@ -222,7 +222,7 @@ class AcceptLossTest {
 
     @ParameterizedTest
     @ValueSource(ints = {5, 10})
-    void soIsOneThatHasBeenResumedSince(int acknowledged) {
+    void resumedPublisherIsToldOfItsLostMessages(int acknowledged) {
         begin(false);
         Site old = cluster.sites.stream()
                 .filter(site -> site.is(NodeState.Role.LEADER))

@@ -35,7 +35,7 @@ class ColdRotTest extends ColdScenario {
     }
 
     @Test
-    void soItIsAfterEveryNodeHasRestarted() {
+    void rottedObjectsAreUploadedAgainAfterEveryNodeHasRestarted() {
         publish(400);
         cluster.sites.forEach(Site::kill);
         rotFrom(0);
@@ -48,7 +48,7 @@ class ColdRotTest extends ColdScenario {
     }
 
     @Test
-    void soItIsAfterAnOutageThatHasFilledTheDisks() {
+    void rottedObjectsAreUploadedAgainAfterAnOutageThatHasFilledTheDisks() {
         publish(100);
         cluster.world.runFor(6 * SECOND);
         cluster.bucket.trouble(_ -> true, 1, 0);
@@ -62,7 +62,7 @@ class ColdRotTest extends ColdScenario {
     }
 
     @Test
-    void soItIsByANodeThatReturnsWithWhatTheOthersHaveRecycled() {
+    void rottedObjectsAreUploadedAgainByANodeThatReturnsWithWhatTheOthersHaveRecycled() {
         publish(300);
         Site away = cluster.sites.getFirst();
         away.kill();
@@ -142,7 +142,7 @@ class ColdRotTest extends ColdScenario {
     }
 
     @Test
-    void soItIsIfTheStoreIsTooSlowForTheReading() {
+    void rottedObjectsAreUploadedAgainThoughTheStoreIsTooSlowForTheReading() {
         publish(400);
         cluster.world.runFor(6 * SECOND);
         rotFrom(0);
@@ -162,7 +162,7 @@ class ColdRotTest extends ColdScenario {
     /** The calls that are first to hang still succeed, so a segment or two have gone by the time of the rot. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
-    void soItIsAfterTheStoreHasHung(int seed) {
+    void rottedObjectsAreUploadedAgainAfterTheStoreHasHung(int seed) {
         cluster = new Disaster(seed, 3, true);
         writer = cluster.writer(1);
         publish(400);
@@ -185,7 +185,7 @@ class ColdRotTest extends ColdScenario {
     /** Here the calls that hang end in failure, so nothing goes meanwhile, and every object may rot. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
-    void soIsAllOfItAfterAHangThatNoCallSurvives(int seed) {
+    void everyRottedObjectIsUploadedAgainAfterAHangThatNoCallSurvives(int seed) {
         cluster = new Disaster(seed, 3, true);
         writer = cluster.writer(1);
         publish(400);

@@ -164,7 +164,7 @@ class CopyOnWriteTest {
     }
 
     @Test
-    void nodesThatAreRebootedMeanwhileWaitToo() {
+    void nodesThatAreRebootedOnFullDisksWaitForRoom() {
         Disaster cluster = new Disaster(1, 3, false);
         Disaster.Writer writer = cluster.writer(1).publish(100);
         for (Site site : cluster.sites) {
@@ -184,7 +184,7 @@ class CopyOnWriteTest {
 
     @Test
     @KnownIssue("crash-17")
-    void soDoesOneThatMustRecordDamage() {
+    void nodeThatMustRecordDamageAtItsStartWaitsForRoom() {
         Disaster cluster = new Disaster(1, 3, false);
         long last = cluster.writer(1).publish(100).acknowledged.lastKey();
         Site site = cluster.sites.getFirst();
@@ -238,7 +238,7 @@ class CopyOnWriteTest {
 
     @Test
     @KnownIssue("crash-17")
-    void andWaits() {
+    void nodeWaitsForRoomToSetItsLogAside() {
         Disaster cluster = new Disaster(1, 3, true);
         Site behind = leaveBehind(cluster);
 

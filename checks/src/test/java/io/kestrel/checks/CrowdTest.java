@@ -30,20 +30,20 @@ class CrowdTest {
     private record Replay(Program program, List<Long> positions) {}
 
     @Test
-    void theirReplaysNeverFillTheQueueThatAcknowledgmentsWaitIn() {
+    void replaysOfACrowdNeverFillTheQueueThatAcknowledgmentsWaitIn() {
         List<Replay> crowd = gather(192 << 10);
         publishUntilAllHaveTheHistory(crowd);
         speed(() -> assertThat(rig.world.count(Mark.LINK_QUEUE_OVERFLOWED)).isZero());
     }
 
     @Test
-    void theyBackOffFromAQueueThatIsTooShortToDelayThem() {
+    void replaysBackOffFromAQueueThatIsTooShortToDelayThem() {
         publishUntilAllHaveTheHistory(gather(24 << 10));
         speed(() -> assertThat(counted(Counter.REPAIR_BYTES_SENT)).isLessThan(counted(Counter.FEED_BYTES_SENT) / 8));
     }
 
     @Test
-    void thoseThatDieInTheMiddleHoldNobodyBack() {
+    void replaysThatDieInTheMiddleHoldNobodyBack() {
         List<Replay> crowd = gather(192 << 10);
         rig.await("all have begun", () -> crowd.stream().noneMatch(it -> it.positions.isEmpty()));
         List<Replay> dead = crowd.subList(1, CROWD);
@@ -57,7 +57,7 @@ class CrowdTest {
     }
 
     @Test
-    void thoseOnBadLinksOfTheirOwnHoldNobodyBack() {
+    void replaysOnBadLinksOfTheirOwnHoldNobodyBack() {
         for (int i = 0; i < 20; i++) {
             sender.publish(500);
         }

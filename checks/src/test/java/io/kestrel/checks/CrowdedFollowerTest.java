@@ -40,7 +40,7 @@ class CrowdedFollowerTest {
     private int moves;
 
     @Test
-    void oneThatTrailsCatchesUpThoughOthersKeepAQueueOnTheLink() {
+    void subscriberThatTrailsCatchesUpThoughOthersKeepAQueueOnTheLink() {
         queueOn(first);
         Subscriber tied = subscribe(followers.subList(0, 1));
         publishFor(500, 12);
@@ -57,7 +57,7 @@ class CrowdedFollowerTest {
     }
 
     @Test
-    void replayDoesNotYieldToSuchAQueueWhileNobodyPublishes() {
+    void replayDoesNotYieldToAQueueOnTheLinkWhileNobodyPublishes() {
         queueOn(first);
         publishFor(3000, 12);
         rig.world.runFor(3 * World.SECOND);
@@ -77,7 +77,7 @@ class CrowdedFollowerTest {
     }
 
     @Test
-    void norDoesOneThatIsFarBehind() {
+    void crowdThatIsFarBehindDoesNotOverflowTheFollowersLinks() {
         assertReplaysDoNotOverflowTheFollowersLinks(1, 2000);
     }
 
@@ -111,7 +111,7 @@ class CrowdedFollowerTest {
     }
 
     @Test
-    void soDoesARelay() {
+    void relayLeavesAFollowerThatCannotKeepItLive() {
         Program program = host.start("relay");
         Relay relay =
                 new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), host.address(8000), followers);
@@ -125,7 +125,7 @@ class CrowdedFollowerTest {
     }
 
     @Test
-    void itLosesNoTimeOnASessionThatTheOtherFollowerHasForgotten() {
+    void subscriberLosesNoTimeOnASessionThatTheOtherFollowerHasForgotten() {
         Subscriber subscriber =
                 subscribe(List.of(rig.cluster.feedAddress(rig.leader()), followers.getFirst(), followers.getLast()));
         rig.world.runFor(12 * World.SECOND);
@@ -137,7 +137,7 @@ class CrowdedFollowerTest {
     }
 
     @Test
-    void itDoesNotGoStraightBackToAFollowerThatFellSilent() {
+    void subscriberDoesNotGoStraightBackToAFollowerThatFellSilent() {
         queueOn(first);
         subscribe(followers);
         publishFor(500, 1);
@@ -149,7 +149,7 @@ class CrowdedFollowerTest {
     }
 
     @Test
-    void itWouldRatherTrailThanReadFromTheLeader() {
+    void subscriberWouldRatherTrailThanReadFromTheLeader() {
         subscribe(List.of(followers.getFirst(), rig.cluster.feedAddress(rig.leader())));
         publishFor(300, 4);
         narrow(first, 2 << 20);
@@ -161,7 +161,7 @@ class CrowdedFollowerTest {
     }
 
     @Test
-    void oneThatIsItselfSlowStays() {
+    void subscriberThatIsItselfSlowStaysWithItsFollower() {
         Program program = host.start("subscriber");
         Network network = program.host().networks().get();
         Subscriber.Options options = new Subscriber.Options(Via.UDP, followers);
@@ -212,7 +212,7 @@ class CrowdedFollowerTest {
     }
 
     @Test
-    void thoseThatLookForAFollowerDoNotAllTakeTheFirstToAnswer() {
+    void subscribersThatLookForAFollowerDoNotAllTakeTheFirstToAnswer() {
         queueOn(second);
         queueNs = 15 * World.MS;
         IntStream.range(0, CROWD).forEach(_ -> subscribe(List.of()));

@@ -131,7 +131,7 @@ class CurrentSourceTest implements Subscriber.Handler {
     }
 
     @Test
-    void norIsOneOverUdp() {
+    void liveStartOverUdpAtAFollowerThatHasJustBeenCutOffIsNotInThePast() {
         rig.world.runFor(SECOND);
         Machine leader = rig.hosts.get(rig.leader());
         rig.fabric.cut(leader, followerHost);

@@ -25,7 +25,7 @@ class DamagedMemoryTest {
     }
 
     @Test
-    void itDoesSoFromFarAwayToo() {
+    void subscriberFetchesFromFarAwayWhatIsDamagedInItsHostsMemory() {
         rig.moveAway(rig.hosts.get(follower), 20 * World.MS);
         readPastDamage();
     }

@@ -391,7 +391,7 @@ class DiskEvidenceTest extends LossScenario {
     }
 
     @Test
-    void soIsOneThatIsRebootedAfterItsVoteHasElectedTheLeader() {
+    void vouchedNodeIsUnconfirmedThoughItIsRebootedAfterItsVoteHasElectedTheLeader() {
         cluster = new Disaster(1, 5, false);
         writer = cluster.writer(1).publish(10);
         cluster.sites.forEach(Site::kill);

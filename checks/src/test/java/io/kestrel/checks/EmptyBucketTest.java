@@ -14,12 +14,12 @@ class EmptyBucketTest {
     private final Map<String, byte[]> visible = cluster.bucket.objects();
 
     @Test
-    void nothingIsRecycledOnItsWordAndItIsGivenNoIdentity() {
+    void nothingIsRecycledOnAnEmptyBucketsWordAndItIsGivenNoIdentity() {
         requireNoLossWhenSwappedAfter(3000);
     }
 
     @Test
-    void soItIsBeforeTheFirstUpload() {
+    void emptyBucketThatAppearsBeforeTheFirstUploadCostsNoMessage() {
         requireNoLossWhenSwappedAfter(10);
     }
 

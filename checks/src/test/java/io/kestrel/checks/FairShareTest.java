@@ -112,7 +112,7 @@ class FairShareTest {
 
     @KnownIssue("slow-2")
     @Test
-    void aLightGatewayOnARunawaysSocketWaitsForThreeCommitsAtMostToo() {
+    void aLightGatewayOnARunawaysSocketWaitsForThreeCommitsAtMost() {
         assertLightGatewaysAreServedOnAFullLink(3, 81);
     }
 

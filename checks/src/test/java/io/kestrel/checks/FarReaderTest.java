@@ -21,7 +21,7 @@ class FarReaderTest {
     private int delivered;
 
     @Test
-    void itKeepsUpInACrowdWhoseWindowsAreTooSmallForItsDistance() {
+    void distantReaderKeepsUpInACrowdWhoseWindowsAreTooSmallForItsDistance() {
         for (int i = 0; i < 130; i++) {
             subscribe(near, From.LIVE, _ -> {});
         }
@@ -35,7 +35,7 @@ class FarReaderTest {
     }
 
     @Test
-    void itCatchesUpThoughNearerOnesComeAndGo() {
+    void distantReaderCatchesUpThoughNearerOnesComeAndGo() {
         rig.moveAway(far, 40 * World.MS);
         publishFor(2000, 4);
         subscribe(far, From.START, _ -> delivered++);

@@ -22,7 +22,7 @@ class FarRetryTest {
             new Sender(rig, rig.outside, GATEWAYS).awaitOpen().publish(300);
 
     @Test
-    void whatWasLookedUpForADistantOneIsKeptUntilItAsksAgain() {
+    void whatWasLookedUpForADistantPublisherIsKeptUntilItAsksAgain() {
         rig.moveAway(host, 200 * MS);
         crowd.forEach(sender -> sender.positions.clear());
 
@@ -38,7 +38,7 @@ class FarRetryTest {
     }
 
     @Test
-    void thoseThatHaveDiedHoldNobodyUp() {
+    void retriesOfPublishersThatHaveDiedHoldNobodyUp() {
         rig.holdAtLeader("disk-reader", 50 * MS);
         crowd.forEach(sender -> assertThat(sender.offerAs(1)).isTrue());
         rig.world.runFor(20 * MS);

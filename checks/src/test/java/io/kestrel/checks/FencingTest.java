@@ -237,7 +237,7 @@ class FencingTest {
 
     @ParameterizedTest
     @ValueSource(longs = {Outcome.NO_SEQ, 1})
-    void messageThatWaitedForSuchAnOpeningSaysSo(long seq) {
+    void messageThatWaitedForAnOpeningThatMayHaveFencedSaysSo(long seq) {
         first.awaitOpen(first.client.gateway(1));
         int leader = rig.leader();
         rig.drives.forEach(drive -> drive.slowBy(5 * MS));

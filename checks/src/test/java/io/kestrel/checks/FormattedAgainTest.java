@@ -22,7 +22,7 @@ class FormattedAgainTest extends LossScenario {
     }
 
     @Test
-    void soAreThoseThatHaveSeenALossAccepted() {
+    void subscribersThatHaveSeenALossAcceptedAreToldOfTheNewStream() {
         begin(1, false);
         writer.program.kill();
         acceptTheLossOfEveryDisk();

@@ -128,7 +128,7 @@ class FullLinkTest {
 
     @ParameterizedTest(name = "{0} live readers, {1} ms away")
     @CsvSource({"1, 0", "1, 50", "6, 50"})
-    void theyKeepItHoweverFewOrFarTheLeadersReadersAre(int live, int distanceMs) {
+    void publishersKeepTheirRateHoweverFewOrFarTheLeadersReadersAre(int live, int distanceMs) {
         narrowLinks();
         Machine leader = rig.hosts.get(rig.leader());
         rig.fabric.cut(audience, leader);

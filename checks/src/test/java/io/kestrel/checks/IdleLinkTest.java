@@ -55,7 +55,7 @@ class IdleLinkTest implements Subscriber.Handler {
     }
 
     @Test
-    void norIsOneThatReplaysFromANodeWhichHearsNoPeer() {
+    void replayFromANodeThatHearsNoPeerIsNotHeldBack() {
         rig.world.runFor(20 * SECOND);
         long end = rig.nodes[follower].state().commit();
         rig.hosts.forEach(other -> rig.fabric.cut(other, rig.hosts.get(follower)));
@@ -75,7 +75,7 @@ class IdleLinkTest implements Subscriber.Handler {
     }
 
     @Test
-    void soDoThoseOfTheLeader() {
+    void leadersSubscribersKeepUpThoughTheNodesJitter() {
         jitterBetweenNodes();
         subscribe(leader, 3);
 
@@ -83,7 +83,7 @@ class IdleLinkTest implements Subscriber.Handler {
     }
 
     @Test
-    void soDoThoseOfALeaderThatHoldsPublishersBack() {
+    void subscribersKeepUpWithALeaderThatHoldsPublishersBack() {
         rig.drives.forEach(drive -> drive.limitTo(2 << 20));
         socket.runaway(2, 1000);
         jitterBetweenNodes();
@@ -96,14 +96,14 @@ class IdleLinkTest implements Subscriber.Handler {
     }
 
     @Test
-    void soDoThoseFarFromSuchALeader() {
+    void distantSubscribersKeepUpWithALeaderThatHoldsPublishersBack() {
         delay(audience, rig.hosts.get(leader), () -> 50 * MS);
 
-        soDoThoseOfALeaderThatHoldsPublishersBack();
+        subscribersKeepUpWithALeaderThatHoldsPublishersBack();
     }
 
     @Test
-    void soDoTheyWhenTheirOwnNetworkDoes() {
+    void subscribersKeepUpThoughTheirOwnNetworkJitters() {
         delay(audience, rig.hosts.get(follower), () -> rig.world.random().nextLong(25 * MS));
         subscribe(follower, 3);
 
@@ -111,21 +111,21 @@ class IdleLinkTest implements Subscriber.Handler {
     }
 
     @Test
-    void orWhenItLosesManyDatagramsAtRandom() {
+    void subscribersKeepUpThoughManyDatagramsAreLostAtRandom() {
         requireAllKeepUpThroughLoss(0.15);
     }
 
     /** The share is low because of the known issue hang-4, which shows on about one seed in six. */
     @Test
     @OnManySeeds(fastOn = 10)
-    void orEvenTwoInFive() {
+    void subscribersKeepUpThoughTwoDatagramsInFiveAreLost() {
         requireAllKeepUpThroughLoss(0.4);
     }
 
     @OnManySeeds(expectsSlow = true)
     @KnownIssue("hang-4")
     @Test
-    void orEveryOtherOne() {
+    void subscribersKeepUpThoughEveryOtherDatagramIsLost() {
         requireAllKeepUpThroughLoss(0.5);
     }
 
@@ -159,7 +159,7 @@ class IdleLinkTest implements Subscriber.Handler {
 
     @ParameterizedTest(name = "every {0} ms")
     @ValueSource(ints = {100, 300, 700})
-    void norDoesOneThatComesAndGoes(int periodMs) {
+    void queueThatComesAndGoesStarvesNoReaderOfAFollower(int periodMs) {
         subscribe(follower, 3);
         delay(
                 rig.hosts.get(follower),

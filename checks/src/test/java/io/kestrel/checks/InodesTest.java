@@ -38,7 +38,7 @@ class InodesTest {
 
     /** Its files are fewer than it would keep, but what is in the store may go. */
     @Test
-    void soDoesOneWhoseLogIsNotYetAtItsFullSize() {
+    void clusterGoesOnThoughItsLogIsNotYetAtItsFullSize() {
         Disaster cluster = new Disaster(1, 3, true);
         Disaster.Writer writer = cluster.writer(1).publish(280);
         cluster.world.runFor(SECOND);
@@ -50,7 +50,7 @@ class InodesTest {
 
     /** Its sealing comes to a new file only when the log has long been waiting for the files before that. */
     @Test
-    void andOneWhoseSealingTrailsItsLog() {
+    void clusterGoesOnThoughItsSealingTrailsItsLog() {
         Disaster cluster = new Disaster(1, 3, true);
         Disaster.Writer writer = cluster.writer(1).publish(737);
         cluster.world.runFor(SECOND);

@@ -16,7 +16,7 @@ class LaggingTwinsTest {
 
     @ParameterizedTest
     @ValueSource(longs = {0, 20, 300, 600})
-    void oneThatIsCatchingUpDoesNotKeepTheOtherWaiting(long roundTripMs) {
+    void twinThatIsCatchingUpDoesNotKeepTheOtherWaiting(long roundTripMs) {
         Sender ahead = Sender.twin(rig, 1).awaitOpen().publish(MESSAGES);
         Sender busy = Sender.twin(rig, 1).awaitOpen();
         Machine host = rig.fabric.addMachine();

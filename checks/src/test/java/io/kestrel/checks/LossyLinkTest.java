@@ -41,7 +41,7 @@ class LossyLinkTest {
     }
 
     @Test
-    void oneInTenIsLostAndAMillionASecondAreStillHeld() {
+    void oneDatagramInTenIsLostAndAMillionASecondAreStillHeld() {
         assertThat(p99(1_000_000, 0.1)).isLessThan(100 * MS);
     }
 

@@ -303,12 +303,12 @@ class MissingOrExpiredTest {
     }
 
     @Test
-    void soDoesOneThatWasToldTheStartByANodeWhoseDiskHangs() {
+    void readerLooksAgainIfItWasToldTheStartByANodeWhoseDiskHangs() {
         requireReplayBesideANodeThatCannotRead(List.of("disk-notary", "disk-housekeeping"));
     }
 
     @Test
-    void andOneWhoseNodeStillTellsItsPeersThatItKeepsTheStart() {
+    void readerLooksAgainIfItsHungNodeStillTellsItsPeersThatItKeepsTheStart() {
         requireReplayBesideANodeThatCannotRead(List.of("disk-housekeeping"));
     }
 
@@ -364,7 +364,7 @@ class MissingOrExpiredTest {
     }
 
     @Test
-    void soIsOneThatComesToDamageInEveryCopy() {
+    void replayThatComesToDamageInEveryCopyIsToldSo() {
         cluster = new Disaster(1, 3, false);
         publish();
         long hole = 5L * SEGMENT;
@@ -378,7 +378,7 @@ class MissingOrExpiredTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void soItIsWithAColdTierThatHasNoSoundCopyEither(boolean rots) {
+    void replayIsToldOfDamageThatTheColdTierHasNoSoundCopyOf(boolean rots) {
         publishWithColdTier();
         long hole = (acknowledged.lastKey() / SEGMENT - 5) * SEGMENT;
         assertThat(cluster.sites).allMatch(site -> site.state().oldest() <= hole);
@@ -397,7 +397,7 @@ class MissingOrExpiredTest {
     }
 
     @Test
-    void soItIsIfTheDamageCameBeforeTheUpload() {
+    void replayIsToldOfDamageThatCameBeforeTheUpload() {
         damageBeforeTheUpload(3);
 
         assertThat(read(From.START, feeds(0, 1, 2)).error).contains("missing or damaged");
@@ -420,7 +420,7 @@ class MissingOrExpiredTest {
     }
 
     @Test
-    void soTheyDoIfEveryCopyIsDamagedAfterTheUploadAndTheStoresToo() {
+    void uploadsGoOnIfEveryCopyIsDamagedAfterTheUploadAndTheStoresToo() {
         cluster = new Disaster(1, 3, true);
         acknowledged = cluster.writer(1).publish(450).acknowledged;
         cluster.world.runFor(10 * SECOND);
@@ -436,7 +436,7 @@ class MissingOrExpiredTest {
     }
 
     @Test
-    void soTheyDoIfEveryCopyIsCutShort() {
+    void uploadsGoOnIfEveryCopyIsCutShort() {
         damageBeforeTheUpload(0);
         cluster.sites.forEach(site -> site.drive.folder().truncate(Segments.name(3L * SEGMENT), 100));
 
@@ -447,7 +447,7 @@ class MissingOrExpiredTest {
 
     @KnownIssue("hang-33")
     @Test
-    void soTheyDoWhileTheOnlyNodeWithASoundCopyIsDown() {
+    void uploadsGoOnWhileTheOnlyNodeWithASoundCopyIsDown() {
         damageBeforeTheUpload(2);
         cluster.sites.getLast().kill();
 
@@ -456,7 +456,7 @@ class MissingOrExpiredTest {
 
     @KnownIssue("hang-33")
     @Test
-    void soTheyDoIfNoCopyCanBeRead() {
+    void uploadsGoOnIfNoCopyCanBeRead() {
         damageBeforeTheUpload(0);
         cluster.sites.forEach(site -> site.drive.spoilFile(Segments.name(3L * SEGMENT)));
 
@@ -581,7 +581,7 @@ class MissingOrExpiredTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoReadErrorsThatComeAndGo(boolean expiresBySize) {
+    void readErrorsThatComeAndGoCostTheOnlyCopyNothing(boolean expiresBySize) {
         Site keeper = publishWithOneNodeThatKeepsAll();
         restart(keeper, 1000L * SEGMENT, expiresBySize);
         keeper.drive.failReads(0.5);
@@ -591,7 +591,7 @@ class MissingOrExpiredTest {
 
     @ParameterizedTest
     @ValueSource(doubles = {0.5, 1})
-    void norDoReadsThatComeBackGarbled(double share) {
+    void readsThatComeBackGarbledCostTheOnlyCopyNothing(double share) {
         Site keeper = publishWithOneNodeThatKeepsAll();
         restart(keeper, 1000L * SEGMENT, true);
         keeper.drive.garbleReads(share);
@@ -630,7 +630,7 @@ class MissingOrExpiredTest {
 
     @ParameterizedTest
     @ValueSource(ints = {150, 700})
-    void norIsWhatANodeKeepsThatRunsOnlyNowAndThen(int pauseMs) {
+    void whatANodeKeepsThatRunsOnlyNowAndThenIsNotMissing(int pauseMs) {
         Site keeper = publishWithOneNodeThatKeepsAll();
 
         requireFirstMessageComes(_ -> {
@@ -641,7 +641,7 @@ class MissingOrExpiredTest {
 
     @ParameterizedTest
     @ValueSource(ints = {150, 700, 2500})
-    void norWhatANodeKeepsWhoseDiskIsSlow(int readMs) {
+    void whatANodeKeepsWhoseDiskIsSlowIsNotMissing(int readMs) {
         publishWithOneNodeThatKeepsAll().drive.slowReadsBy(readMs * MS);
 
         requireFirstMessageComes(_ -> cluster.world.runFor(100 * MS));

@@ -65,7 +65,7 @@ class OldCopiesTest extends LossScenario {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 400})
-    void soDoesOneWithNoColdTierToSpeakForIt(int publishedMeanwhile) {
+    void currentDiskKeepsItsLogWithNoColdTierToSpeakForIt(int publishedMeanwhile) {
         begin(1, false);
         List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
         writer.publish(100).program.kill();
@@ -97,7 +97,7 @@ class OldCopiesTest extends LossScenario {
 
     @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, false"})
-    void norDoesItTakeTheirSealsThoughTheirEpochIsTheSameOrItsHostWasNotRebooted(
+    void currentDiskTakesNoSealsFromOldCopiesThoughTheirEpochIsTheSameOrItsHostWasNotRebooted(
             boolean isSameEpoch, boolean isRebooted) {
         fork(false, isSameEpoch, isRebooted, 400);
 
@@ -126,7 +126,7 @@ class OldCopiesTest extends LossScenario {
     }
 
     @Test
-    void soTheyAreIfTheLossIsAcceptedOnAnEmptyFolder() {
+    void filesOfACurrentFolderAreKeptIfTheLossIsAcceptedOnAnEmptyFolder() {
         requireFilesOutlastAnAcceptanceElsewhere(true);
     }
 

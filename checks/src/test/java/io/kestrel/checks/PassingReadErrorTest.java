@@ -162,7 +162,7 @@ class PassingReadErrorTest {
     /** A block holds four seals here, and only the last block has a copy. */
     @Test
     @KnownIssue("hang-106")
-    void soTheyDoIfTheSealsOfAnEarlierBlockWereAmongThem() {
+    void uploadsGoOnThoughEveryNodeHasLostTheSealsOfAnEarlierBlock() {
         Disaster cluster = new Disaster(1, 3, true);
         cluster.writer(1).publish(1);
         cluster.bucket.fill();

@@ -23,7 +23,7 @@ class ReadersSegmentTest {
     private final Rig rig = new Rig(Disaster.settings(false, RETENTION_NS, SEGMENT_BYTES));
 
     @Test
-    void itIsToldTheTrueOldestPosition() {
+    void readerWithAnotherSegmentSizeIsToldTheTrueOldestPosition() {
         Flow.Socket gateway = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 1));
         gateway.steady(1, 1000, 100_000);
         rig.await("the first segment is well behind", () -> rig.nodes[0].state().commit() > 5L * SEGMENT_BYTES);
@@ -36,12 +36,12 @@ class ReadersSegmentTest {
     }
 
     @Test
-    void itIsToldToChangeTheSettingIfItsStridesDiffer() {
+    void readerIsToldToChangeTheSettingIfItsStridesDiffer() {
         assertThat(errorOfAReaderWith(SEGMENT_BYTES / 4)).contains("the nodes' setting of segment");
     }
 
     @Test
-    void itIsNotFailedByARelayWhoseFileIsWrong() {
+    void readerIsNotFailedByARelayWhoseFileIsWrong() {
         Disaster cluster = new Disaster(1, 3, false);
         Cluster right = cluster.cluster;
         Cluster wrong = new Cluster(

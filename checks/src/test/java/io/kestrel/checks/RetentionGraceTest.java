@@ -107,7 +107,7 @@ class RetentionGraceTest {
     }
 
     @Test
-    void norDoesANodeThatReturnsAfterTheRetentionWasLengthened() {
+    void nodeThatReturnsAfterTheRetentionWasLengthenedPutsNothingBackInTheStore() {
         Disaster old = new Disaster(1, 3, true, 20 * SECOND);
         Disaster.Writer writer = old.writer(1).publish(400);
         old.world.runFor(SECOND);
@@ -142,7 +142,7 @@ class RetentionGraceTest {
 
     @Test
     @KnownIssue("hang-130")
-    void andCatchesUpWithNoOperator() {
+    void nodeWhoseOldFilesLeaveItNoRoomCatchesUpWithNoOperator() {
         Disaster old = putBackAFullBackupDuringTheGrace();
 
         assertThat(old.sites.getFirst().state().commit())

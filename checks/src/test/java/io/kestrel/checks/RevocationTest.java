@@ -272,7 +272,7 @@ class RevocationTest {
     }
 
     @Test
-    void relayWhoseSourceIsCutOffLetsInNoNewReaderEither() {
+    void relayWhoseSourceIsCutOffLetsInNoNewReader() {
         publishOnce(false);
         int node = rig.follower();
         Machine host = rig.fabric.addMachine();

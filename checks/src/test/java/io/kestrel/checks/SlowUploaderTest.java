@@ -18,7 +18,7 @@ class SlowUploaderTest {
 
     @KnownIssue("hang-28")
     @Test
-    void soIsOneThatTakesHalfAsLongAgain() {
+    void holderThatTakesHalfAsLongAgainIsRelieved() {
         requireRelief(2 * SECOND);
     }
 

@@ -167,7 +167,7 @@ class StoreIdentityTest {
     }
 
     @Test
-    void norDoesItIfThePresentStoresRecordOfItsHistoryIsDamaged() {
+    void lossOnAGivenUpStoreHidesNothingThoughThePresentStoresRecordOfItsHistoryIsDamaged() {
         Map<String, byte[]> present = new TreeMap<>(acceptTheLossOnAGivenUpStore());
         cluster.awaitHealthy();
         present.put(StoredHistories.FORMAT_1_RECORD, new byte[] {1, 2, 3});
@@ -179,7 +179,7 @@ class StoreIdentityTest {
     }
 
     @Test
-    void norDoesItOnceASecondLossIsAcceptedBeyondThePresentStoresEnd() {
+    void lossOnAGivenUpStoreHidesNothingOnceASecondLossIsAcceptedBeyondThePresentStoresEnd() {
         Map<String, byte[]> present = acceptTheLossOnAGivenUpStore();
         cluster.awaitHealthy();
         publish(3000);

@@ -112,7 +112,7 @@ class TrueOutcomeTest {
     }
 
     @Test
-    void twinThatOffersOutOfOrderIsToldOfItsOwnCopyToo() {
+    void twinThatOffersOutOfOrderIsToldOfItsOwnCopy() {
         Caller only = first.awaitOpen(first.client.twin(1));
         first.publish(only, 3, "result 3");
         first.publish(only, 2, "result 2");

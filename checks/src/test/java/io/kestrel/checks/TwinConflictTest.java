@@ -90,7 +90,7 @@ class TwinConflictTest {
     }
 
     @Test
-    void twinWhoseShutOutFindsNoRoomGetsNothingInEither() {
+    void twinWhoseShutOutFindsNoRoomGetsNothingIn() {
         for (int client = 2; client <= 9; client++) {
             Caller right = goodDesk.client.twin(client);
             goodDesk.publish(right, 1, "good1");

@@ -44,7 +44,7 @@ class UnheardCommitTest {
     }
 
     @Test
-    void soItDoesIfEveryNodeWasDown() {
+    void oldMessageComesWithANoticeIfEveryNodeWasDown() {
         acknowledgeUnheard(true);
         IntStream.range(0, Rig.NODES).forEach(id -> rig.programs[id].kill());
         rig.world.runFor(3 * SECOND);
@@ -57,7 +57,7 @@ class UnheardCommitTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void orIfARestartedLeaderNeedsTheFollowerThatLacksItForItsFirstCommit(boolean followerRestarts) {
+    void oldMessageComesWithANoticeIfARestartedLeaderNeedsTheFollowerThatLacksIt(boolean followerRestarts) {
         Events tied = readerOf(first, true);
         rig.fabric.cut(rig.hosts.get(leader), rig.hosts.get(first));
         rig.fabric.cut(rig.hosts.get(second), rig.hosts.get(first));
@@ -80,7 +80,7 @@ class UnheardCommitTest {
     }
 
     @Test
-    void orIfTheNewLeaderFindsItInItsSocketAfterAPause() {
+    void oldMessageComesWithANoticeIfTheNewLeaderFindsItInItsSocketAfterAPause() {
         rig.programs[second].pause();
         acknowledgeUnheard(true);
         rig.programs[leader].kill();
@@ -108,7 +108,7 @@ class UnheardCommitTest {
     }
 
     @Test
-    void orIfDataReachesAFollowerLongBeforeAHeartbeat() {
+    void oldMessageComesWithANoticeIfItReachesAFollowerLongBeforeAHeartbeat() {
         Machine host = rig.hosts.get(leader);
         Events tied = readerOf(first, true);
         loseHeartbeatsToFirst();
@@ -128,7 +128,7 @@ class UnheardCommitTest {
     }
 
     @Test
-    void orIfThatFollowerLeadsBeforeAnyHeartbeatComes() {
+    void oldMessageComesWithANoticeIfAFollowerLeadsBeforeAnyHeartbeatComes() {
         Events tied = readerOf(first, true);
         tied.program.pause();
         loseHeartbeatsToFirst();
@@ -151,7 +151,7 @@ class UnheardCommitTest {
     }
 
     @Test
-    void orIfADeposedLeaderFindsItsFollowersReportsAfterAPause() {
+    void oldMessageComesWithANoticeIfADeposedLeaderFindsItsFollowersReportsAfterAPause() {
         Machine host = rig.hosts.get(leader);
         Events local = readerOf(leader, false);
         rig.drives.get(first).delayWritesBy(5 * MS);
@@ -176,7 +176,7 @@ class UnheardCommitTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void orIfTheSubscribersHostWasPaused(boolean isNodes) {
+    void oldMessageComesWithANoticeIfTheSubscribersHostWasPaused(boolean isNodes) {
         requireNoticeAfterPauseOf(isNodes ? rig.hosts.get(first) : rig.fabric.addMachine(), host -> host.wake(true));
     }
 
@@ -198,7 +198,7 @@ class UnheardCommitTest {
     }
 
     @Test
-    void evenIfARecentMessageFollowsIt() {
+    void oldMessageComesWithANoticeThoughARecentOneFollowsIt() {
         Events tied = readerOf(first, true);
         rig.fabric.cut(rig.hosts.get(leader), rig.hosts.get(first));
         rig.fabric.cut(rig.hosts.get(second), rig.hosts.get(first));
@@ -218,7 +218,7 @@ class UnheardCommitTest {
 
     /** The last leader's clock is far behind the others', so it stamps as early as it may. */
     @Test
-    void norDoesARestartedLeaderWhosePredecessorsClockWasBehind() {
+    void restartedLeaderWhosePredecessorsClockWasBehindGivesNoNeedlessNotice() {
         rig.hosts.get(first).jumpWallClock(150 * SECOND);
         rig.hosts.get(second).jumpWallClock(150 * SECOND);
         rig.world.runFor(2 * SECOND);
@@ -232,7 +232,7 @@ class UnheardCommitTest {
     }
 
     @Test
-    void norDoesANewLeaderThatGotTheMessageAfterLosingHeartbeats() {
+    void newLeaderThatGotTheMessageAfterLosingHeartbeatsGivesNoNeedlessNotice() {
         loseHeartbeatsToFirst();
         rig.world.runFor(3 * SECOND);
         acknowledgeUnheard(false);
@@ -244,7 +244,7 @@ class UnheardCommitTest {
     }
 
     @Test
-    void norDoesALeaderThatKnowsThatItDidNotCommit() {
+    void leaderThatKnowsThatItDidNotCommitGivesNoNeedlessNotice() {
         Machine host = rig.hosts.get(leader);
         rig.hosts.forEach(other -> rig.fabric.cut(host, other));
         rig.programs[second].kill();

@@ -30,7 +30,7 @@ class UnknownOutcomeTest {
     }
 
     @Test
-    void afterAChangeOfLeader() {
+    void unknownMessageKeepsItsPlaceAfterAChangeOfLeader() {
         int leader = rig.leader();
         rig.programs[leader].kill();
         Outcome first = publish(Outcome.NO_SEQ, 'a');
@@ -41,7 +41,7 @@ class UnknownOutcomeTest {
     }
 
     @Test
-    void afterATimeout() {
+    void unknownMessageKeepsItsPlaceAfterATimeout() {
         cutOff();
         gateway.publish(message('a'));
         Outcome second = publish(Outcome.NO_SEQ, 'b');
@@ -52,7 +52,7 @@ class UnknownOutcomeTest {
     }
 
     @Test
-    void behindOneThatWasTurnedDownInTime() {
+    void unknownMessageKeepsItsPlaceBehindOneThatWasTurnedDownInTime() {
         long refused = refusedForRoom();
         gateway.publish(message('a'));
         CompletableFuture<Outcome> first = gateway.outcomes.getLast();

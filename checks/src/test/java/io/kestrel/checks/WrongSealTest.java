@@ -36,7 +36,7 @@ class WrongSealTest extends LossScenario {
     }
 
     @Test
-    void nothingIsGivenUpIfEveryNodeHasIt() {
+    void nothingIsGivenUpIfEveryNodeHasAWrongSeal() {
         cluster.sites.forEach(this::restartWithWrongSeal);
         requireThatNoLossIsAccepted();
 
@@ -48,7 +48,7 @@ class WrongSealTest extends LossScenario {
     }
 
     @Test
-    void norIfTheLastCopyHasIt() {
+    void nothingIsGivenUpIfTheLastCopyHasAWrongSeal() {
         site(1).wipe();
         site(2).wipe();
         site(1).start();

@@ -32,7 +32,7 @@ class DevIT {
     }
 
     @Test
-    void itOutlivesANodeStopsWithoutOrphansAndCarriesOnWithTheSameData() {
+    void devClusterOutlivesANodeStopsWithoutOrphansAndCarriesOnWithTheSameData() {
         Run dev = awaitReady(run("dev", "--port", port));
         List<ProcessHandle> nodes = dev.process.children().toList();
         assertThat(nodes).hasSize(3).allMatch(node -> dev.stdout().contains("pid " + node.pid()));

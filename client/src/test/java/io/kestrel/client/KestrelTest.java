@@ -113,7 +113,7 @@ class KestrelTest {
 
     /** As when a callback calls {@link System#exit}, which waits for a shutdown hook that closes the client. */
     @Test
-    void butItDoesNotWaitForGoodOnACallbackThatWaitsForIt(@TempDir Path folder) throws InterruptedException {
+    void secondCloseDoesNotWaitForGoodOnACallbackThatWaitsForIt(@TempDir Path folder) throws InterruptedException {
         Kestrel kestrel = Kestrel.connect(nobody(folder), key, new Kestrel.Options(Via.UDP, Duration.ofDays(1)));
         CompletableFuture<Void> release = closeUpToACallback(kestrel, kestrel.gateway(1));
 

@@ -27,7 +27,7 @@ class HistoryTest {
     }
 
     @Test
-    void messageNumbersJumpLikewise() {
+    void messageNumbersJumpOverWhatWasLost() {
         assertThat(first.countOf(5)).isEqualTo(5);
         assertThat(first.countOf(first.firstNumber())).isEqualTo(6);
         assertThat(first.countOf(6)).isEqualTo(History.LOST);
@@ -44,7 +44,7 @@ class HistoryTest {
     }
 
     @Test
-    void itIsReadAsItWasWrittenAndNotIfCutShort() {
+    void historyIsReadAsItWasWrittenAndNotIfCutShort() {
         UnsafeBuffer buffer = new UnsafeBuffer(new byte[History.MAX_BYTES]);
         second.write(buffer, 0);
 

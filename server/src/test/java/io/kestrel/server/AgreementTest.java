@@ -59,7 +59,7 @@ class AgreementTest {
     }
 
     @Test
-    void itSkipsItsOwnSegmentsOnlyIfEvenTheLeaderLacksTheImprintBeforeThem() {
+    void nodeSkipsItsOwnSegmentsOnlyIfEvenTheLeaderLacksTheImprintBeforeThem() {
         hear(false, imprint(9));
         assertThat(sealer.isAnchored()).isFalse();
 
@@ -68,7 +68,7 @@ class AgreementTest {
     }
 
     @Test
-    void itTakesNoImprintOfASegmentThatItHasYetToWrite() {
+    void nodeTakesNoImprintOfASegmentThatItHasYetToWrite() {
         durable = 10L * SEGMENT - 8;
 
         hear(true, imprint(9));

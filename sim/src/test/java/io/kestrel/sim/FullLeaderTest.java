@@ -42,7 +42,7 @@ class FullLeaderTest {
     }
 
     @Test
-    void soDoesOneWhoseDiskIsFull() {
+    void leaderWhoseDiskIsFullGivesWayThoughItReachesOnlyHalfOfItsFollowers() {
         Stage stage = new Stage(Plan.plain(nodes, SEGMENT));
 
         cutHalfOfTheFollowersOff(stage);

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** A relay has been cut off, and gets a stride from the archive whose first message is old and whose last is new. */
 class TrailingRelayTest {
     @Test
-    void itsReaderIsToldBeforeTheOldMessage() {
+    void readerOfATrailingRelayIsToldBeforeTheOldMessage() {
         Plan plain = Plan.plain(3, 16 << 10);
         Stage stage = new Stage(new Plan(
                 3, 1, plain.retention(), plain.settings(), plain.networkLatencyNs(), plain.diskLatencyNs(), 0));

@@ -16,7 +16,7 @@ class WallClockTest {
 
     @ParameterizedTest
     @CsvSource({"0", "2000000", "-2000000", "3600000000001", "-3600000000001"})
-    void itKeepsNanosecondsAndFollowsAStep(long stepNs) {
+    void wallClockKeepsNanosecondsAndFollowsAStep(long stepNs) {
         WallClock clock = new WallClock(() -> monotonicNs, () -> Instant.ofEpochSecond(0, wallNs));
         monotonicNs += 1234;
         wallNs += 1234 + stepNs;

@@ -32,7 +32,7 @@ class LinkSchedulerTest {
     private long mostQueuedBytes;
 
     @Test
-    void itUsesMostOfTheLinkAndKeepsItsQueueShort() {
+    void schedulerUsesMostOfTheLinkAndKeepsItsQueueShort() {
         run(1, _ -> MS);
         run(5, _ -> MS);
 
@@ -142,7 +142,7 @@ class LinkSchedulerTest {
     }
 
     @Test
-    void norReadersOfALeaderWhosePublishersAreNotHeldBack() {
+    void jitterDoesNotThrottleReadersOfALeaderWhosePublishersAreNotHeldBack() {
         SplittableRandom random = new SplittableRandom(1);
         long readBytes = 0;
         for (; nowNs < 100 * SECOND; nowNs += MS / 10) {

@@ -217,7 +217,7 @@ class UploadLeaseTest {
     }
 
     @Test
-    void slowStreamIsRelievedToo() {
+    void slowHolderIsRelievedThoughEveryUploadIsSlow() {
         members.forEach(member -> member.uploadMs = 24_000);
         members.get(1).uploadMs = 200_000;
         flow(1000);

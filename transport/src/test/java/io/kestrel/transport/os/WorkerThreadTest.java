@@ -51,7 +51,7 @@ class WorkerThreadTest implements Worker {
     }
 
     @Test
-    void itSpinsAfterWorkOnlyWhileLatencyMatters() throws IOException {
+    void workerSpinsAfterWorkOnlyWhileLatencyMatters() throws IOException {
         tasks.add(() -> {});
         try (WorkerThread _ = WorkerThread.start(this, HOUR_NS, queueOf(1), failure::complete)) {
             await().until(() -> cycles.get() > 1000);
@@ -62,7 +62,7 @@ class WorkerThreadTest implements Worker {
     }
 
     @Test
-    void itStopsSpinningOnACrowdedHost() throws IOException {
+    void workerStopsSpinningOnACrowdedHost() throws IOException {
         tasks.add(() -> {});
         try (WorkerThread _ = WorkerThread.start(this, HOUR_NS, queueOf(CORES + 1), failure::complete)) {
             await().until(() -> sleeps.get() == 1);
