@@ -2,7 +2,7 @@
 
 **Problem.** 2,000 subscribers on 20 hosts read a relay's shared memory on each, with 0.5% loss; an inner relay and the
 leader are killed. At 200k msg/s no host finished at first, and after a first fix the same happened at 400k, which is
-more than the links carry. On one machine it never showed. docs/capacity.md has the set-up.
+more than the links carry. On one machine it never showed. [The runs](capacity-history.md#on-separate-machines) have the set-up.
 
 **First fix, which was too little.** A relay that trails by 4 MiB stops calling itself current, and its subscribers
 left it as soon as they had drained it. Each fetched a copy of its own: a hundred times the traffic, on the link that

@@ -9,7 +9,7 @@ that node let the key in, caught up past the revocation, and sent it up to 48,85
 | Admit nobody while the node is out of touch with a leader | Not built: it would keep the earlier messages from that key too, but end every new replay from a node that is cut off |
 | **Look at each send, after reading the commit position** (1d8fb5f) | The ledger has the revocation before anything later is published. No later message in seven cases, on each of two commits |
 
-The price is a look-up for each datagram, which we did not time alone; [replays](../docs/capacity.md) were no slower than before, within much noise. A node that has not heard of the revocation still
+The price is a look-up for each datagram, which we did not time alone; [replays](capacity-history.md#replay-from-disk) were no slower than before, within much noise. A node that has not heard of the revocation still
 serves what came before it, as it did once in those 14 cases. A reader then found that a fresh copy forgot the revoked keys until its first checkpoint, so it now publishes nothing until then (e3c8d47). `ReplicaTest` holds that.
 
 **Earlier messages.** The check of 2d894bc saw a revoked key read 1,000 earlier messages in two of those seven cases. That was a limit which we had written down, but the promise is that only the holder of a key gets in. Asking the leader

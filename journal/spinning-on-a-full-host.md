@@ -19,7 +19,7 @@ are with the JVM held to AVX2, which makes tags as dear as on the EPYC.
 | one checksum for all the batches of a copy; the tag's loops unrolled | 531 ms | | (1.2 s, 84) |
 | **"full" is seven eighths of the cores** | 510 ms (277) | 27 ms (50) | 114 ms, 24 (217 and 617 ms, 31 and 68) |
 
-[docs/capacity.md](../docs/capacity.md) has the last step on an EPYC that ran nothing else.
+[The runs of fan-out](capacity-history.md#fan-out-over-shared-memory) have the last step on an EPYC that ran nothing else.
 
 **How a thread knows.** `RunQueue` reads the count of runnable threads from `/proc/loadavg` every 2 ms, in whichever thread
 is idle. Five high counts in a row stop the process's spinning for half a second. Timing one's own yields would not do, as
