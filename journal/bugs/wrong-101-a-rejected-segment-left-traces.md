@@ -10,6 +10,6 @@ Memory gave up a condemned segment only if the start had loaded it.
 
 **Fix.** A start reads a segment into memory and holds it against its seal before anything is applied, so it needs no second pass. A segment whose seal a majority overrules leaves memory wherever it came from.
 
-**Tests.** `ForgedSegmentTest.startTakesNoTime...`, `norDoesItStopAtWhatThatSegmentSays` and `soIsItOnANodeThatHasCopiedItMeanwhile`.
+**Tests.** `ForgedSegmentTest.startTakesNoTime...`, `startDoesNotStopAtWhatARejectedSegmentSays` and `forgedSegmentIsReplacedOnANodeThatHasCopiedItMeanwhile`.
 
 **Cost.** A start computes the checksums of what it loads twice.

@@ -61,7 +61,7 @@ class ForgedSegmentTest extends LossScenario {
     }
 
     @Test
-    void norIsItIfTheStartLoadsItsSealedSegmentIntoMemory() {
+    void changedMessageIsNotServedThoughTheStartLoadsItsSealedSegmentIntoMemory() {
         long unfinished = writer.acknowledged.lastKey() & -SEGMENT_BYTES;
         position = writer.acknowledged.lowerKey(unfinished);
         cluster.world.runFor(World.SECOND);
@@ -93,7 +93,7 @@ class ForgedSegmentTest extends LossScenario {
     }
 
     @Test
-    void soIsItOnANodeThatHasCopiedItMeanwhile() {
+    void forgedSegmentIsReplacedOnANodeThatHasCopiedItMeanwhile() {
         cluster = new Disaster(1, 5, false);
         writer = cluster.writer(1).publish(5);
         site(1).kill();
@@ -129,7 +129,7 @@ class ForgedSegmentTest extends LossScenario {
     }
 
     @Test
-    void norDoesItStopAtWhatThatSegmentSays() {
+    void startDoesNotStopAtWhatARejectedSegmentSays() {
         forgeLastSealedSegment(batch -> (int) (position % SEGMENT_BYTES) + SEQ);
 
         site(0).start();
