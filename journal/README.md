@@ -1,67 +1,141 @@
 # The journal
 
-Bugs that are still open are the [known issues](../docs/known-issues.md).
+Each entry records one decision: the problem, what was tried and measured, and why the choice fell as it did. An entry describes the code of its day.
+[docs/](../README.md#documents) describes the present code. The notes on single bugs are in [bugs/](bugs/README.md), and the open ones are the [known issues](../docs/known-issues.md).
 
-## Decisions, measurements and checks
+## Elections, replication and fail-over
 
-- [Readers of a crowded follower](a-crowded-follower.md)
-- [A full connection: who waits, and where](a-full-connection.md)
-- [Beyond a minority: stop, say so, and start a new history](accepting-a-loss.md)
-- [Telling a replaced host from the present one](admission-numbers.md)
-- [The independent check moves into the repository](audit-kit.md)
-- [The audit](audit.md)
-- [The baseline: ca1a275](baseline.md)
-- [A subscriber that was 10 s behind was not told](behind-by-age.md)
-- [The fixes since 9013643: what they have passed, and what they cost](checks-of-the-fixes.md)
-- [When a checksum is not enough](checksums-are-not-enough.md)
-- [The cold tier](cold-tier.md)
-- [Confirming a unanimous election](confirming-a-unanimous-election.md)
-- [Contradictions in the documents](contradictions-in-the-documents.md)
-- [A fresh copy races the recycling](copying-against-recycling.md)
-- [What sealing cost the peak](cost-of-sealing.md)
-- [Credit and fair queueing](credit-and-fair-queueing.md)
-- [Which tag goes on every datagram](datagram-tags.md)
-- [One scheduler for a node's disk](disk-scheduler.md)
 - [How long a leader may be silent](election-timeout.md)
-- [Feeding 2,000 sockets from one sender](feeding-a-crowd.md)
-- [Who appends, and who answers](feeding-the-sequencer.md)
-- [Fuzzing behind the seal, and showing that the instruments bite](hostile-input.md)
-- [An independent check](independent-check.md)
-- [Overload must cost readers time, never progress](leaving-a-relay.md)
-- [Replaying 8M messages a second](lending-replays.md)
-- [One scheduler for a node's link](link-scheduler.md)
-- [A load generator that does not flatter, and does not get in the way](load-generator.md)
-- [Backing off on a slow link without starving on a lossy one](loss-and-congestion.md)
-- [Timestamps within a second of the majority's clocks](majority-clock.md)
-- [Checking the protocol with Spin](model.md)
-- [Old retries must not starve their connection](old-retries.md)
-- [A crowd that trails must weigh less than one flow](one-allowance.md)
-- [How much a gateway gathers, and how much the sequencer does](pacing.md)
-- [The plain client, and what `pub` does without a majority](plain-client.md)
-- [Do the instruments bite?](planted-bugs.md)
-- [Queues bounded in time](queues-bounded-in-time.md)
-- [Remembering what has expired](remembering-expiry.md)
+- [Confirming a unanimous election](confirming-a-unanimous-election.md)
+- [A follower that is ready to lead](warm-followers.md)
 - [Who sends to the followers](replicator-threads.md)
 - [A node that returns at peak](returning-at-peak.md)
-- [What a revoked key may still read](revoked-readers.md)
-- [Room, and who uploads](room-and-uploader.md)
-- [Seals: one hash chain, the same on every node](seals.md)
-- [How much a gateway may have unanswered](session-share.md)
-- [A publisher's session is a two-way pipe](sessions-as-pipes.md)
-- [Faults that 100,000 seeds had lacked](simulator-faults.md)
-- [The simulator](simulator.md)
-- [Margins on a slow store](slow-store-margins.md)
-- [A store that is slow, and who goes first](slow-store.md)
-- [SoupBinTCP: logins, acknowledgments and memory](soupbintcp.md)
-- [Which file the next write goes into](spare-segments.md)
-- [Spinning on a full host](spinning-on-a-full-host.md)
-- [One noisy interval cost a publisher its credit, and a catch-up its reads](stalls-cost-credit-and-reads.md)
-- [When a disk is trusted again](standing.md)
-- [Strides instead of an index, and checkpoints inside the log](strides-and-checkpoints.md)
-- [System calls without garbage](system-calls.md)
-- [The demo, the runbook, and what trying them showed](venue-and-operations.md)
-- [Verifying a stream that expires](verifying-what-expires.md)
-- [A follower that is ready to lead](warm-followers.md)
-- [One write in flight, from a copy](writes-in-flight.md)
+- [A fresh copy races the recycling](copying-against-recycling.md)
 
-The notes on single bugs are in [bugs/](bugs/README.md).
+## Trusting a disk
+
+- [When a disk is trusted again](standing.md)
+- [Telling a replaced host from the present one](admission-numbers.md)
+- [Recognising a data folder that is a copy](copied-folders.md)
+- [When a checksum is not enough](checksums-are-not-enough.md)
+- [Keyed hashes on the disk](keyed-hashes-on-disk.md)
+- [A lack of descriptors is not damage](a-shortage-is-not-damage.md)
+
+## Losing a majority
+
+- [Beyond a minority: stop, say so, and start a new history](accepting-a-loss.md)
+- [What an accepted loss may destroy, or bring back](what-a-loss-may-destroy.md)
+- [Each founding is a stream with an ID](stream-id.md)
+
+## Formats and settings
+
+- [Strides instead of an index, and checkpoints inside the log](strides-and-checkpoints.md)
+- [Log state in tagged sections](log-sections.md)
+- [Small files that say what they are, and the migration to them](small-files.md)
+- [Messages that can grow, and versions that name each other](wire-versions.md)
+- [Timers that do not shrink with the election timeout, and a builder for settings](timers-and-settings.md)
+
+## Writing and sealing the log
+
+- [One write in flight, from a copy](writes-in-flight.md)
+- [Which file the next write goes into](spare-segments.md)
+- [One scheduler for a node's disk](disk-scheduler.md)
+- [Seals: one hash chain, the same on every node](seals.md)
+- [What sealing cost the peak](cost-of-sealing.md)
+
+## The cold tier
+
+- [The cold tier](cold-tier.md)
+- [Room, and who uploads](room-and-uploader.md)
+- [A store that is slow, and who goes first](slow-store.md)
+- [Margins on a slow store](slow-store-margins.md)
+- [Who may change the cold store](store-ownership.md)
+- [Signed indexes in the cold tier](signed-cold-indexes.md)
+
+## Clocks and expiry
+
+- [One elapsed-time clock in the log](log-clock.md)
+- [Timestamps within a second of the majority's clocks](majority-clock.md)
+- [Remembering what has expired](remembering-expiry.md)
+- [Verifying a stream that expires](verifying-what-expires.md)
+
+## Publishing
+
+- [A publisher's session is a two-way pipe](sessions-as-pipes.md)
+- [Who appends, and who answers](feeding-the-sequencer.md)
+- [How much a gateway gathers, and how much the sequencer does](pacing.md)
+- [The plain client, and what `pub` does without a majority](plain-client.md)
+- [Old retries must not starve their connection](old-retries.md)
+- [Twins that differ](twins-that-differ.md)
+- [How a publisher ends](ends-of-a-publisher.md)
+
+## Overload and fairness
+
+- [How much a gateway may have unanswered](session-share.md)
+- [Credit and fair queueing](credit-and-fair-queueing.md)
+- [Queues bounded in time](queues-bounded-in-time.md)
+- [A full connection: who waits, and where](a-full-connection.md)
+- [One noisy interval cost a publisher its credit, and a catch-up its reads](stalls-cost-credit-and-reads.md)
+
+## Subscribers and relays
+
+- [Feeding 2,000 sockets from one sender](feeding-a-crowd.md)
+- [Replaying 8M messages a second](lending-replays.md)
+- [Readers of a crowded follower](a-crowded-follower.md)
+- [Overload must cost readers time, never progress](leaving-a-relay.md)
+- [A crowd that trails must weigh less than one flow](one-allowance.md)
+- [A subscriber that was 10 s behind was not told](behind-by-age.md)
+- [Commit times go in the log](commit-times-in-the-log.md)
+- [A fast reader checks every message](checking-every-message.md)
+
+## The network and the host
+
+- [One scheduler for a node's link](link-scheduler.md)
+- [Backing off on a slow link without starving on a lossy one](loss-and-congestion.md)
+- [A cut of the congestion window is judged one round later](useless-cuts.md)
+- [System calls without garbage](system-calls.md)
+- [Spinning on a full host](spinning-on-a-full-host.md)
+
+## Keys
+
+- [Which tag goes on every datagram](datagram-tags.md)
+- [What a revoked key may still read](revoked-readers.md)
+
+## SoupBinTCP
+
+- [SoupBinTCP: logins, acknowledgments and memory](soupbintcp.md)
+- [SoupBinTCP logins take over by compare-and-set](soupbintcp-take-over.md)
+- [SoupBinTCP readers: number 0, Debug packets, and each message's time](soupbintcp-readers.md)
+
+## Operations and documents
+
+- [The demo, the runbook, and what trying them showed](venue-and-operations.md)
+- [Gauges that said what was not so](gauges-that-said-what-was-not-so.md)
+- [Input as people write it](input-as-people-write-it.md)
+- [Contradictions in the documents](contradictions-in-the-documents.md)
+- [Documents that describe the present](documents.md)
+
+## Measurements
+
+- [Performance, build by build](performance-history.md)
+- [Capacity of the read side, build by build](capacity-history.md)
+- [The baseline: ca1a275](baseline.md)
+- [A load generator that does not flatter, and does not get in the way](load-generator.md)
+
+## The simulator, the model and fuzzing
+
+- [The simulator](simulator.md)
+- [Faults that 100,000 seeds had lacked](simulator-faults.md)
+- [A random stream for each part of the simulator](random-streams.md)
+- [Timing tests on many seeds](timing-tests-on-many-seeds.md)
+- [Four seeds that made no progress](seeds-without-progress.md)
+- [Checking the protocol with Spin](model.md)
+- [Fuzzing behind the seal, and showing that the instruments bite](hostile-input.md)
+- [Do the instruments bite?](planted-bugs.md)
+
+## Independent checks
+
+- [An independent check](independent-check.md)
+- [The audit](audit.md)
+- [The independent check moves into the repository](audit-kit.md)
+- [The fixes since 9013643: what they have passed, and what they cost](checks-of-the-fixes.md)

@@ -21,3 +21,6 @@ better way, and is not built.
 
 **Means, not histograms.** Commit and sync latency are a sum and a count, two additions on the hot path. `bench` has the
 percentiles.
+
+**Later drills.** In the first two, the longest wait in a restart of every node was 19 and 31 ms. A third drill, at dd9c6b8 and held to 4 cores, agreed: the longest wait in the restart was 44 ms, and the pause 2.0 s.
+Those three replaced a host by an earlier procedure. A fourth, at f0fa087 and with the present one, gave 25 ms and 1.4 s.

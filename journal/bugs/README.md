@@ -70,10 +70,11 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-140: accepting a loss overwrote a current folder's last segment with another stream's](loss-140-a-current-folder-was-overwritten-from-the-store.md)
 - [loss-141: a current folder was dropped if another node had `--accept-loss`](loss-141-the-flag-went-to-another-node.md)
 - [loss-142: in a restore, empty peers talked the restored node into a wrong clock](loss-142-empty-peers-vouched-for-a-wrong-clock.md)
+- [loss-150: expiry trusted the order of a bucket's listing, and its answer to a deletion](loss-150-expiry-trusted-a-listings-order.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
-- [wrong-3, for publishers: a retry was called expired, and so sequenced, though its first copy was kept](wrong-3-retry-called-expired-though-kept.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
+- [wrong-3, for publishers: a retry was called expired, and so sequenced, though its first copy was kept](wrong-3-retry-called-expired-though-kept.md)
 - [wrong-4: messages were called refused, and were in the stream](wrong-4-refused-but-in-the-stream.md)
 - [wrong-5 and hang-6: a stale source called itself current](wrong-5-stale-source-called-current.md)
 - [wrong-6: a fenced twin was let in again](wrong-6-fenced-twin-came-back.md)
@@ -125,7 +126,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-87: after an accepted loss, a gateway whose acknowledged messages were gone carried on untold](wrong-87-a-gateway-was-not-told-of-its-loss.md)
 - [wrong-98: a SoupBinTCP login that waited at a paused relay fenced a standby](wrong-98-a-login-waited-at-a-paused-relay.md)
 - [wrong-101: a segment that its seal had rejected left traces](wrong-101-a-rejected-segment-left-traces.md)
-- [wrong-120: a host whose clock has stood still takes old messages for new](wrong-120-a-clock-that-stood-still.md)
+- [wrong-120: a host whose clock has stood still takes old messages for new (open for a hidden pause)](wrong-120-a-clock-that-stood-still.md)
 - [wrong-121: after an accepted loss, a resumed gateway carried on untold](wrong-121-a-resumed-gateway-was-not-told-of-its-loss.md)
 - [wrong-122: a replaced SoupBinTCP publisher whose logins were slow was never told that it was fenced](wrong-122-a-late-login-was-never-told-fenced.md)
 - [wrong-123: a restarted leader's old commits passed for new](wrong-123-a-restarted-leaders-commits-passed-for-new.md)
