@@ -26,3 +26,8 @@ it, which threw and stopped the node. Any other `open` would have stopped it too
 Rule 2 is `UnopenedFileTest`, in which the node used to stop while it "repaired" a sound segment.
 
 **Left as it was.** An I/O error or a refused permission on a file that the node must write still stops it, as a failed disk does. So does a JVM that runs out of heap or direct memory.
+
+**A wrong first test.** At first the test of a limit of 4 only let the scrub run short, and passed without rule 1, as rule 2 covers the scrub. It now publishes until a writer needs its next segment.
+
+**Another false report of damage.** A last file that had once been cut short was called damaged at every round of the scrub, which wanted a whole stride of it.
+The scrub now reads only the blocks that the log has reached (`ShortLastFileTest`).

@@ -195,9 +195,9 @@ public final class Segments implements Shelf {
         long segment = geometry.segmentStart(stride);
         try (Disk.File file = disk.open(name(segment))) {
             counters.add(Counter.ARCHIVE_BYTES_READ, into.capacity());
-            int piece = Math.min(pieceBytes, into.capacity());
             boolean whole = file != null;
-            for (int at = 0; whole && at < into.capacity(); at += piece) {
+            for (int at = 0; whole && at < into.capacity(); at += pieceBytes) {
+                int piece = Math.min(pieceBytes, into.capacity() - at);
                 whole = file.read(stride - segment + at, into, at, piece) == piece;
             }
             return whole;

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.Test;
 
@@ -20,14 +21,17 @@ class DescriptorsIT {
             int published = Archives.publish(cluster, 1, 6).size();
 
             cluster.ids().forEach(id -> limitOpenFiles(cluster, id, 4));
-            for (int id : cluster.ids()) {
-                Run.until("the node runs short", () -> cluster.node(id).stderr().contains(SHORTAGE));
-            }
+            var publishing = CompletableFuture.supplyAsync(() -> Archives.publish(cluster, 2, 3));
+            Run.until(
+                    "a node cannot open its next segment",
+                    () -> cluster.ids().stream()
+                            .anyMatch(id -> cluster.node(id).stderr().contains("disk-writer has been stuck")));
             cluster.ids().forEach(id -> limitOpenFiles(cluster, id, 1024));
-            published += Archives.publish(cluster, 2, 3).size();
+            published += publishing.join().size();
 
             assertThat(cluster.replay()).hasSize(published);
             for (int id : cluster.ids()) {
+                assertThat(cluster.node(id).stderr()).contains(SHORTAGE);
                 assertThat(cluster.metric(id, "kestrel_damaged_strides_total")).isZero();
             }
         }

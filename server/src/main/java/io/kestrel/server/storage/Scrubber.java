@@ -18,6 +18,7 @@ import io.kestrel.transport.Host;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -214,9 +215,13 @@ public final class Scrubber {
     }
 
     private boolean isIntact(long start, int bytes) {
+        // The last file may have been cut short once, and grows again only with the log.
+        int blocksBytes = BitUtil.align(bytes, segments.smallFiles().disk().blockBytes());
+        UnsafeBuffer blocks =
+                blocksBytes == scrubbed.capacity() ? scrubbed : new UnsafeBuffer(scrubbed, 0, blocksBytes);
         boolean isWhole;
         try {
-            isWhole = bytes == 0 || segments.read(start, scrubbed, pieceBytes);
+            isWhole = bytes == 0 || segments.read(start, blocks, pieceBytes);
         } finally {
             gate.leave();
         }
