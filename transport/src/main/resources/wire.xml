@@ -193,7 +193,7 @@
     <field name="position" id="3" type="int64"/>
     <field name="commit" id="4" type="int64"/>
   </sbe:message>
-  <sbe:message name="Heartbeat" id="31">
+  <sbe:message name="Heartbeat" id="31" description="Followed by each member's admission number, in 8 bytes">
     <field name="sender" id="1" type="int32"/>
     <field name="epoch" id="2" type="int32"/>
     <field name="timeNs" id="3" type="int64"/>
@@ -201,12 +201,10 @@
     <field name="floor" id="5" type="int64"/>
     <field name="incarnation" id="6" type="int64"/>
     <field name="admitAt" id="7" type="int64"/>
-    <field name="admissions" id="8" type="perNode"/>
     <field name="reportQueueNs" id="9" type="int64" description="The least queueing delay of the receiver's reports since the last heartbeat; negative if none came"/>
     <field name="mayOverdraw" id="10" type="int8" description="The log is longer than the receiver has room for, and no majority can take it without the receiver"/>
     <field name="owesComparison" id="11" type="int8" description="The log has yet to be compared with the cold tier, so no client's request is taken"/>
-    <field name="receiversTimeNs" id="20" type="int64" description="The least that the receiver's clock can show when this is sent"/>
-    <field name="currentForNs" id="21" type="int64"/>
+    <field name="currentUntilNs" id="20" type="int64" description="When the lease ends, by the receiver's clock"/>
     <field name="reportEchoNs" id="40" type="int64" description="The time in the receiver's last report"/>
     <field name="confirmedNs" id="41" type="int64" description="The time in the latest heartbeat that a majority has answered"/>
     <field name="end" id="30" type="int64" description="Of the sender's log"/>

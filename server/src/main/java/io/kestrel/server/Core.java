@@ -416,6 +416,10 @@ final class Core implements Worker, Election.Member {
 
     private boolean onLeaderMessage(int type, int sender) {
         if (type == HeartbeatDecoder.TEMPLATE_ID && wire.read(heartbeat)) {
+            Admissions admissions = peers.readAdmissions();
+            if (admissions == null) {
+                return false;
+            }
             if (follower == null || sender != election.leader()) {
                 if (!mayFollow()) {
                     return true;
@@ -426,7 +430,7 @@ final class Core implements Worker, Election.Member {
             }
             lossAcceptance.onLeader(heartbeat.commit());
             clock.onStamp(replica.chain.timeNs());
-            follower.onHeartbeat(heartbeat, nowNs);
+            follower.onHeartbeat(heartbeat, admissions, nowNs);
         } else if (follower == null || sender != election.leader()) {
             return true;
         } else if (type == ReplicateDecoder.TEMPLATE_ID && wire.read(replicate)) {

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.consensus.Admissions;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.Chain;
@@ -107,7 +108,7 @@ final class Follower {
         return Math.max(0, leaderCommit - replica.end());
     }
 
-    void onHeartbeat(HeartbeatDecoder heartbeat, long nowNs) {
+    void onHeartbeat(HeartbeatDecoder heartbeat, Admissions admissions, long nowNs) {
         if (heartbeat.timeNs() <= echoNs) {
             return;
         }
@@ -121,7 +122,7 @@ final class Follower {
         linkDelay.onFeedback(heartbeat.reportQueueNs(), nowNs);
         room.onHeartbeat(heartbeat, behindBytes() > 0, nowNs);
         coldCheck.onHeartbeat(heartbeat);
-        admission.onHeartbeat(heartbeat, nowNs);
+        admission.onHeartbeat(heartbeat, admissions, nowNs);
         // The admission numbers may just have shown that this node is superseded, which gives it a new incarnation.
         boolean isForThisProcess = heartbeat.incarnation() == election.incarnation();
         clockSync.onHeartbeat(heartbeat, isForThisProcess);

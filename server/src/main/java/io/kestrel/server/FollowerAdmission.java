@@ -47,8 +47,7 @@ final class FollowerAdmission {
         leaderIsAnchored = isAnchored;
     }
 
-    void onHeartbeat(HeartbeatDecoder heartbeat, long nowNs) {
-        Admissions admissions = Admissions.from(heartbeat::admissions);
+    void onHeartbeat(HeartbeatDecoder heartbeat, Admissions admissions, long nowNs) {
         if (heartbeat.incarnation() == election.incarnation()) {
             election.onOwnNumber(admissions, heartbeat.admitAt() != Quorum.UNSET && heartbeat.isProvisional() == 0);
         }

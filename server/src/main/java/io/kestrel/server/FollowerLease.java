@@ -22,7 +22,7 @@ final class FollowerLease {
         exchanges.onAnswer(heartbeat.reportEchoNs(), heartbeat.timeNs());
         lease.offer(
                 heartbeat.commit(),
-                heartbeat.receiversTimeNs() + heartbeat.currentForNs(),
+                heartbeat.currentUntilNs(),
                 exchanges.localNsBefore(heartbeat.confirmedNs()));
     }
 

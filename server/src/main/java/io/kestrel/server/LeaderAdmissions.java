@@ -63,10 +63,11 @@ final class LeaderAdmissions {
         }
     }
 
-    void write(HeartbeatEncoder heartbeat, int follower) {
+    /** The heartbeat has been begun in that wire. */
+    void write(HeartbeatEncoder heartbeat, Wire wire, int follower) {
         heartbeat.admitAt(quorum.admitAt(follower)).isProvisional(Wire.flag(quorum.isProvisional(follower)));
-        for (int admitted = 0; admitted < Admissions.MAX_NODES; admitted++) {
-            heartbeat.admissions(admitted, election.state().admissions().of(admitted));
+        for (int member = 0; member < node.members().size(); member++) {
+            wire.out().putLong(wire.extend(Long.BYTES), election.state().admissions().of(member));
         }
     }
 

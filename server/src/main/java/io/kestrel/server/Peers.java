@@ -154,6 +154,15 @@ final class Peers {
         return new Canvass(in.sender(), in.incarnation(), in.epoch(), log, Canvass.Round.of(in.round()));
     }
 
+    /** What follows the open heartbeat, whose block has been read; null if the datagram is too short. */
+    Admissions readAdmissions() {
+        int members = node.members().size();
+        if (wire.restBytes() < members * Long.BYTES) {
+            return null;
+        }
+        return Admissions.from(member -> member < members ? wire.in().getLong(wire.restOffset() + member * Long.BYTES) : 0);
+    }
+
     static Vote voteOf(VoteDecoder in) {
         return new Vote(
                 in.sender(),
