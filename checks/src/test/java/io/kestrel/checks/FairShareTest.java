@@ -96,17 +96,9 @@ class FairShareTest {
                                 .sum()));
     }
 
-    /** The 72% only guards against a further decline. The aim is 75%, which the test of slow-7 demands. */
     @Test
-    @OnManySeeds(fastOn = 13)
+    @OnManySeeds
     void theLinkStaysFullAndGatewaysBelowTheirShareWaitForThreeCommitsAtMost() {
-        assertLightGatewaysAreServedOnAFullLink(6, 72);
-    }
-
-    @KnownIssue("slow-7")
-    @Test
-    @OnManySeeds(seeds = 8, fastOn = 7, expectsSlow = true)
-    void payloadsFillThreeQuartersOfAThinFullLink() {
         assertLightGatewaysAreServedOnAFullLink(6, 75);
     }
 

@@ -24,6 +24,11 @@ final class Replicator implements Worker, Outflow.Source {
     private static final int BURST_BYTES = 62_000;
     /** Under load the next data brings the commit position soon enough, and costs nothing. */
     private static final long COMMIT_NOTICE_NS = TimeUnit.MICROSECONDS.toNanos(30);
+    /**
+     * On a full link the data leaves in bursts, a millisecond or two apart. A notice after each commit would take 3% of a link of
+     * 4 MiB/s from that data: see journal/heartbeats-and-membership.md.
+     */
+    private static final long FULL_LINK_COMMIT_NOTICE_NS = TimeUnit.MILLISECONDS.toNanos(2);
     /** Data that is still unacknowledged after this may have been the last of a burst, and lost. */
     private static final long TAIL_NOTICE_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -166,7 +171,7 @@ final class Replicator implements Worker, Outflow.Source {
     /** A datagram without bytes says how far the log has been sent and committed; more rarely, the longer in vain. */
     private long noticeDueNs() {
         if (toldCommit < Math.min(commit, outflow.sent())) {
-            return sentNs + COMMIT_NOTICE_NS;
+            return sentNs + (node.link().isFull(nowNs) ? FULL_LINK_COMMIT_NOTICE_NS : COMMIT_NOTICE_NS);
         }
         return outflow.acknowledged() < outflow.sent()
                 ? sentNs + Math.max(TAIL_NOTICE_NS, sentNs - heardNs)
