@@ -314,6 +314,9 @@ class HostileTest {
                     .commit(8)
                     .floor(8)
                     .incarnation(0);
+            for (int member = 0; member < rig.cluster.size(); member++) {
+                forger.wire.out().putLong(forger.wire.extend(Long.BYTES), 0);
+            }
             forger.sendAsPeer(victim, to);
             return rig.nodes[victim].state().durable() > 5 * Sender.PAYLOAD_BYTES;
         });
