@@ -42,7 +42,7 @@ The other 594 cases that take `-Drig.seed` were then run on seeds 11 to 14. None
 | test | finding | now |
 |---|---|---|
 | `SlowSequencerTest` | Slow on 13 seeds of 16, and on 5 of 8 at 6fb37ca6. The heavy gateway gets as little as 2%, so [slow-4](bugs/slow-4-small-envelopes-kept-the-sequencer-behind.md) was mended only on some seeds. | Listed again. One seed in 16 must be fast. |
-| `FairShareTest`, the full link | Payloads get under 75% of the link on 14 seeds of 16, against none of 8 at 6fb37ca6 and 1 of 8 with the new streams alone. So this came later, probably with the longer messages of wire version 7. | Listed as slow-7, with its limit. A second test guards 72% and the latencies, on 13 seeds of 16. |
+| `FairShareTest`, the full link | Payloads get under 75% of the link on 14 seeds of 16, against none of 8 at 6fb37ca6 and 1 of 8 with the new streams alone. So this came later, probably with the longer messages of wire version 7. | Listed as slow-7 at first, beside a second test that guarded only 72%. It is [mended](heartbeats-and-membership.md), and the one test demands 75% again. |
 | `OffloadScenarioTest`, slow paths on a majority | Slow on 1 seed of 16, at a quarter of the limit. | 14 of 16 |
 | two tests that fill 40 segments within 5 s of a founding | On one seed each, nothing was uploaded until a roll call of 3 s had ended. Both take a node away just after the store is adopted. | unchanged |
 | `UnheardCommitTest`, the follower that leads | It asserts who leads without waiting for the election. | unchanged |

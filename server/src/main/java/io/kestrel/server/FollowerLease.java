@@ -20,10 +20,7 @@ final class FollowerLease {
      */
     void onHeartbeat(HeartbeatDecoder heartbeat) {
         exchanges.onAnswer(heartbeat.reportEchoNs(), heartbeat.timeNs());
-        lease.offer(
-                heartbeat.commit(),
-                heartbeat.currentUntilNs(),
-                exchanges.localNsBefore(heartbeat.confirmedNs()));
+        lease.offer(heartbeat.commit(), heartbeat.currentUntilNs(), exchanges.localNsBefore(heartbeat.confirmedNs()));
     }
 
     void passOn(long nowNs) {

@@ -67,7 +67,10 @@ final class LeaderAdmissions {
     void write(HeartbeatEncoder heartbeat, Wire wire, int follower) {
         heartbeat.admitAt(quorum.admitAt(follower)).isProvisional(Wire.flag(quorum.isProvisional(follower)));
         for (int member = 0; member < node.members().size(); member++) {
-            wire.out().putLong(wire.extend(Long.BYTES), election.state().admissions().of(member));
+            wire.out()
+                    .putLong(
+                            wire.extend(Long.BYTES),
+                            election.state().admissions().of(member));
         }
     }
 

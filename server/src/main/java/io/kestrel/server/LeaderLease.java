@@ -33,7 +33,8 @@ final class LeaderLease {
         // A follower whose reports are lost can confirm no live start, so its readers had better go elsewhere.
         boolean isHeard = quorum.isHeardSince(follower, nowNs - SharedStream.leaseNs(node.settings()));
         heartbeat
-                .currentUntilNs(link.followersTimeNs(nowNs) + (isHeard ? currentForNs : 0)).reportEchoNs(link.reportTimeNs())
+                .currentUntilNs(link.followersTimeNs(nowNs) + (isHeard ? currentForNs : 0))
+                .reportEchoNs(link.reportTimeNs())
                 .confirmedNs(confirmedNs);
     }
 }

@@ -160,7 +160,8 @@ final class Peers {
         if (wire.restBytes() < members * Long.BYTES) {
             return null;
         }
-        return Admissions.from(member -> member < members ? wire.in().getLong(wire.restOffset() + member * Long.BYTES) : 0);
+        return Admissions.from(
+                member -> member < members ? wire.in().getLong(wire.restOffset() + member * Long.BYTES) : 0);
     }
 
     static Vote voteOf(VoteDecoder in) {
