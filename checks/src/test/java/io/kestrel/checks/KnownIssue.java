@@ -29,9 +29,8 @@ import org.opentest4j.TestAbortedException;
         @Override
         public void close() {
             if (!hasFailed.get()) {
-                throw new AssertionError(test.getName() + " was expected to fail, but passed. If "
-                        + test.getAnnotation(KnownIssue.class).value()
-                        + " is mended, remove @KnownIssue and the bug's row; otherwise make the test reach it again.");
+                throw new AssertionError(Handler.describe(test) + " was expected to fail, but passed. If the cause is"
+                        + " mended, remove the annotation and its entry in the documents; otherwise make the test reach it again.");
             }
         }
     }
@@ -52,12 +51,19 @@ import org.opentest4j.TestAbortedException;
         public void handleTestExecutionException(ExtensionContext context, Throwable thrown) throws Throwable {
             if (thrown instanceof AssertionError) {
                 Method test = context.getRequiredTestMethod();
-                String message =
-                        "Known issue " + test.getAnnotation(KnownIssue.class).value() + ": " + test.getName();
+                String message = describe(test);
                 System.out.println(message + " fails as expected: " + thrown.getMessage());
                 throw new TestAbortedException(message, thrown);
             }
             throw thrown;
+        }
+
+        private static String describe(Method test) {
+            KnownIssue issue = test.getAnnotation(KnownIssue.class);
+            String cause = issue != null
+                    ? "Known issue " + issue.value()
+                    : "Assumption '" + test.getAnnotation(Assumption.class).value() + "'";
+            return cause + ": " + test.getName();
         }
     }
 }

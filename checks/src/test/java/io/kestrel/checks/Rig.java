@@ -101,10 +101,14 @@ final class Rig {
 
     /** With a cluster file of its own. */
     void start(int id, Memory memory, Cluster file) {
+        start(id, memory, file, StartMode.NORMAL);
+    }
+
+    void start(int id, Memory memory, Cluster file, StartMode mode) {
         programs[id] = hosts.get(id).start("node " + id);
         Host own = programs[id].host();
         Host host = memory == null ? own : own.with(memory);
-        nodes[id] = new Node(host, file, nodeKey, id, drives.get(id).mount(programs[id]), null, StartMode.NORMAL);
+        nodes[id] = new Node(host, file, nodeKey, id, drives.get(id).mount(programs[id]), null, mode);
         nodes[id].workers().forEach(programs[id]::run);
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.checks;
 
+import io.kestrel.sim.world.Machine;
+import io.kestrel.server.StartMode;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,15 +63,41 @@ class WrongClockTest {
     }
 
     @Test
-    @KnownIssue("wrong-29")
-    void norDoesItIfTheOthersWereRestartedInThatSpell() {
+    void slowClockDoesNotMakeTheStampsTrailAfterARestartInAQuietSpell() {
         sender.publish(1);
         rig.world.runFor(20 * SECOND);
         rig.hosts.get((first + 1) % Rig.NODES).jumpWallClock(-HOUR_NS);
 
-        List.of(rig.programs).forEach(Program::kill);
-        rig.start((first + 1) % Rig.NODES);
-        rig.start((first + 2) % Rig.NODES);
+        restartAllButTheFirstLeader();
+
+        assertThat(errorOfNextStampNs()).isBetween(-3 * SECOND, 0L);
+    }
+
+    @Test
+    void stampsThatWereAheadDoNotGoAheadAgainAfterARestartOnceMostClocksAreCorrected() {
+        rig.hosts.forEach(host -> host.jumpWallClock(10 * SECOND));
+        rig.world.runFor(SECOND);
+        sender.publish(1);
+        rig.world.runFor(SECOND);
+        rig.hosts.get(first).jumpWallClock(-10 * SECOND);
+        rig.hosts.get((first + 1) % Rig.NODES).jumpWallClock(-10 * SECOND);
+        rig.world.runFor(15 * SECOND);
+        sender.publish(1);
+        rig.world.runFor(5 * SECOND);
+
+        restartAllButTheFirstLeader();
+
+        assertThat(errorOfNextStampNs()).isBetween(-3 * SECOND, SECOND + 10 * MS);
+    }
+
+    /** No clock but the wall clocks has counted the outage. A unanimous election has all three, so the operator vouches for two disks. */
+    @Test
+    @Assumption("Wall clocks")
+    void slowClockDoesNotMakeTheStampsTrailAfterEveryHostWasOff() {
+        sender.publish(1);
+        rig.hosts.get((first + 1) % Rig.NODES).jumpWallClock(-HOUR_NS);
+
+        turnAllOffAndVouchForTwo();
 
         assertThat(errorOfNextStampNs()).isBetween(-3 * SECOND, 0L);
     }
@@ -79,12 +107,9 @@ class WrongClockTest {
         rig.hosts.get((first + 1) % Rig.NODES).jumpWallClock(-HOUR_NS);
         errorOfNextStampNs();
         assertThat(uncertain).containsOnly(false);
-        rig.world.runFor(20 * SECOND);
 
         uncertain.clear();
-        List.of(rig.programs).forEach(Program::kill);
-        rig.start((first + 1) % Rig.NODES);
-        rig.start((first + 2) % Rig.NODES);
+        turnAllOffAndVouchForTwo();
         sender.publish(1000);
         rig.await("they are delivered", () -> uncertain.size() == 1000);
         assertThat(errorOfNextStampNs()).isLessThan(-10 * SECOND);
@@ -169,6 +194,20 @@ class WrongClockTest {
         rig.programs[candidate].resume();
 
         assertThat(errorOfNextStampNs()).isLessThan(SECOND + 10 * MS);
+    }
+
+    private void turnAllOffAndVouchForTwo() {
+        rig.world.runFor(SECOND);
+        rig.hosts.forEach(Machine::losePower);
+        rig.world.runFor(20 * SECOND);
+        rig.start((first + 1) % Rig.NODES, null, rig.cluster, StartMode.TRUST_DISK);
+        rig.start((first + 2) % Rig.NODES, null, rig.cluster, StartMode.TRUST_DISK);
+    }
+
+    private void restartAllButTheFirstLeader() {
+        List.of(rig.programs).forEach(Program::kill);
+        rig.start((first + 1) % Rig.NODES);
+        rig.start((first + 2) % Rig.NODES);
     }
 
     private long errorOfNextStampNs() {

@@ -23,6 +23,10 @@ public final class LoggedTime implements LogState {
     private final Deque<Gap> uncommittedGaps = new ArrayDeque<>();
     private Gap committedGap;
     private long lastNs;
+    /** The timestamp less the reading, of the last marker if this node has read that from the log; otherwise {@link LogClock#UNKNOWN}. */
+    private long stampOffsetNs;
+
+    private long lastMarkerPosition;
 
     LoggedTime() {
         clear();
@@ -48,6 +52,11 @@ public final class LoggedTime implements LogState {
         return lastGap().position;
     }
 
+    /** What the timestamps would have reached at that reading, had they gone on from the last marker's; or {@link LogClock#UNKNOWN}. */
+    public long stampAtNs(long readingNs) {
+        return stampOffsetNs == LogClock.UNKNOWN ? LogClock.UNKNOWN : readingNs + stampOffsetNs;
+    }
+
     /** A record other than a marker has that reading. */
     public void onReading(long readingNs) {
         lastNs = Math.max(lastNs, readingNs);
@@ -55,6 +64,8 @@ public final class LoggedTime implements LogState {
 
     void onMarker(long position, long timeline, long readingNs, boolean followsGap) {
         onReading(readingNs);
+        stampOffsetNs = LogClock.UNKNOWN;
+        lastMarkerPosition = position;
         if (followsGap) {
             uncommittedGaps.add(new Gap(timeline, readingNs, position));
         }
@@ -73,6 +84,9 @@ public final class LoggedTime implements LogState {
                     Marker.timeline(record),
                     Marker.readingNs(record),
                     Marker.followsGap(record));
+            if (Marker.timeline(record) != 0) {
+                stampOffsetNs = record.timeNs() - Marker.readingNs(record);
+            }
         } else if (record.type() == Frame.FENCE && record.payloadBytes() > Holder.FENCE_READING) {
             onReading(record.buffer().getLong(record.payloadOffset() + Holder.FENCE_READING));
         }
@@ -81,6 +95,9 @@ public final class LoggedTime implements LogState {
     /** A reading that is cut off was reached all the same, so {@link #lastNs} goes back only when the timeline may. */
     @Override
     public void truncate(long position) {
+        if (lastMarkerPosition >= position) {
+            stampOffsetNs = LogClock.UNKNOWN;
+        }
         while (!uncommittedGaps.isEmpty() && uncommittedGaps.getLast().position >= position) {
             lastNs = uncommittedGaps.removeLast().readingNs - 1;
         }
@@ -98,6 +115,7 @@ public final class LoggedTime implements LogState {
         uncommittedGaps.clear();
         committedGap = new Gap(0, 0, 0);
         lastNs = 0;
+        stampOffsetNs = LogClock.UNKNOWN;
     }
 
     @Override

@@ -74,6 +74,13 @@ public final class MajorityClock implements EpochNanoClock {
         }
     }
 
+    /** For a new leader, which may have been restarted since it saw the last stamp: what {@link LoggedTime#stampAtNs} says of the present. */
+    public void onLoggedPace(long stampNs) {
+        if (stampNs != LogClock.UNKNOWN) {
+            stampedOffset = Math.max(stampedOffset, stampNs - TOLERANCE_NS - monotonic.nanoTime());
+        }
+    }
+
     /** Takes the median afresh, and returns how far this node's own clock is ahead of it. */
     public long compare(long lastStampNs) {
         long nowNs = monotonic.nanoTime();

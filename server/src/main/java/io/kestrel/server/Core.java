@@ -273,6 +273,7 @@ final class Core implements Worker, Election.Member {
             parts.coldTierCheck.compare(replica.end());
             LeaderClock logClock = voterClocks.lead(
                     election.epoch(), replica.ledger.time(), node.host().random()::nextLong);
+            clock.onLoggedPace(replica.ledger.time().stampAtNs(logClock.upperBoundNs()));
             leader = new Leader(node, parts, peers, election, everyone, clock, logClock, nowNs);
             if (hasUnconfirmedVoter || election.vouching() != Vouching.NONE) {
                 leader.onWonOnTrust();
