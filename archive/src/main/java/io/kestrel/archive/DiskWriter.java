@@ -31,6 +31,7 @@ public final class DiskWriter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskWriter.class);
     private static final long NOTHING = -1;
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long QUIET_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
 
     /** Whoever shares out the rest of the disk. It is called on the writer's thread, and must not block. */
@@ -76,6 +77,7 @@ public final class DiskWriter implements AutoCloseable {
     private long copied = NOTHING;
 
     private long startedNs;
+    private long lookedNs = Long.MIN_VALUE;
 
     public DiskWriter(
             Segments segments,
@@ -186,6 +188,7 @@ public final class DiskWriter implements AutoCloseable {
             from = geometry.strideStart(from);
         }
         if (to <= from) {
+            restoreRemovedCopy(from);
             return 0;
         }
         if (!open(geometry.segmentStart(from))) {
@@ -201,6 +204,17 @@ public final class DiskWriter implements AutoCloseable {
             }
         }
         return 1;
+    }
+
+    /** Each copy notices if its file is gone, but too late for the write beside it. So the writer also looks while the log is quiet. */
+    private void restoreRemovedCopy(long end) {
+        long nowNs = clock.nanoTime();
+        if (nowNs - Math.max(startedNs, lookedNs) >= QUIET_NS) {
+            lookedNs = nowNs;
+            if (copied == end && tail.wasRemoved()) {
+                copyTail(end);
+            }
+        }
     }
 
     private void copyTail(long end) {

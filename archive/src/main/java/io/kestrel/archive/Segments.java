@@ -604,31 +604,33 @@ public final class Segments implements Shelf {
     synchronized void handOver(String name, UnsafeBuffer start) {
         owesFile = !disk.canCreate(0) && !disk.has(name);
         if (owesFile && hasExpiredFile()) {
-            renameExpiredFile(name, start);
+            repurpose(files.first(), name, start);
             owesFile = false;
         }
     }
 
     /**
-     * Opens the {@link TailCopy}'s file, or makes it. The log cannot grow without it, so on a full disk it takes an expired file.
-     * The caller syncs the folder.
+     * Opens the {@link TailCopy}'s file, or makes it. The log cannot grow without it, so on a full disk it takes an expired file,
+     * or else a spare that lies wholly beyond that end of the log. The caller syncs the folder.
      */
-    synchronized Disk.File openTail() {
+    synchronized Disk.File openTail(long logEnd) {
         boolean needsFile = !disk.canCreate(blankTail.capacity()) && !disk.has(TailCopy.FILE);
         if (needsFile && hasExpiredFile() && !isKeptForSeals(files.first())) {
-            renameExpiredFile(TailCopy.FILE, blankTail);
+            repurpose(files.first(), TailCopy.FILE, blankTail);
+        } else if (needsFile && files.higher(logEnd) != null && isOnDisk(files.last())) {
+            repurpose(files.last(), TailCopy.FILE, blankTail);
         }
         Disk.File file = disk.open(TailCopy.FILE);
         return file != null ? file : disk.create(TailCopy.FILE, blankTail.capacity());
     }
 
-    private void renameExpiredFile(String name, UnsafeBuffer start) {
-        try (Disk.File file = disk.open(name(files.first()))) {
+    private void repurpose(long segment, String name, UnsafeBuffer start) {
+        try (Disk.File file = disk.open(name(segment))) {
             file.write(0, start, 0, start.capacity());
             file.sync();
         }
-        disk.rename(name(files.first()), name);
-        files.pollFirst();
+        disk.rename(name(segment), name);
+        files.remove(segment);
     }
 
     /** Whether that is the last file that can be {@linkplain #handOver handed over}, as the seals need a new one before any other can expire. */

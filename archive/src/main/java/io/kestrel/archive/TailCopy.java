@@ -47,7 +47,8 @@ public final class TailCopy implements AutoCloseable {
         this.wake = wake;
         this.onDone = onDone;
         try {
-            open();
+            // No spare is taken until the log grows: the files beyond a damaged log's end may be the last copies.
+            open(Long.MAX_VALUE);
         } catch (Disk.NoRoom e) {
             // Only a running node frees room. The first copy tries again.
             failure = e;
@@ -85,6 +86,11 @@ public final class TailCopy implements AutoCloseable {
         }
     }
 
+    /** For the log's writer, unless {@link #isBusy}: whether somebody has deleted or replaced the file since the last copy. */
+    boolean wasRemoved() {
+        return file != null && !file.hasItsName();
+    }
+
     boolean isBusy() {
         return isBusy;
     }
@@ -107,7 +113,7 @@ public final class TailCopy implements AutoCloseable {
                 file.sync();
                 slot = (slot + 1) % SLOTS;
             } else {
-                open();
+                open(block.getLong(blockBytes - Long.BYTES));
                 file.write((long) slot * blockBytes, block, 0, blockBytes);
                 isWritten = true;
                 return 1;
@@ -130,10 +136,10 @@ public final class TailCopy implements AutoCloseable {
         }
     }
 
-    private void open() {
+    private void open(long logEnd) {
         if (file == null || !file.hasItsName()) {
             close();
-            file = segments.openTail();
+            file = segments.openTail(logEnd);
             disk.syncFolder();
         }
     }

@@ -1,5 +1,8 @@
 package io.kestrel.checks;
 
+import io.kestrel.consensus.Ballot;
+import java.util.function.Supplier;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,6 +51,23 @@ class MigrationTest extends LossScenario {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void voteIsKeptThroughTheMigration(boolean isFirstRelease) {
+        begin(1, false);
+        Site site = leader();
+        cluster.sites.forEach(each -> each.host.losePower());
+        Supplier<Ballot> vote = () -> inspect(site, files -> files.open(Identity.TYPE).read().state().ballot());
+        Ballot before = vote.get();
+        downgrade(site, isFirstRelease);
+
+        site.start();
+        site.kill();
+
+        assertThat(before.votedFor()).isEqualTo(site.id);
+        assertThat(vote.get()).isEqualTo(before);
+    }
+
+    @ParameterizedTest
     @CsvSource({"KILL,false", "POWER_LOSS,false", "GARBLED_SECTORS,false", "GARBLED_SECTORS,true"})
     void crashAtAnyStepOfTheMigrationLosesNoRecord(Crash crash, boolean isFirstRelease) {
         Site site = downgradedFollower(isFirstRelease);
@@ -87,6 +107,26 @@ class MigrationTest extends LossScenario {
         Disaster.Reader reader =
                 cluster.new Reader(cluster.outside, From.START, List.of(cluster.cluster.feedAddress(site.id)));
         assertThat(reader.awaitOrError(writer.acknowledged.lastKey()).delivered).isEqualTo(writer.acknowledged);
+    }
+
+    /** The first release kept no copy of the log's last block, and the log cannot grow without one. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void clusterOfTheFirstReleaseElectsALeaderOnFullDisks(int freeBlocks) {
+        begin(1, false);
+        cluster.world.runFor(SECOND);
+        for (Site site : cluster.sites) {
+            site.kill();
+            FormatOneFolder.downgradeToFirstRelease(site.drive.folder());
+            site.host.losePower();
+            site.drive.fill((long) freeBlocks * Drive.SECTOR_BYTES);
+        }
+
+        cluster.sites.forEach(Site::start);
+
+        cluster.awaitHealthy();
+        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).delivered)
+                .isEqualTo(writer.acknowledged);
     }
 
     @Test
@@ -134,12 +174,16 @@ class MigrationTest extends LossScenario {
         cluster.world.runFor(SECOND);
         Site site = site((leader().id + 1) % 3);
         site.kill();
+        downgrade(site, isFirstRelease);
+        return site;
+    }
+
+    private static void downgrade(Site site, boolean isFirstRelease) {
         if (isFirstRelease) {
             FormatOneFolder.downgradeToFirstRelease(site.drive.folder());
         } else {
             FormatOneFolder.downgrade(site.drive.folder());
         }
-        return site;
     }
 
     private static void crash(Site site, Crash crash) {

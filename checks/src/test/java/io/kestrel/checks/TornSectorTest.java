@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import io.kestrel.archive.Segments;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,12 +37,25 @@ class TornSectorTest extends LossScenario {
         begin(seed, false);
         cluster.sites.forEach(Site::kill);
         cluster.sites.forEach(site -> site.drive.folder().lose(TailCopy.FILE));
+        cluster.sites.forEach(TornSectorTest::loseSpares);
         cluster.sites.forEach(site -> site.drive.takeInodes());
         cluster.sites.forEach(Site::start);
         writer.send(3, 0);
         cluster.world.runFor(SECOND);
 
         losePowerWhileWriting(SECOND / 1000, cluster.world.random().nextInt(10, 20));
+
+        requireEverythingAcknowledged();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void nothingAcknowledgedIsLostIfTheCopyOfTheLastBlockWasDeletedInAQuietSpell(long seed) {
+        begin(seed, false);
+        cluster.sites.forEach(site -> site.drive.folder().lose(TailCopy.FILE));
+        cluster.world.runFor(3 * SECOND);
+
+        losePowerWhileWriting(SECOND / 1000, cluster.world.random().nextInt(5, 15));
 
         requireEverythingAcknowledged();
     }
@@ -66,6 +80,13 @@ class TornSectorTest extends LossScenario {
         cluster.await("it has copied the log", () -> site(2).state().durable() >= commit);
         cluster.awaitHealthy();
         assertThat(cluster.trace).anyMatch(line -> line.contains(".aside"));
+    }
+
+    /** A node would make the copy's file of a spare segment. */
+    private static void loseSpares(Site site) {
+        site.drive.folder().names().stream()
+                .filter(name -> Segments.positionOf(name) > site.state().durable())
+                .forEach(site.drive.folder()::lose);
     }
 
     /** Slow writes make it likely that all are in the middle of one. The disks come back with room. */
