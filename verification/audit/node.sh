@@ -111,7 +111,7 @@ for verb; do
         heal
         rm -rf "$DATA"{,.backup,.aside} "$(shared)"{,.aside}
         if [[ $(shared_root) == */kestrel-audit-* ]]; then rm -rf "$(shared_root)"; fi
-        rm -f "$DIR"/{cluster.toml,node.key,node.log,pid,hosts,clock}
+        rm -f "$DIR"/{cluster.toml,node.key,revoked-keys,node.log,pid,hosts,clock}
         rmdir "$DIR" 2>/dev/null || true
         ;;
     *) echo "node.sh: unknown verb $verb" >&2 && exit 2 ;;

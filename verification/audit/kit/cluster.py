@@ -71,6 +71,7 @@ class Cluster:
         self.installed.add(n)
         self.put(n, "cluster.toml", self.cluster_file(n, members))
         self.put(n, "node.key", (self.folder / "node.key").read_text())
+        self.put(n, "revoked-keys", (self.folder / "revoked-keys").read_text())
 
     def put(self, n, name, text):
         folder = shlex.quote(self.node_folder(n))

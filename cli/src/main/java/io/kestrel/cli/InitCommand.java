@@ -82,6 +82,7 @@ final class InitCommand implements Runnable {
         KeyFile.write(
                 file.resolveSibling(KeyFile.OPERATOR),
                 nodeKey.issue(new Grant(random.nextLong(), Grant.Role.ADMIN, 0, Integer.MAX_VALUE)));
+        RevokedKeysFile.beside(file).create();
         return id;
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.Store;
@@ -100,6 +101,11 @@ final class NodeCommand implements Runnable {
     boolean trustHistory;
 
     @Option(
+            names = "--no-revocations",
+            description = "With --accept-loss: go on without the file revoked-keys. A key that was revoked may then work again.")
+    boolean hasNoRevocations;
+
+    @Option(
             names = "--skip-cold-check",
             description =
                     "After a power loss, take messages although the cold tier cannot be reached. Give it to one node,"
@@ -171,13 +177,16 @@ final class NodeCommand implements Runnable {
     }
 
     private StartMode withOperatorsRecords(StartMode mode, Cluster cluster) {
-        Path revoked = RevokedKeysFile.beside(options.file()).path();
-        if (!Files.exists(revoked)) {
-            Errors.say(
-                    "There is no " + revoked + ", so a key works again if only the lost disks knew that it was revoked;"
+        RevokedKeysFile revoked = RevokedKeysFile.beside(options.file());
+        boolean hasColdTier = cluster.settings().cold().exists();
+        if (!hasColdTier && !hasNoRevocations && !Files.exists(revoked.path())) {
+            throw new KestrelException("There is no " + revoked.path() + ", so a revoked key might work again; bring that file from"
+                    + " wherever `kestrel key revoke` was run, or add --no-revocations if it never was.");
+        }
+        if (revoked.read().length == 0) {
+            Errors.say("No key is listed in " + revoked.path() + ", so a key works again if only the lost disks knew that it was revoked;"
                             + " if `kestrel key revoke` was ever run, bring that file from there, or revoke those keys again.");
         }
-        boolean hasColdTier = cluster.settings().cold().exists();
         return mode.withRecords(
                 trustHistory,
                 hasColdTier
@@ -208,6 +217,9 @@ final class NodeCommand implements Runnable {
         }
         if (trustHistory && lostHistory == null) {
             throw new UsageException("--trust-history goes only with --accept-loss; leave it out.");
+        }
+        if (hasNoRevocations && lostHistory == null) {
+            throw new UsageException("--no-revocations goes only with --accept-loss; leave it out.");
         }
         if (wasMoved && isFromBackup) {
             throw new UsageException(

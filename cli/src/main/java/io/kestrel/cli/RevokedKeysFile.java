@@ -18,6 +18,15 @@ record RevokedKeysFile(Path path) {
         return new RevokedKeysFile(clusterFile.resolveSibling("revoked-keys"));
     }
 
+    /** For a new cluster. An empty list says that nothing was revoked, whereas a missing one says nothing. */
+    void create() {
+        try {
+            Files.writeString(path, "", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        } catch (IOException e) {
+            throw new KestrelException("Cannot write " + path + " (" + e + "); choose another --dir.", e);
+        }
+    }
+
     /** A failure is only a warning, as it must not hold a revocation up. */
     void add(long keyId) {
         try {

@@ -222,7 +222,7 @@ class KeysIT {
     }
 
     @Test
-    void operatorsOwnNoteKeepsAKeyRevokedThoughEveryDiskThatKnewIsLost() {
+    void operatorsOwnNoteKeepsAKeyRevokedThoughEveryDiskThatKnewIsLost() throws IOException {
         try (ProcessCluster lost = ProcessCluster.started(3)) {
             Path key = lost.folder.resolve("leaked.key");
             lost.run("key", "add", "--role=publish", "--out", key).succeeds();
@@ -234,6 +234,12 @@ class KeysIT {
                 IoUtil.delete(lost.data(id).toFile(), false);
                 lost.start(id);
             }
+
+            Path note = RevokedKeysFile.beside(lost.file).path();
+            Path elsewhere = Files.move(note, note.resolveSibling("elsewhere"));
+            lost.run("node", "--id=2", "--data", lost.data(2), "--accept-loss")
+                    .failsWith(1, "revoked-keys", "--no-revocations");
+            Files.move(elsewhere, note);
 
             lost.start(2, "--accept-loss");
             lost.awaitHealthy();
