@@ -177,7 +177,12 @@ def behind_the_cold_tier(cluster):
 
     cluster.nodes(cluster.ids, "kill forget wipe")
     cluster.observe("format behind the cold tier", cluster.attempt(0, "format"))
-    cluster.nodes(cluster.ids, "restore start=--moved")  # The word is false, and only the cold tier shows that.
+    cluster.nodes(cluster.ids, "restore start")
+    cluster.await_status(
+        lambda _: all("is a copy" in cluster.log_since_start(n) for n in cluster.ids),
+        "the backups were not recognised as copies",
+    )
+    cluster.nodes(cluster.ids, "kill start=--moved")  # The word is false, and only the cold tier shows that.
     cluster.await_status(lambda status: status["nodes"], "no node answered")
     sleep(2)
     cluster.observe("verify behind the cold tier", clients.run("verify", seconds=60))

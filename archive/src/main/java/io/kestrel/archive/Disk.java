@@ -92,6 +92,9 @@ public interface Disk {
          */
         long id();
 
+        /** Whether the file is dated as last written before it was made, as a copy by {@code cp -a}, {@code tar} or {@code rsync -a} is. */
+        boolean predatesItsBirth();
+
         @Override
         void close();
     }

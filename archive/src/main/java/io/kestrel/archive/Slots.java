@@ -31,6 +31,8 @@ public final class Slots<T> {
     }
 
     private static final int COUNT = 2;
+    /** The file ID in what is written to a copy until that is {@linkplain #adopt adopted}, so that no write destroys the evidence. */
+    private static final long ANOTHER_FILE = 2;
 
     private final SmallFiles folder;
     private final Disk disk;
@@ -42,6 +44,7 @@ public final class Slots<T> {
     private long serial;
     private long fileId;
     private boolean isCopy;
+    private boolean isAdopted;
     private Disk.File kept;
 
     Slots(SmallFiles folder, RecordType<T> type) {
@@ -84,6 +87,7 @@ public final class Slots<T> {
 
     /** Once whatever follows from {@link #isCopy} is durable: has the next start take the file for an original. */
     public void adopt() {
+        isAdopted = true;
         if (isCopy) {
             rewrite();
         }
@@ -175,7 +179,7 @@ public final class Slots<T> {
     }
 
     private void writeNextSlot(Disk.File file, int length) {
-        Slot.enclose(block, length, serial + 1, folder.owner(), type, fileId, checksum);
+        Slot.enclose(block, length, serial + 1, folder.owner(), type, isCopy && !isAdopted ? ANOTHER_FILE : fileId, checksum);
         file.write((serial + 1) % COUNT * block.capacity(), block, 0, block.capacity());
     }
 
@@ -197,7 +201,7 @@ public final class Slots<T> {
             file.sync();
             serial = latest.serial();
             fileId = file.id();
-            isCopy |= latest.fileId() != 0 && latest.fileId() != fileId;
+            isCopy |= latest.fileId() != 0 ? latest.fileId() != fileId : file.predatesItsBirth();
             return latest;
         }
     }

@@ -1,5 +1,7 @@
 package io.kestrel.archive;
 
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,6 +61,23 @@ class SlotsTest {
         write(5);
 
         assertThat(read()).containsExactly(5, -5);
+    }
+
+    @Test
+    void onlyACopyThatKeptItsDatePredatesItsBirth() throws IOException {
+        write(1);
+        Path file = folder.resolve("slots");
+        Path copy = Files.copy(file, folder.resolve("copy"));
+        FileTime written = FileTime.fromMillis(Files.getLastModifiedTime(file).toMillis() - 1000);
+        Files.setLastModifiedTime(copy, written);
+        assumeFalse(Files.getAttribute(copy, "creationTime").equals(written), "needs birth times");
+
+        try (FolderDisk disk = new FolderDisk(folder);
+                Disk.File original = disk.open("slots");
+                Disk.File restored = disk.open("copy")) {
+            assertThat(original.predatesItsBirth()).isFalse();
+            assertThat(restored.predatesItsBirth()).isTrue();
+        }
     }
 
     @Test

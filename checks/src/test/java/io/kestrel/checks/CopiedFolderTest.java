@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,6 +60,34 @@ class CopiedFolderTest extends LossScenario {
         cluster.requireNoLeaderForAWhile();
     }
 
+    @Test
+    void backupsOfFormatOneInEmptyFoldersElectNobody() {
+        begin(1, false);
+        List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();
+        backups.forEach(FormatOneFolder::downgrade);
+        writer.publish(1);
+
+        cluster.sites.forEach(site -> putBack(site, backups.get(site.id), Tool.NEW_FOLDER));
+        cluster.sites.forEach(Site::start);
+
+        cluster.requireNoLeaderForAWhile();
+    }
+
+    @Test
+    void movedFlagThatWasLeftInTheServiceFilesDoesNotVouchForBackups() {
+        begin(1, false);
+        List<Folder> backups = cluster.sites.stream().map(Site::backUp).toList();
+        writer.publish(1);
+        cluster.sites.forEach(site -> putBack(site, backups.get(site.id), Tool.NEW_FOLDER));
+
+        for (int restart = 0; restart < 2; restart++) {
+            cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.NORMAL.moved()));
+            cluster.requireNoLeaderForAWhile();
+        }
+
+        assertThat(cluster.sites).allMatch(site -> site.lastWords.contains("without --moved"));
+    }
+
     /** The third node was down, and so shows nothing against the two backups. */
     @Test
     void twoBackupsOfThreeStayUnprovenThroughRestartsUntilTheLossIsAccepted() {
@@ -78,12 +107,16 @@ class CopiedFolderTest extends LossScenario {
         assertThat(cluster.writer(2).publish(1).acknowledged.firstKey()).isGreaterThan(writer.acknowledged.lastKey());
     }
 
-    @Test
-    void copyIsStillRecognisedAfterAPowerLossAtAnyStepOfItsFirstStart() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyIsStillRecognisedAfterAPowerLossAtAnyStepOfItsFirstStart(boolean isOfFormatOne) {
         begin(1, false);
         cluster.sites.forEach(Site::kill);
         Site site = site(0);
         Folder backup = site.backUp();
+        if (isOfFormatOne) {
+            FormatOneFolder.downgrade(backup);
+        }
 
         boolean hasStarted = false;
         for (int steps = 1; !hasStarted; steps++) {

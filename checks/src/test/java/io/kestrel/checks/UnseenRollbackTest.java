@@ -82,6 +82,27 @@ class UnseenRollbackTest extends LossScenario {
         cluster.requireNoLeaderForAWhile();
     }
 
+    @Test
+    void volumesThatAreRolledBackElectNobodyIfTheOperatorSaysSo() {
+        rollEveryVolumeBack(100);
+        cluster.sites.forEach(Site::kill);
+        cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.NORMAL.fromBackup()));
+        cluster.requireNoLeaderForAWhile();
+    }
+
+    @Test
+    void fiveNodesSurviveADiskThatDroppedSyncedWritesBesideALostOne() {
+        cluster = new Disaster(1, 5, false);
+        writer = cluster.writer(1).publish(100);
+        site(3).kill();
+        site(4).kill();
+        publishAndRollTheFirstNodeBack(10, site(0).backUp());
+        site(1).wipe();
+        site(2).host.losePower();
+        cluster.sites.forEach(Site::start);
+        requireWholeStream();
+    }
+
     private void rollEveryVolumeBack(int messagesMeanwhile) {
         begin(1, false);
         List<Folder> snapshots = cluster.sites.stream().map(Site::backUp).toList();
@@ -101,6 +122,7 @@ class UnseenRollbackTest extends LossScenario {
         Folder original = stopTheThirdNodeAndSnapshotTheFirst();
         Machine.Uptime oldHost = memoryOf(site(0));
         site(0).comeBackWith(original.copyFiles());
+        site(0).start();
         site(0).start(cluster.cluster, StartMode.TRUST_DISK.moved());
         publishAndRollTheFirstNodeBack(messagesMeanwhile, original);
         site(0).host.resume(oldHost);

@@ -19,6 +19,7 @@ import java.util.function.Supplier;
  *   <li>A disk that holds all that this boot's witness has seen is current, and its node counts at once.
  *   <li>A disk is <i>lost</i> if the witness, its own files or the operator show that the node once had more.
  *   <li>Otherwise a folder that the file system shows to be a copy is <i>copied</i>, until the operator says that it was only moved.
+ *       That word counts only after a start without it, so a flag that was left in a service file vouches for no later backup.
  *   <li>The operator may vouch for a disk against which nothing is known, and its node then counts at once too.
  * </ol>
  *
@@ -53,6 +54,8 @@ record Standing(HardState state, boolean isWitnessed, Vouching vouching, Cut cut
         COPY("The data folder is a copy, and may be an old one, so it counts only once the node has caught up. If most"
                 + " of the nodes' folders are copies, the cluster waits, and `kestrel status` says what to do"),
         MOVED("Taking this copy for the node's latest folder on the operator's word; never start the original again"),
+        EARLY_MOVED("This folder is a new copy, and --moved may be left over from an earlier one; start once without --moved,"
+                + " and give the flag only if `kestrel status` then asks for it."),
         NEEDLESS_MOVED(
                 "--moved changes nothing for this folder; leave the flag out, or it would vouch for the next copy too"),
         NEEDLESS_BACKUP(
@@ -100,7 +103,9 @@ record Standing(HardState state, boolean isWitnessed, Vouching vouching, Cut cut
 
         DiskState disk = isWitnessed ? state.disk() : mark(evidence, state.disk(), isContradicted || cut.isDamage());
         disk = state.lacksHistoryOf(evidence.log()) ? DiskState.RESTORED : disk;
-        if (disk == DiskState.COPIED) {
+        if (disk == DiskState.COPIED && mode.wasMoved() && evidence.isCopy()) {
+            remarks.add(Remark.EARLY_MOVED);
+        } else if (disk == DiskState.COPIED) {
             remarks.add(mode.wasMoved() ? Remark.MOVED : Remark.COPY);
             disk = mode.wasMoved() ? beforeItWasCopied(state, evidence.log()) : disk;
         } else if (mode.wasMoved()) {

@@ -163,6 +163,10 @@ final class Startup implements Recovery.Listener {
                 isCopy,
                 witness.resume(),
                 storage.mode));
+        if (standing.remarks().contains(Standing.Remark.EARLY_MOVED)) {
+            // Nothing is recorded, so a supervisor's next start with the flag is refused too.
+            throw new KestrelException(Standing.Remark.EARLY_MOVED.text);
+        }
         if (!standing.isWitnessed()) {
             DiskState mark = standing.state().disk();
             witness.withdraw();

@@ -50,7 +50,8 @@ class StandingTest {
             COPIED    | whole   | own    | -         | -           | COPIED    | -         | 0   | COPY
             COPIED    | whole   | own    | agrees    | -           | COPIED    | -         | 0   | COPY
             # --moved
-            INTACT    | whole   | copy   | -         | moved       | INTACT    | -         | 0   | MOVED
+            INTACT    | whole   | copy   | -         | moved       | COPIED    | -         | 0   | EARLY_MOVED
+            COPIED    | whole   | copy   | -         | moved       | COPIED    | -         | 0   | EARLY_MOVED
             COPIED    | whole   | own    | -         | moved       | INTACT    | -         | 0   | MOVED
             COPIED    | empty   | own    | -         | moved       | FORMATTED | -         | 0   | MOVED
             INTACT    | whole   | own    | -         | moved       | INTACT    | -         | 0   | NEEDLESS_MOVED
@@ -70,7 +71,7 @@ class StandingTest {
             INTACT    | damaged | own    | -         | trust       | LOST      | -         | 850 | CANNOT_TRUST_LOST
             FORMATTED | empty   | own    | -         | trust       | FORMATTED | -         | 0   | CANNOT_TRUST_EMPTY
             INTACT    | whole   | copy   | -         | trust       | COPIED    | -         | 0   | COPY CANNOT_TRUST_COPY
-            INTACT    | whole   | copy   | -         | trust moved | INTACT    | operator  | 0   | MOVED TRUSTED
+            COPIED    | whole   | own    | -         | trust moved | INTACT    | operator  | 0   | MOVED TRUSTED
             """)
     void verdictFollowsFromTheEvidence(
             String ballot,

@@ -20,6 +20,7 @@ final class DirectFile implements Disk.File {
     private static final LibcFunction STATX = LibcFunction.named("statx");
     private static final int AT_FDCWD = -100;
     private static final int AT_EMPTY_PATH = 0x1000;
+    private static final int STATX_MTIME = 0x40;
     private static final int STATX_INO = 0x100;
     private static final int STATX_BTIME = 0x800;
     // The layout of struct statx, which is the same on every processor.
@@ -27,6 +28,7 @@ final class DirectFile implements Disk.File {
     private static final int MASK = 0;
     private static final int INODE = 32;
     private static final int BIRTH = 80;
+    private static final int MODIFIED = 112;
     private static final int DEVICE = 136;
 
     private final Path openedAs;
@@ -88,7 +90,7 @@ final class DirectFile implements Disk.File {
     @Override
     public boolean hasItsName() {
         if (lookup == null) {
-            identify();
+            identify(0);
         }
         long path = lookup.addressOffset() + STATX_BYTES;
         return STATX.call(AT_FDCWD, path, 0, STATX_INO, lookup.addressOffset(), 0) == 0
@@ -100,9 +102,15 @@ final class DirectFile implements Disk.File {
     @Override
     public long id() {
         if (lookup == null) {
-            identify();
+            identify(0);
         }
         return (Long.rotateLeft(inode, Integer.SIZE) ^ birthNs) | 1;
+    }
+
+    @Override
+    public boolean predatesItsBirth() {
+        identify(STATX_MTIME);
+        return timeNs(MODIFIED) < birthNs;
     }
 
     @Override
@@ -113,19 +121,23 @@ final class DirectFile implements Disk.File {
         }
     }
 
-    private void identify() {
+    private void identify(int moreFields) {
         byte[] path = openedAs.toString().getBytes(StandardCharsets.UTF_8);
         lookup = new UnsafeBuffer(ByteBuffer.allocateDirect(STATX_BYTES + path.length + 1));
         lookup.putBytes(STATX_BYTES, path);
         long emptyPath = lookup.addressOffset() + STATX_BYTES + path.length;
-        if (STATX.call(descriptor, emptyPath, AT_EMPTY_PATH, STATX_INO | STATX_BTIME, lookup.addressOffset(), 0) < 0) {
+        if (STATX.call(descriptor, emptyPath, AT_EMPTY_PATH, STATX_INO | STATX_BTIME | moreFields, lookup.addressOffset(), 0) < 0) {
             throw failure("examine");
         }
         inode = lookup.getLong(INODE);
         device = lookup.getLong(DEVICE);
         if ((lookup.getInt(MASK) & STATX_BTIME) != 0) {
-            birthNs = TimeUnit.SECONDS.toNanos(lookup.getLong(BIRTH)) + lookup.getInt(BIRTH + Long.BYTES);
+            birthNs = timeNs(BIRTH);
         }
+    }
+
+    private long timeNs(int field) {
+        return TimeUnit.SECONDS.toNanos(lookup.getLong(field)) + lookup.getInt(field + Long.BYTES);
     }
 
     private int transfer(LibcFunction function, UnsafeBuffer owner, long address, int length, long offset) {

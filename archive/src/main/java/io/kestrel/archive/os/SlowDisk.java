@@ -122,6 +122,11 @@ public final class SlowDisk implements Disk {
         }
 
         @Override
+        public boolean predatesItsBirth() {
+            return file.predatesItsBirth();
+        }
+
+        @Override
         public void close() {
             file.close();
         }

@@ -50,7 +50,10 @@ public final class Folder {
     /** A snapshot of what is synced, block for block, so its files keep their IDs. */
     public Folder copy() {
         Folder copy = copyFiles();
-        synced.forEach((name, file) -> copy.synced.get(name).id = file.id);
+        synced.forEach((name, file) -> {
+            copy.synced.get(name).id = file.id;
+            copy.synced.get(name).isUnwrittenCopy = file.isUnwrittenCopy;
+        });
         return copy;
     }
 
@@ -58,6 +61,7 @@ public final class Folder {
     public Folder copyFiles() {
         Folder copy = new Folder(world);
         synced.forEach((name, file) -> copy.synced.put(name, new Inode(file.synced.clone())));
+        copy.synced.values().forEach(file -> file.isUnwrittenCopy = true);
         copy.live.putAll(copy.synced);
         return copy;
     }

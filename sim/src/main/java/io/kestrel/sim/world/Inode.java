@@ -11,6 +11,8 @@ final class Inode {
     /** Drawn when it is first asked for. */
     long id;
 
+    boolean isUnwrittenCopy;
+
     private final List<Write> unsynced = new ArrayList<>();
 
     /** The same writes as some of those above, for copies that are to have them once this file has synced them. */

@@ -196,6 +196,7 @@ final class SimDisk implements Disk {
             if (drive.copiesOnWrite && length > freeBytes()) {
                 throw new NoRoom(failure("No space left on device"));
             }
+            inode.isUnwrittenCopy = false;
             byte[] bytes = new byte[length];
             from.getBytes(at, bytes);
             drive.write(inode, Math.toIntExact(offset), bytes);
@@ -225,6 +226,11 @@ final class SimDisk implements Disk {
         public long id() {
             inode.id = inode.id != 0 ? inode.id : world.stream("file IDs").nextLong() | 1;
             return inode.id;
+        }
+
+        @Override
+        public boolean predatesItsBirth() {
+            return inode.isUnwrittenCopy;
         }
 
         @Override
