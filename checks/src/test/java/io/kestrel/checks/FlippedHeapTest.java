@@ -33,7 +33,7 @@ class FlippedHeapTest {
     }
 
     @Test
-    @KnownIssue("loss-35")
+    @Assumption("Sound memory")
     void leaderWhoseRecordOfAFollowerHasChangedAcknowledgesNothingAlone() throws ReflectiveOperationException {
         Rig rig = new Rig();
         Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(1);

@@ -181,7 +181,7 @@ class UnheardCommitTest {
     }
 
     @Test
-    @KnownIssue("wrong-120")
+    @Assumption("No hidden pause")
     void subscriberIsToldAfterAPauseThatNoClockOnItsHostCounted() {
         requireNoticeAfterPauseOf(rig.fabric.addMachine(), host -> host.wake(false));
     }

@@ -24,7 +24,7 @@ class UnseenRollbackTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("loss-25")
+    @Assumption("No unannounced rollback")
     void volumesThatAreRolledBackBlockForBlockOnRebootedHostsAreFoundOut() {
         rollEveryVolumeBack(100);
         cluster.requireNoLeaderForAWhile();
@@ -37,7 +37,7 @@ class UnseenRollbackTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("loss-22")
+    @Assumption("The operator's word")
     void volumeThatIsRolledBackBlockForBlockAndVouchedForMakesNoMajority() {
         vouchForAVolumeThatWasRolledBack(10);
         cluster.requireNoLeaderForAWhile();
@@ -50,7 +50,7 @@ class UnseenRollbackTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("loss-22")
+    @Assumption("The operator's word")
     void originalOfACopyThatWasVouchedForAsMovedMakesNoSecondMajority() {
         returnToTheOriginalOfAVouchedCopy(10);
         cluster.requireNoLeaderForAWhile();
@@ -63,7 +63,7 @@ class UnseenRollbackTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("loss-170")
+    @Assumption("No rollback of memory")
     void nodeThatIsRolledBackWithItsMemoryMakesNoMajority() {
         rollOneMachineBack(10);
         cluster.requireNoLeaderForAWhile();
@@ -76,7 +76,7 @@ class UnseenRollbackTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("loss-3")
+    @Assumption("Synced writes")
     void diskThatDroppedItsLastSyncedWritesIsFoundOutBesideALostOne() {
         loseOneDiskAndTheLastWritesOfAnother(1);
         cluster.requireNoLeaderForAWhile();

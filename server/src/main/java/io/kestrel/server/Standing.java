@@ -57,7 +57,7 @@ record Standing(HardState state, boolean isWitnessed, Vouching vouching, Cut cut
         EARLY_MOVED("This folder is a new copy, and --moved may be left over from an earlier one; start once without --moved,"
                 + " and give the flag only if `kestrel status` then asks for it."),
         NEEDLESS_MOVED(
-                "--moved changes nothing for this folder; leave the flag out, or it would vouch for the next copy too"),
+                "--moved changes nothing for this folder; leave the flag out"),
         NEEDLESS_BACKUP(
                 "--from-backup changes nothing, as this host has seen the node bring its folder up to date; leave the flag out"),
         LATE_BACKUP(
