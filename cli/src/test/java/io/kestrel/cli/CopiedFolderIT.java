@@ -1,5 +1,8 @@
 package io.kestrel.cli;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.DiskState;
@@ -50,6 +53,28 @@ class CopiedFolderIT {
 
             cluster.awaitHealthy();
             assertThat(cluster.node(0).stderr()).doesNotContain("is a copy");
+        }
+    }
+
+    /** Ext4 with small inodes keeps no birth times, and gives a new file the inode of the one that was just deleted. */
+    @Test
+    void copyThatGetsTheOriginalsInodesIsRecognisedWithoutBirthTimes() {
+        try (ProcessCluster cluster = ProcessCluster.planned(3)) {
+            String script = """
+                    mkdir disk && mkfs.ext4 -q -I 128 image 200M >&2 && mount -o loop image disk && echo mounted || exit
+                    "$0" format --cluster "$1" --id 0 --data disk/data
+                    mv disk/data/ballot backup && cp backup disk/data/ballot
+                    KESTREL_STOP_AT_EOF=1 exec "$0" node --cluster "$1" --id 0 --data disk/data </dev/null
+                    """;
+            ProcessBuilder builder = Run.launcher(cluster.file).directory(cluster.folder.toFile());
+            List<String> command = new ArrayList<>(List.of("env", "unshare", "-m", "sh", "-c", script));
+            command.addAll(builder.command());
+
+            try (Run node = new Run(cluster.folder, builder.command(command))) {
+                node.exitCode();
+                assumeTrue(node.stdout().startsWith("mounted"), "needs the right to mount a file system");
+                assertThat(node.stderr()).contains("is a copy");
+            }
         }
     }
 

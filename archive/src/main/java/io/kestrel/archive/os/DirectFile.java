@@ -18,6 +18,8 @@ final class DirectFile implements Disk.File {
     private static final LibcFunction PWRITE = LibcFunction.named("pwrite");
     private static final LibcFunction FDATASYNC = LibcFunction.named("fdatasync");
     private static final LibcFunction STATX = LibcFunction.named("statx");
+    private static final LibcFunction IOCTL = LibcFunction.named("ioctl");
+    private static final long FS_IOC_GETVERSION = 0x8008_7601L;
     private static final int AT_FDCWD = -100;
     private static final int AT_EMPTY_PATH = 0x1000;
     private static final int STATX_MTIME = 0x40;
@@ -104,7 +106,14 @@ final class DirectFile implements Disk.File {
         if (lookup == null) {
             identify(0);
         }
-        return (Long.rotateLeft(inode, Integer.SIZE) ^ birthNs) | 1;
+        return (Long.rotateLeft(inode, Integer.SIZE) ^ (birthNs != 0 ? birthNs : generation() << 1)) | 1;
+    }
+
+    /** A number that changes whenever the inode is used for another file; 0 on a file system that keeps none. */
+    private long generation() {
+        lookup.putLong(0, 0);
+        boolean isKept = IOCTL.call(descriptor, FS_IOC_GETVERSION, lookup.addressOffset()) == 0;
+        return isKept ? Integer.toUnsignedLong(lookup.getInt(0)) : 0;
     }
 
     @Override
