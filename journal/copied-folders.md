@@ -41,6 +41,8 @@ In the model the two marks are one bit, and `--moved` is a step that clears it o
 
 ## What no file system shows
 
+[A later check](check-of-the-data-folder.md) found that most backups of format 1 do show.
+
 `UnseenRollbackTest` has each as a pair of runs that differ only in whether messages were acknowledged meanwhile. The nodes that run at the end start from the same
 disks and memory in both. The promises require them to go on in the first, so they go on in the second. All five losses were reproduced.
 

@@ -16,4 +16,6 @@ rules out only what is before its last stamp.
 
 **Tried.** The witness kept through a restart when the last stamp was first seen. An independent check showed that stamps then went ahead again after a majority's fast clocks had been corrected. That is worse than trailing, so it was undone.
 
-**Test.** `WrongClockTest`; its test of a restart in a quiet spell is expected to fail. **Cost.** None.
+**Later.** [The log's clock closed the restart](../assumptions.md#wrong-29-was-refuted). Only an outage of every host is left.
+
+**Test.** `WrongClockTest`; its test of that outage is expected to fail. **Cost.** None.

@@ -179,7 +179,14 @@ public final class Slots<T> {
     }
 
     private void writeNextSlot(Disk.File file, int length) {
-        Slot.enclose(block, length, serial + 1, folder.owner(), type, isCopy && !isAdopted ? ANOTHER_FILE : fileId, checksum);
+        Slot.enclose(
+                block,
+                length,
+                serial + 1,
+                folder.owner(),
+                type,
+                isCopy && !isAdopted ? ANOTHER_FILE : fileId,
+                checksum);
         file.write((serial + 1) % COUNT * block.capacity(), block, 0, block.capacity());
     }
 

@@ -1,6 +1,5 @@
 package io.kestrel.checks;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Data folders that were copied file by file, on hosts that have rebooted, so that only the file system shows it. */
 class CopiedFolderTest extends LossScenario {

@@ -29,8 +29,9 @@ import org.opentest4j.TestAbortedException;
         @Override
         public void close() {
             if (!hasFailed.get()) {
-                throw new AssertionError(Handler.describe(test) + " was expected to fail, but passed. If the cause is"
-                        + " mended, remove the annotation and its entry in the documents; otherwise make the test reach it again.");
+                throw new AssertionError(
+                        Handler.describe(test) + " was expected to fail, but passed. If the cause is"
+                                + " mended, remove the annotation and its entry in the documents; otherwise make the test reach it again.");
             }
         }
     }

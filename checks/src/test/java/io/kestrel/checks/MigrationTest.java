@@ -1,8 +1,5 @@
 package io.kestrel.checks;
 
-import io.kestrel.consensus.Ballot;
-import java.util.function.Supplier;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +9,7 @@ import io.kestrel.archive.Slot;
 import io.kestrel.archive.SmallFiles;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.NodeState;
+import io.kestrel.consensus.Ballot;
 import io.kestrel.log.From;
 import io.kestrel.server.Identity;
 import io.kestrel.sim.world.Drive;
@@ -21,12 +19,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The migration of a data folder from file format 1, on the simulated disk. */
 class MigrationTest extends LossScenario {
@@ -56,7 +56,8 @@ class MigrationTest extends LossScenario {
         begin(1, false);
         Site site = leader();
         cluster.sites.forEach(each -> each.host.losePower());
-        Supplier<Ballot> vote = () -> inspect(site, files -> files.open(Identity.TYPE).read().state().ballot());
+        Supplier<Ballot> vote = () ->
+                inspect(site, files -> files.open(Identity.TYPE).read().state().ballot());
         Ballot before = vote.get();
         downgrade(site, isFirstRelease);
 

@@ -1,9 +1,9 @@
 package io.kestrel.checks;
 
-import io.kestrel.archive.Segments;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.Segments;
 import io.kestrel.archive.TailCopy;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.From;

@@ -1,7 +1,5 @@
 package io.kestrel.checks;
 
-import io.kestrel.sim.world.Machine;
-import io.kestrel.server.StartMode;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,8 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.consensus.Canvass;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
+import io.kestrel.server.StartMode;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.CanvassDecoder;

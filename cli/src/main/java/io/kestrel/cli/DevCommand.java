@@ -70,7 +70,10 @@ final class DevCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for a new cluster's file.")
     Map<String, String> settings = new LinkedHashMap<>();
 
-    @Option(names = "--moved", description = "If a start has asked for this: the folder is a copy that was made after the cluster last ran.")
+    @Option(
+            names = "--moved",
+            description =
+                    "If a start has asked for this: the folder is a copy that was made after the cluster last ran.")
     boolean wasMoved;
 
     @Mixin

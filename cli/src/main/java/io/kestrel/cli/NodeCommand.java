@@ -1,12 +1,12 @@
 package io.kestrel.cli;
 
-import io.kestrel.client.KestrelException;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.archive.os.SlowDisk;
 import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.NodeState;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
@@ -102,7 +102,8 @@ final class NodeCommand implements Runnable {
 
     @Option(
             names = "--no-revocations",
-            description = "With --accept-loss: go on without the file revoked-keys. A key that was revoked may then work again.")
+            description =
+                    "With --accept-loss: go on without the file revoked-keys. A key that was revoked may then work again.")
     boolean hasNoRevocations;
 
     @Option(
@@ -180,12 +181,14 @@ final class NodeCommand implements Runnable {
         RevokedKeysFile revoked = RevokedKeysFile.beside(options.file());
         boolean hasColdTier = cluster.settings().cold().exists();
         if (!hasColdTier && !hasNoRevocations && !Files.exists(revoked.path())) {
-            throw new KestrelException("There is no " + revoked.path() + ", so a revoked key might work again; bring that file from"
-                    + " wherever `kestrel key revoke` was run, or add --no-revocations if it never was.");
+            throw new KestrelException(
+                    "There is no " + revoked.path() + ", so a revoked key might work again; bring that file from"
+                            + " wherever `kestrel key revoke` was run, or add --no-revocations if it never was.");
         }
         if (revoked.read().length == 0) {
-            Errors.say("No key is listed in " + revoked.path() + ", so a key works again if only the lost disks knew that it was revoked;"
-                            + " if `kestrel key revoke` was ever run, bring that file from there, or revoke those keys again.");
+            Errors.say("No key is listed in " + revoked.path()
+                    + ", so a key works again if only the lost disks knew that it was revoked;"
+                    + " if `kestrel key revoke` was ever run, bring that file from there, or revoke those keys again.");
         }
         return mode.withRecords(
                 trustHistory,

@@ -54,10 +54,10 @@ record Standing(HardState state, boolean isWitnessed, Vouching vouching, Cut cut
         COPY("The data folder is a copy, and may be an old one, so it counts only once the node has caught up. If most"
                 + " of the nodes' folders are copies, the cluster waits, and `kestrel status` says what to do"),
         MOVED("Taking this copy for the node's latest folder on the operator's word; never start the original again"),
-        EARLY_MOVED("This folder is a new copy, and --moved may be left over from an earlier one; start once without --moved,"
-                + " and give the flag only if `kestrel status` then asks for it."),
-        NEEDLESS_MOVED(
-                "--moved changes nothing for this folder; leave the flag out"),
+        EARLY_MOVED(
+                "This folder is a new copy, and --moved may be left over from an earlier one; start once without --moved,"
+                        + " and give the flag only if `kestrel status` then asks for it."),
+        NEEDLESS_MOVED("--moved changes nothing for this folder; leave the flag out"),
         NEEDLESS_BACKUP(
                 "--from-backup changes nothing, as this host has seen the node bring its folder up to date; leave the flag out"),
         LATE_BACKUP(

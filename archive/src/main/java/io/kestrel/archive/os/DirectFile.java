@@ -135,7 +135,14 @@ final class DirectFile implements Disk.File {
         lookup = new UnsafeBuffer(ByteBuffer.allocateDirect(STATX_BYTES + path.length + 1));
         lookup.putBytes(STATX_BYTES, path);
         long emptyPath = lookup.addressOffset() + STATX_BYTES + path.length;
-        if (STATX.call(descriptor, emptyPath, AT_EMPTY_PATH, STATX_INO | STATX_BTIME | moreFields, lookup.addressOffset(), 0) < 0) {
+        if (STATX.call(
+                        descriptor,
+                        emptyPath,
+                        AT_EMPTY_PATH,
+                        STATX_INO | STATX_BTIME | moreFields,
+                        lookup.addressOffset(),
+                        0)
+                < 0) {
             throw failure("examine");
         }
         inode = lookup.getLong(INODE);
