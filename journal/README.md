@@ -9,6 +9,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Confirming a unanimous election](confirming-a-unanimous-election.md)
 - [A follower that is ready to lead](warm-followers.md)
 - [Who sends to the followers](replicator-threads.md)
+- [Heartbeats, the thin link, and who counts a majority](heartbeats-and-membership.md)
 - [A node that returns at peak](returning-at-peak.md)
 - [A fresh copy races the recycling](copying-against-recycling.md)
 
@@ -138,4 +139,6 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [An independent check](independent-check.md)
 - [The audit](audit.md)
 - [The independent check moves into the repository](audit-kit.md)
+- [An independent check of the data folder](check-of-the-data-folder.md)
+- [Trying to refute the "impossible" known issues](assumptions.md)
 - [The fixes since 9013643: what they have passed, and what they cost](checks-of-the-fixes.md)
