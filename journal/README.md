@@ -18,6 +18,8 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [When a disk is trusted again](standing.md)
 - [Telling a replaced host from the present one](admission-numbers.md)
 - [Recognising a data folder that is a copy](copied-folders.md)
+- [An independent check of the data folder](check-of-the-data-folder.md)
+- [Trying to refute the "impossible" known issues](assumptions.md)
 - [When a checksum is not enough](checksums-are-not-enough.md)
 - [Keyed hashes on the disk](keyed-hashes-on-disk.md)
 - [A lack of descriptors is not damage](a-shortage-is-not-damage.md)

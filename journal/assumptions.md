@@ -39,6 +39,15 @@ Backups of file format 1, a `--moved` that was left over, and reused inodes all 
 | wrong-10 | Watch the reader's TCP window. | A few messages need not shrink it, and a client library may read into a queue of its own. |
 | access-6 | Refuse every old key after a loss. | That is safe in both runs, but shuts out all 400 gateways in every disaster until each has a new key. It was judged the greater harm. |
 
+## What is left of wrong-35, and of the cold tier
+
+[The keyed hashes](keyed-hashes-on-disk.md#what-remains-and-why) and the cold tier each came with a list of limits. Those that rest on equal runs became assumptions. Two are choices, so they stay known issues.
+
+| issue | why it is not impossible | the fix, which is not built |
+|---|---|---|
+| wrong-35 | A peer that answers has the true stride. The case of the damaged segment was reproduced; the two short windows after a start were only read. | Compare each unproven stride, and the log's unhashed end, with a peer's before serving it, whenever a peer answers. |
+| wrong-171 | Asking the operator is safe in both runs, and an operator is present at every restore. | Demand `claim-store --history` whenever the latest history was never handed the store. |
+
 ## The mitigations
 
 `doctor`'s three checks, the session `TIMED`, the mark on uncertain timestamps and `--from-backup` were there, and their tests pass.

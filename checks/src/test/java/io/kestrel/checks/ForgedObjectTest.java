@@ -57,6 +57,19 @@ class ForgedObjectTest extends ColdScenario {
     }
 
     @Test
+    @Assumption("No forgery of the only copy")
+    void restoreServesNoResealedObjectWhoseNextIndexIsGone() {
+        publish(400);
+        long forged = damage(cluster.bucket, 0, ObjectDamage.FORGED_AND_RESEALED);
+        damage(cluster.bucket, 1, ObjectDamage.INDEX_IS_LOST);
+
+        loseEveryDiskAndAcceptThat();
+
+        assertThat(cluster.reader(From.START).awaitOrError(forged).delivered.get(forged))
+                .isIn(null, writer.acknowledged.get(forged));
+    }
+
+    @Test
     void restoreLeavesAHoleWhereAnIndexHasBeenChangedUnderItsSignature() {
         publish(1500);
         long message = damage(cluster.bucket, segmentsIn(cluster.bucket).size() - 4, ObjectDamage.FORGED);

@@ -138,6 +138,35 @@ class ForgedSegmentTest extends LossScenario {
         requireTrueReplayFrom(From.position(position));
     }
 
+    @Test
+    @Assumption("No forgery of the only copy")
+    void resealedSegmentWithoutHashesIsNotServedWhileNoPeerAnswers() {
+        cluster.world.runFor(World.SECOND);
+        site(0).kill();
+        new FolderForger(site(0)).changeMessage(position).reseal(position).removeHashes();
+        cluster.sites.subList(1, 3).forEach(peer -> peer.hold("disk-notary", 10 * World.SECOND));
+
+        site(0).start();
+        cluster.awaitHealthy();
+
+        requireTrueReplayFrom(From.position(position));
+    }
+
+    @Test
+    @KnownIssue("wrong-35")
+    void changedMessageIsNotServedFromASegmentWithoutHashesThatEveryNodeHasDamagedElsewhere() {
+        cluster.world.runFor(World.SECOND);
+        site(0).kill();
+        new FolderForger(site(0)).changeMessage(position).removeHashes();
+        int elsewhere = (int) (writer.acknowledged.lowerKey(2L * SEGMENT_BYTES) % SEGMENT_BYTES);
+        cluster.sites.forEach(site -> site.drive.folder().flipBit(Segments.name(SEGMENT_BYTES), elsewhere, 0));
+
+        site(0).start();
+        cluster.world.runFor(10 * World.SECOND);
+
+        requireTrueReplayFrom(From.position(position));
+    }
+
     /** Stops node 0, and changes the last message's batch there at an offset in the file, which is found from the batch's own. */
     private void forgeLastSealedSegment(IntUnaryOperator offset) {
         position = writer.acknowledged.lowerKey(writer.acknowledged.lastKey() & -SEGMENT_BYTES);

@@ -7,6 +7,7 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.History;
 import io.kestrel.server.StartMode;
 import io.kestrel.sim.world.Folder;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,6 +47,22 @@ class LastLossTest extends LossScenario {
         restore(backup, flagged, site(0).begunHistory());
 
         assertThat(cluster.writer(3).publish(1).acknowledged.firstKey()).isGreaterThan(first.acknowledged.lastKey());
+    }
+
+    @Test
+    @Assumption("A record of each loss and move survives")
+    void folderWithMessagesThatWereGivenUpFoundsNoHistoryThoughTheNoteIsGone() {
+        begin(1, false);
+        Folder shorter = site(0).backUp();
+        writer.publish(50).program.kill();
+        cluster.world.runFor(SECOND);
+        Folder withGivenUp = site(0).backUp();
+        restore(shorter, 0, History.ORIGINAL);
+        cluster.awaitHealthy();
+
+        restore(withGivenUp, 0, History.ORIGINAL);
+
+        assertThat(cluster.world.runUntil(cluster::hasLeader, 15 * SECOND)).isFalse();
     }
 
     private void restore(Folder onNodeZero, int flagged, History noted) {

@@ -102,6 +102,19 @@ class StoreHandOverTest extends LossScenario {
     }
 
     @Test
+    @KnownIssue("wrong-171")
+    void restoreAfterADrillAsksWhichHistoryIsRealThoughTheRealClusterNeverRanAgain() {
+        beginAndStop();
+        runDrill(Long.MAX_VALUE);
+        TraceLogging.sendTo(cluster.world);
+        cluster.sites.forEach(Site::wipe);
+
+        flag(0);
+
+        assertThat(site(0).lastWords).contains("claim-store --history");
+    }
+
+    @Test
     void inheritedObjectsAreAnnouncedUntilTheHandOverAndExpireAfterIt() {
         cluster = new Disaster(1, 3, true, SHORT_RETENTION_NS);
         cluster.writer(1).publish(1000).program.kill();
