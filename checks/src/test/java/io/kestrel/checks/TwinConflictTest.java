@@ -195,6 +195,77 @@ class TwinConflictTest {
         requireOnlyTheGoodTwinGoesOnFrom(2);
     }
 
+    @Test
+    void messageThatTimedOutWhileItWaitedBehindALookUpIsStillCompared() {
+        IntStream.rangeClosed(1, 3).forEach(seq -> goodDesk.publish(good, seq, "good" + seq));
+        pushOutOfMemory();
+        rig.holdAtLeader("disk-reader", 5 * SECOND);
+        bad.publish(1, Desk.message("good1"));
+        badDesk.publish(bad, 2, "good2");
+        rig.world.runFor(50 * MS);
+
+        assertThat(badDesk.publish(bad, 3, "BAD3")).isInstanceOf(Outcome.Unknown.class);
+        rig.world.runFor(5 * SECOND);
+        badDesk.publish(bad, 4, "BAD4");
+
+        requireOnlyTheGoodTwinGoesOnFrom(4);
+    }
+
+    @Test
+    void messageThatFoundNoRoomInTheOutboxDuringAnOutageIsStillCompared() {
+        int last = (3 << 20) / Sender.PAYLOAD_BYTES;
+        IntStream.rangeClosed(1, last).forEach(seq -> goodDesk.publish(good, seq, "good" + seq));
+        badDesk.cutOff();
+        IntStream.range(1, last).forEach(seq -> bad.publish(seq, Desk.message("good" + seq)));
+        badDesk.publish(bad, last, "BAD");
+        badDesk.mend();
+        rig.world.runFor(5 * SECOND);
+
+        badDesk.publish(bad, last + 1, "BAD");
+
+        requireOnlyTheGoodTwinGoesOnFrom(last + 1);
+    }
+
+    @Test
+    void twoTwinsThatAgreeBothOutliveAThirdThatDiffers() {
+        Caller third = badDesk.awaitOpen(badDesk.client.twin(1));
+        goodDesk.publish(good, 1, "good1");
+        bad.publish(1, Desk.message("BAD1"));
+        third.publish(1, Desk.message("good1"));
+        bad.publish(2, Desk.message("BAD2"));
+
+        assertThat(badDesk.publish(third, 2, "good2")).isInstanceOf(Outcome.Sequenced.class);
+
+        requireOnlyTheGoodTwinGoesOnFrom(3);
+    }
+
+    @Test
+    void messageThatTimedOutBeforeItsTwinHadOpenedIsStillCompared() {
+        Caller restarted = badDesk.cutOff().client.twin(1);
+        assertThat(badDesk.publish(restarted, 1, "BAD1")).isInstanceOf(Outcome.Unknown.class);
+        goodDesk.publish(good, 1, "good1");
+        badDesk.mend();
+        rig.world.runFor(SECOND);
+
+        badDesk.publish(restarted, 2, "BAD2");
+
+        assertThat(goodDesk.publish(good, 2, "good2")).isInstanceOf(Outcome.Sequenced.class);
+        assertThat(restarted.endedBy()).contains(Failure.SHUT_OUT);
+    }
+
+    /** The leader dies before it has the conflict, or has replicated the shut-out, or has committed it, or has told of it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 150, 200, 300, 400, 500, 800})
+    void leaderThatDiesDuringAShutOutLetsNothingIn(int afterUs) {
+        goodDesk.publish(good, 1, "good1");
+        IntStream.rangeClosed(1, 5).forEach(seq -> bad.publish(seq, Desk.message("BAD" + seq)));
+        rig.world.runFor(afterUs * MS / 1000);
+
+        rig.programs[rig.leader()].kill();
+
+        requireOnlyTheGoodTwinGoesOnFrom(2);
+    }
+
     private void pushOutOfMemory() {
         new Sender(rig, rig.outside, 2).awaitOpen().publish(10 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
     }

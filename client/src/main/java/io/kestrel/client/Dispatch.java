@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -40,6 +41,8 @@ final class Dispatch implements Publisher.Listener {
 
     /** By number, the unknown messages that this gateway numbered itself, so that no other process has them on their way. */
     private final NavigableMap<Long, byte[]> ownUnknown = new TreeMap<>();
+
+    private final UnsentMessages unsent = new UnsentMessages();
 
     private volatile Publisher publisher;
     private long wantedUntilNs = Long.MIN_VALUE;
@@ -147,6 +150,9 @@ final class Dispatch implements Publisher.Listener {
 
     /** It must be ready. Returns false if the parcel was pushed back; otherwise that is now sent, or has its outcome. */
     boolean offer(Parcel parcel, boolean overdraws) {
+        if (twin && !sendUnsentBefore(parcel, overdraws)) {
+            return false;
+        }
         Publisher.Offer offer = send(parcel, overdraws);
         switch (offer) {
             case ACCEPTED, BACK_PRESSURED -> {}
@@ -165,6 +171,14 @@ final class Dispatch implements Publisher.Listener {
         String told = endReasonOr(reason)
                 + (!hasOpened && mayFence() ? "; whoever had the client ID may have been fenced" : "");
         parcel.settle(seq == Outcome.NO_SEQ ? new Outcome.Refused(seq, told) : new Outcome.Unknown(seq, told));
+    }
+
+    /** As {@link #failUnsent}, on the dispatcher's thread, for a gateway that may yet send later messages. */
+    void turnAway(Parcel parcel, String reason) {
+        if (twin && parcel.seq != Outcome.NO_SEQ) {
+            unsent.add(parcel.seq, parcel.bytes);
+        }
+        failUnsent(parcel, reason);
     }
 
     /** Reports a parcel that was sent as unknown, and sees to it that it gets in, if no other has been promised its number. */
@@ -241,6 +255,18 @@ final class Dispatch implements Publisher.Listener {
         return parcel.seq != Outcome.NO_SEQ && publisher.isInStream(parcel.seq);
     }
 
+    /** Returns false if one of them was pushed back. Nobody waits for their outcomes. */
+    private boolean sendUnsentBefore(Parcel later, boolean overdraws) {
+        for (Map.Entry<Long, byte[]> first;
+                publisher.state() == Publisher.State.OPEN && (first = unsent.firstBefore(later.seq)) != null; ) {
+            Parcel copy = new Parcel(this, first.getKey(), first.getValue(), false, later.calledNs);
+            if (send(copy, overdraws) != Publisher.Offer.ACCEPTED) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private Publisher.Offer send(Parcel parcel, boolean overdraws) {
         long seq = parcel.seq == Outcome.NO_SEQ ? publisher.nextSeq() : parcel.seq;
         view.wrap(parcel.bytes);
@@ -254,6 +280,7 @@ final class Dispatch implements Publisher.Listener {
             parcel.isSent = true;
             parcel.isAhead = isAhead;
             unanswered.add(parcel);
+            unsent.remove(seq);
         }
         return offer;
     }

@@ -38,7 +38,11 @@ final class Dispatcher implements Worker {
     /** A caller's wish that a gateway be open by then. It is told what stands in the way, or null. */
     private record Wish(Dispatch dispatch, long deadlineNs, CompletableFuture<String> obstacle) {}
 
-    private record Question(int client, long query, CompletableFuture<Long> answer) {}
+    private record Question(int client, long query, CompletableFuture<Long> answer) {
+        void abandon() {
+            answer.completeExceptionally(new KestrelException("This client has ended."));
+        }
+    }
 
     private final NanoClock clock;
     private final Network network;
@@ -215,6 +219,7 @@ final class Dispatcher implements Worker {
             for (Wish wish; (wish = wishes.poll()) != null; ) {
                 wish.obstacle.complete(reason);
             }
+            questions.forEach(Question::abandon);
             connection.close();
             network.close();
             memory.close();
@@ -364,7 +369,9 @@ final class Dispatcher implements Worker {
 
     private CompletableFuture<Long> ask(int client, long query) {
         Question question = new Question(client, query, new CompletableFuture<>());
-        handOver(question, questions);
+        if (!handOver(question, questions)) {
+            question.abandon();
+        }
         return question.answer.orTimeout(timeoutNs, TimeUnit.NANOSECONDS);
     }
 
@@ -373,9 +380,9 @@ final class Dispatcher implements Worker {
         for (; !questions.isEmpty() && connection.outbox().hasRoomForControl(); count++) {
             Question question = questions.remove();
             unansweredQuestions++;
-            var _ = connection.askHolder(question.client, question.query).thenAccept(value -> {
+            var _ = connection.askHolder(question.client, question.query).whenComplete((value, closed) -> {
                 unansweredQuestions--;
-                question.answer.complete(value);
+                if (closed == null) { question.answer.complete(value); } else { question.abandon(); }
             });
         }
         return count;
@@ -456,7 +463,7 @@ final class Dispatcher implements Worker {
 
     private void turnAway(Parcel parcel, String reason) {
         parcel.dispatch.backlog.remove(parcel);
-        parcel.dispatch.failUnsent(parcel, reason);
+        parcel.dispatch.turnAway(parcel, reason);
         release(parcel);
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +66,21 @@ class KestrelTest {
         kestrel.close();
 
         assertThat(followUp.join()).isInstanceOf(Outcome.Refused.class);
+    }
+
+    @Test
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void closingEndsACallThatAsksForAHolder(@TempDir Path folder) {
+        Kestrel kestrel = Kestrel.connect(nobody(folder), key, new Kestrel.Options(Via.UDP, Duration.ofDays(1)));
+        FutureTask<Holder> holder = new FutureTask<>(() -> kestrel.holder(1));
+        Thread caller = Thread.ofPlatform().daemon().start(holder);
+        while (caller.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+        }
+
+        kestrel.close();
+
+        assertThatThrownBy(holder::get).hasMessageContaining(Failure.CLOSED.reason());
     }
 
     @Test
