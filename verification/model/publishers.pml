@@ -179,6 +179,36 @@ end:
     od
 }
 
+#elif PART == 4
+/*
+ * Two publishers take the ID over from generation 0 only. Any answer may be lost, and the request is then sent again. None may be
+ * told that it is fenced while it has the ID, or that it has opened when the other has: Registrar.open and Opening.mayBeOwnFence.
+ */
+#ifndef RESUMES /* both resume one publisher, and have the same token */
+#define RESUMES 0
+#endif
+#ifndef RECOGNISES /* a request that finds its own token is told that it has opened */
+#define RECOGNISES (!RESUMES)
+#endif
+
+byte holder; /* 0, or the winner's process ID plus 1 */
+
+active [2] proctype takeOver() {
+    bool wasResent, isOpened;
+    do
+    :: d_step {
+            isOpened = holder == 0 || (RECOGNISES && (RESUMES || holder == _pid + 1));
+            holder = (holder == 0 -> _pid + 1 : holder)
+        };
+        if
+        :: wasResent = true
+        :: break
+        fi
+    od;
+    require(!isOpened || holder == _pid + 1, "a wrong publisher got in: one that had lost the race\n");
+    require(isOpened || (RESUMES && wasResent) || holder != _pid + 1, "a wrong publisher was fenced: by its own fence\n")
+}
+
 #else
 /*
  * Two publishers begin to open at any times, and their requests arrive at any later ones. The log's clock may miss some of the

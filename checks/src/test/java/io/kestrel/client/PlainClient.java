@@ -89,6 +89,14 @@ public final class PlainClient {
         return open(earlier.dispatch.client, false, 0, earlier.dispatch.resumeCode());
     }
 
+    /** As {@link Kestrel#takeOver}, or as {@link Kestrel#resume(Holder, long)}. */
+    public Caller replace(Caller holder, int generation, boolean resumes) {
+        int code = resumes ? holder.dispatch.resumeCode() : Opening.ANEW;
+        Opening opening = new Opening(host.clock().nanoTime(), 0, code);
+        opening.onlyGeneration = generation;
+        return new Caller(dispatcher.open(holder.dispatch.client, false, opening));
+    }
+
     public Caller twin(int client) {
         return open(client, true, 0, Opening.ANEW);
     }

@@ -133,7 +133,10 @@ public final class Kestrel implements AutoCloseable {
         return open(from, firstSeq, Opening.ANEW);
     }
 
-    /** As {@link #resume(int, long, int)} with that holder's code, on the terms of {@link #takeOver}. */
+    /**
+     * As {@link #resume(int, long, int)} with that holder's code, on the terms of {@link #takeOver}. If a change of leader leaves it unknown
+     * whether the one opening since was this gateway's, it ends as {@link Failure#OPEN_AGAIN}; ask for the holder again.
+     */
     public Gateway resume(Holder holder, long firstSeq) {
         return open(holder, firstSeq, holder.resumeCode());
     }

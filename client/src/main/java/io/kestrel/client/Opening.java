@@ -73,6 +73,11 @@ final class Opening {
         return onlyGeneration >= 0 && Open.generation(ticket) != onlyGeneration;
     }
 
+    /** Whether the fence that has overtaken this opening may be its own. A leader recognises only those that resume nothing. */
+    boolean mayBeOwnFence(long ticket) {
+        return resumes() && mayHaveWon && Open.generation(ticket) == onlyGeneration + 1;
+    }
+
     /** For any thread: whether a request of its has taken the ID from another, or may yet, for all that it knows. */
     boolean mayFence() {
         return mayFence;
@@ -96,7 +101,7 @@ final class Opening {
         if (Request.seq(ring, request) != Open.NO_TICKET) {
             mayFence = true;
         }
-        int options = (resumes() ? Open.RESUMES : 0) | (usesReserve ? Open.USES_RESERVE : 0);
+        int options = (resumes() ? Open.RESUMES : 0) | (usesReserve ? Open.USES_RESERVE : 0) | (onlyGeneration >= 0 ? Open.ONE_GENERATION : 0);
         long ticketNs = TICKET_NS + (isAsking ? 2 * (nowNs - askedNs) : 0);
         Open.putTerms(
                 ring, request, nowNs - beganNs, Math.min(nowNs + ticketNs, deadlineNs) - nowNs, firstSeq, options);

@@ -414,7 +414,7 @@ final class Requests {
         outbox.removeFirst();
         publisher.opening.onAnswer(kind, ticket, value, wasResent);
         if (kind == Answer.RACED && publisher.opening.isOvertaken(value)) {
-            publisher.end(Failure.FENCED);
+            publisher.end(publisher.opening.mayBeOwnFence(value) ? Failure.OPEN_AGAIN : Failure.FENCED);
         } else if (kind == Answer.RACED && publisher.wantsToOpen(host.clock().nanoTime())) {
             addOpen(publisher, value);
             return;

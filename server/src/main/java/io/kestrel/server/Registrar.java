@@ -295,6 +295,11 @@ final class Registrar {
         Client client = clients.get(id);
         int generation = client == null ? 0 : client.generation();
         long token = Request.token(in, at) > 0 ? Open.twinToken(generation + 1, history) : Request.token(in, at);
+        if (Open.has(in, at, Open.ONE_GENERATION) && generation == Open.generation(ticket) + 1 && isHeldByOpening(client, token)) {
+            // This very request has won, and its answer was lost. The new one waits for the same fence's commit.
+            value = client.lastSeq();
+            return Answer.OPENED;
+        }
         long timeNs = logClock.readNs();
         if (timeNs == LogClock.UNKNOWN) {
             return Answer.AGAIN;
@@ -352,6 +357,11 @@ final class Registrar {
         }
         counters.increment(Counter.FENCES);
         return Answer.OPENED;
+    }
+
+    /** Only a gateway that resumes nothing has a token that no other opening can have. */
+    private boolean isHeldByOpening(Client client, long token) {
+        return client != null && token < 0 && !Open.isResumption(token) && client.isHeldBy(token, history);
     }
 
     private long describeHolder(Client client, long query) {

@@ -24,6 +24,12 @@ public final class Open {
     /** An option: a new client ID may take a place in the table's reserve. The key's grant must be {@link Grant#isNarrow}. */
     public static final int USES_RESERVE = 2;
 
+    /**
+     * An option: the publisher will take no ticket of a later generation. So if this request is resent after it has won, it is told
+     * {@link Answer#OPENED} again. That does not hold for a resumption, whose token another may have.
+     */
+    public static final int ONE_GENERATION = 4;
+
     /** As many as fit in a SoupBinTCP session's name, beside the client ID. */
     public static final int RESUME_CODE_BITS = 19;
 
