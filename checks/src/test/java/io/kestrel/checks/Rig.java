@@ -32,7 +32,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Three real nodes in a calm simulated world. If anything throws that was not said to, the test fails. */
+/** Real nodes, three unless it says otherwise, in a calm simulated world. If anything throws that was not said to, the test fails. */
 final class Rig {
     static final int NODES = 3;
     static final int SEGMENT_BYTES = 32 << 10;
@@ -42,13 +42,11 @@ final class Rig {
     final World world = Seeds.newWorld(1);
     final Fabric fabric = new Fabric(world, 50 * World.US);
     final Key nodeKey = Key.found(42, world.random());
-    final List<Machine> hosts =
-            IntStream.range(0, NODES).mapToObj(_ -> fabric.addMachine()).toList();
-    final List<Drive> drives =
-            hosts.stream().map(_ -> new Drive(world, 100 * World.US, 0)).toList();
-    final Machine outside = fabric.addMachine();
-    final Program[] programs = new Program[NODES];
-    final Node[] nodes = new Node[NODES];
+    final List<Machine> hosts;
+    final List<Drive> drives;
+    final Machine outside;
+    final Program[] programs;
+    final Node[] nodes;
     final Cluster cluster;
 
     private final List<Consumer<Datagram>> taps = new ArrayList<>();
@@ -70,6 +68,15 @@ final class Rig {
     }
 
     Rig(Settings settings) {
+        this(settings, NODES);
+    }
+
+    Rig(Settings settings, int size) {
+        hosts = IntStream.range(0, size).mapToObj(_ -> fabric.addMachine()).toList();
+        drives = hosts.stream().map(_ -> new Drive(world, 100 * World.US, 0)).toList();
+        outside = fabric.addMachine();
+        programs = new Program[size];
+        nodes = new Node[size];
         TraceLogging.sendTo(world);
         fabric.tap(datagram -> taps.forEach(tap -> tap.accept(datagram)));
         List<Long> addresses = hosts.stream().map(host -> host.address(7000)).toList();
@@ -79,7 +86,7 @@ final class Rig {
 
     /** Formats the empty drives, and starts the nodes. */
     void found() {
-        for (int id = 0; id < NODES; id++) {
+        for (int id = 0; id < nodes.length; id++) {
             Program format = hosts.get(id).start("format");
             Node.format(cluster, id, drives.get(id).mount(format), format.host().memory());
             format.kill();
@@ -87,7 +94,7 @@ final class Rig {
         }
         await(
                 "a leader is elected",
-                () -> leader() >= 0 && IntStream.range(0, NODES).allMatch(this::hasStanding));
+                () -> leader() >= 0 && IntStream.range(0, nodes.length).allMatch(this::hasStanding));
     }
 
     void start(int id) {
@@ -114,7 +121,7 @@ final class Rig {
 
     /** Negative if there is none. */
     int leader() {
-        return IntStream.range(0, NODES)
+        return IntStream.range(0, nodes.length)
                 .filter(id -> programs[id].isAlive() && nodes[id].state().role() == NodeState.Role.LEADER)
                 .findFirst()
                 .orElse(-1);

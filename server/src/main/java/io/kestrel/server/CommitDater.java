@@ -154,7 +154,8 @@ final class CommitDater {
     void onHeartbeat(long commit, long readingNs, boolean isEstablished) {
         noteIfLevel();
         heartbeatCommit = commit;
-        heartbeatReadingNs = isEstablished ? readingNs : NEVER;
+        // A leader that no majority has confirmed lately may have a successor, which has committed more.
+        heartbeatReadingNs = isEstablished ? Math.min(readingNs, clock.confirmedNs() + RECENT_NS) : NEVER;
         if (commit > times.end() && readingNs != LogClock.UNKNOWN) {
             long nowNs = clock.bootNs();
             times.record(commit, nowNs - ageNs(readingNs, nowNs));
