@@ -1,8 +1,8 @@
 package io.kestrel.sim;
 
 /**
- * A running total of what one node has replayed, against what its setting allows. Bytes that are sent in one period may arrive in
- * the next, so a single period may fall short by a tenth, but the total only by a twentieth. No period earns more than the setting allows.
+ * A running total of what one node has replayed, against what its setting allows. The setting is a ceiling, which a
+ * node does not reach in every period. So a single period may fall short by a tenth, but the total only by a twentieth. No period earns more than the setting allows.
  */
 final class ReplayEffort {
     private final long allowedBytesPerPeriod;
