@@ -142,5 +142,6 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [The audit](audit.md)
 - [The independent check moves into the repository](audit-kit.md)
 - [An independent check of the data folder](check-of-the-data-folder.md)
+- [An independent check of the clients' side](check-of-the-clients-side.md)
 - [Trying to refute the "impossible" known issues](assumptions.md)
 - [The fixes since 9013643: what they have passed, and what they cost](checks-of-the-fixes.md)

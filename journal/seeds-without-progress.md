@@ -35,6 +35,6 @@ and lets the first hear only the leader from before its roll call ends.
 
 ## 963085476: the checker
 
-`Homecoming` gives late readers more time only while their node replays all that `replay_per_second` allows. It demanded 95% in every half second, and one had 94.6%.
+`Homecoming` gives late readers more time only while their node replays all that `replay_per_second` allows. It demanded 95% in every half second, and three of seventeen had 94.6%, both as sent and as received.
 Now the running total must reach 95% (`ReplayEffort`), so the latest time at which readers may finish is as before. A bare total would let a burst or a good start hide a stall. So no half second earns more than the setting allows, and none may fall below 90%.
 With that rule alone, the seed passes at 6fb37ca6.

@@ -72,14 +72,20 @@ class DivergingTwinsTest {
 
         List<Character> stream = new ArrayList<>();
         rig.subscribe(
-                rig.outside.start("reader"), From.START, Subscriber.Options.DEFAULTS, message -> stream.add((char) message.bytes()[0]));
+                rig.outside.start("reader"),
+                From.START,
+                Subscriber.Options.DEFAULTS,
+                message -> stream.add((char) message.bytes()[0]));
         rig.await("the stream has every number", () -> stream.size() == MESSAGES);
         char winner = stream.getLast();
         assertThat(stream.subList(firstDifference - 1, MESSAGES)).containsOnly(winner);
         for (Engine engine : engines) {
             boolean hasWon = engine.version == winner;
             assertThat(engine.twin.endedBy().isEmpty()).isEqualTo(hasWon);
-            assertThat(engine.desk.publish(engine.twin, MESSAGES + 1, engine.textOf(MESSAGES + 1)) instanceof Outcome.Sequenced).isEqualTo(hasWon);
+            assertThat(
+                            engine.desk.publish(engine.twin, MESSAGES + 1, engine.textOf(MESSAGES + 1))
+                                    instanceof Outcome.Sequenced)
+                    .isEqualTo(hasWon);
         }
     }
 

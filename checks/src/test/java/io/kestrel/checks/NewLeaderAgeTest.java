@@ -94,6 +94,25 @@ class NewLeaderAgeTest {
         assertThat(sender.failures).isEmpty();
     }
 
+    @Test
+    void followerThatKnowsOfACommitButLacksItsMarkerDatesItFromTheAppendWhenItLeads() {
+        Notices ofHeir = new Notices(rig, rig.hosts.get(heir), rig.cluster.feedAddress(heir));
+        rig.tap(this::dropChosenDatagrams);
+        heirLosesHeartbeats = true;
+        rig.world.runFor(200 * MS);
+        rig.programs[other].kill();
+        sender.publish(1);
+        heirLosesHeartbeats = false;
+        rig.await("the heir knows of the commit", () -> rig.nodes[heir].logCommit() > sender.positions.get(1L));
+        rig.programs[leader].kill();
+        rig.world.runFor(3 * SECOND);
+        assertThat(ofHeir.seen).isEmpty();
+
+        rig.start(other);
+
+        assertThat(ofHeir.awaitMessage()).startsWith("behind");
+    }
+
     private void dropChosenDatagrams(Datagram datagram) {
         int type = new MessageHeaderDecoder()
                 .wrap(new UnsafeBuffer(datagram.bytes()), 0)

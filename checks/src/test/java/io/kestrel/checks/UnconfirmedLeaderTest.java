@@ -21,7 +21,9 @@ class UnconfirmedLeaderTest {
         Rig rig = new Rig(settings(30 * MS, 200 * MS), 5);
         Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
         int leader = rig.leader();
-        List<Machine> hosts = IntStream.range(0, 5).mapToObj(i -> rig.hosts.get((leader + i) % 5)).toList();
+        List<Machine> hosts = IntStream.range(0, 5)
+                .mapToObj(i -> rig.hosts.get((leader + i) % 5))
+                .toList();
         Notices reader = new Notices(rig, rig.fabric.addMachine(), rig.cluster.feedAddress((leader + source) % 5));
         List<Machine> minority = hosts.subList(0, 2);
         forEachLink(minority, hosts.subList(3, 5), rig.fabric::cut);
@@ -74,7 +76,8 @@ class UnconfirmedLeaderTest {
 
     private static Settings settings(long electionTimeoutNs, long behindAfterNs) {
         return Rig.settings(Long.MAX_VALUE, 16, Rig.SEGMENT_BYTES, 1 << 30).toBuilder()
-                .electionTimeoutNs(electionTimeoutNs).behindAfterNs(behindAfterNs)
+                .electionTimeoutNs(electionTimeoutNs)
+                .behindAfterNs(behindAfterNs)
                 .build();
     }
 }

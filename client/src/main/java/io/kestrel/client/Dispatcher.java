@@ -382,7 +382,11 @@ final class Dispatcher implements Worker {
             unansweredQuestions++;
             var _ = connection.askHolder(question.client, question.query).whenComplete((value, closed) -> {
                 unansweredQuestions--;
-                if (closed == null) { question.answer.complete(value); } else { question.abandon(); }
+                if (closed == null) {
+                    question.answer.complete(value);
+                } else {
+                    question.abandon();
+                }
             });
         }
         return count;

@@ -101,7 +101,9 @@ final class Opening {
         if (Request.seq(ring, request) != Open.NO_TICKET) {
             mayFence = true;
         }
-        int options = (resumes() ? Open.RESUMES : 0) | (usesReserve ? Open.USES_RESERVE : 0) | (onlyGeneration >= 0 ? Open.ONE_GENERATION : 0);
+        int options = (resumes() ? Open.RESUMES : 0)
+                | (usesReserve ? Open.USES_RESERVE : 0)
+                | (onlyGeneration >= 0 ? Open.ONE_GENERATION : 0);
         long ticketNs = TICKET_NS + (isAsking ? 2 * (nowNs - askedNs) : 0);
         Open.putTerms(
                 ring, request, nowNs - beganNs, Math.min(nowNs + ticketNs, deadlineNs) - nowNs, firstSeq, options);

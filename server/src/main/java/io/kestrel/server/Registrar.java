@@ -295,7 +295,9 @@ final class Registrar {
         Client client = clients.get(id);
         int generation = client == null ? 0 : client.generation();
         long token = Request.token(in, at) > 0 ? Open.twinToken(generation + 1, history) : Request.token(in, at);
-        if (Open.has(in, at, Open.ONE_GENERATION) && generation == Open.generation(ticket) + 1 && isHeldByOpening(client, token)) {
+        if (Open.has(in, at, Open.ONE_GENERATION)
+                && generation == Open.generation(ticket) + 1
+                && isHeldByOpening(client, token)) {
             // This very request has won, and its answer was lost. The new one waits for the same fence's commit.
             value = client.lastSeq();
             return Answer.OPENED;
