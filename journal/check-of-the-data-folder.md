@@ -40,7 +40,7 @@ Backups from before the upgrade were then put back, and all twelve were recognis
 | `SlotsTest`, `TornSectorTest` | Stricter. The old cases keep their assertions. |
 | the audit's `behind-the-cold-tier` | As strict: without `--moved` it would not reach the cold tier's check. It now also demands that the backups are recognised. |
 | the simulator's restores | Half are now file copies, so a sweep has half as many of the harder kind. No check is weaker. |
-| `@OnManySeeds` | No limit, load or duration changed, except `FairShareTest`'s 72%. A limit may now be missed on the first seed if seven in eight meet it. The four lower shares are listed as known issues; that of `SlowSequencerTest`, one in 16, guards almost nothing. |
+| `@OnManySeeds` | No limit, load or duration changed, except `FairShareTest`'s 72%, which is 75% again. A limit may now be missed on the first seed if seven in eight meet it. The four lower shares are listed as known issues; that of `SlowSequencerTest`, one in 16, guards almost nothing. |
 
 This check changed four tests itself. `TornSectorTest`'s case of a `tail` that cannot be made now removes the spares too, or the file would be made. The test of uncertain timestamps turns the hosts off,
 as a restart no longer makes them trail. `StandingTest` and `UnseenRollbackTest` give `--moved` at a copy's second start. No assertion was eased.
