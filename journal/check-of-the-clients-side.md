@@ -51,8 +51,9 @@ The call waited out its timeout, however long. `KestrelTest` has the case.
   probably because its twin goes on differing. Three real `pub --twin` of 20,000 lines with the leader killed, four times: always one version.
 - **SoupBinTCP,** on real processes: messages behind a redirected login, a stale offer, and a name 64 openings old for an ID above 65,535.
 - **Input,** on real processes: nine forms of file, and twelve amounts in an accented folder with Turkish and Arabic locales. `a\rb\r\n` is one message, as documented.
+- **An upgrade from 6fb37ca6,** on real processes: `status` and `pub` named the old wire version. Afterwards the old log was served, and a twin that differed from an old message was shut out.
 - **The simulator:** 500 seeds from 7000001, with these fixes.
-- **Only read:** `Upstream.isBroken`, ended gateways, publishers and names after a loss, the order of openings, and the dating of upgraded logs. Wire version 7 was not examined.
+- **Only read:** `Upstream.isBroken`, ended gateways, publishers and names after a loss, the order of openings, the wire's header, the shorter heartbeat, and commit notices on a full link. A follower with a full disk was not tried.
 
 ## Limits that remain
 
