@@ -287,9 +287,11 @@
     <field name="owesComparison" id="20" type="int8" description="As in the last Heartbeat that the sender knows of"/>
     <field name="isVouchedFor" id="21" type="int8" description="Its standing rests on --trust-disk"/>
     <field name="clockTimeline" id="60" type="int64" description="Of the log's clock"/>
-    <field name="clockReadingNs" id="61" type="int64" description="The present reading of the log's clock; the least int64 if unknown"/>
+    <field name="clockReadingNs" id="61" type="int64" description="A lower bound of the present reading of the log's clock; the least int64 if unknown"/>
     <field name="clockConfirmedNs" id="62" type="int64" description="The latest reading that a majority's clocks have reached"/>
     <field name="clockGapNs" id="63" type="int64" description="The last gap that the reading allows for"/>
+    <field name="clockMaxReadingNs" id="64" type="int64" description="An upper bound of that reading; the least int64 if unknown"/>
+    <field name="clockEpoch" id="65" type="int32" description="The epoch whose leader these fields come from"/>
   </sbe:message>
   <sbe:message name="TakeOver" id="37">
     <field name="sender" id="1" type="int32"/>

@@ -69,6 +69,24 @@ class ExpireIT {
     }
 
     @Test
+    void timeForWhichEveryProcessWasStoppedCounts() throws InterruptedException {
+        Duration retention = Duration.ofSeconds(20);
+        try (ProcessCluster cluster = ProcessCluster.started(3, "retention=20s")) {
+            publish(cluster, 1, 6);
+            cluster.kill(cluster.ids());
+            Thread.sleep(retention);
+            long restartNs = System.nanoTime();
+            cluster.ids().forEach(cluster::start);
+            cluster.awaitHealthy();
+
+            Run.until("the first segment has expired", () -> cluster.metric("kestrel_oldest_position") > 0);
+
+            assertThat(Duration.ofNanos(System.nanoTime() - restartNs)).isLessThan(retention.minusSeconds(2));
+            cluster.ids().forEach(id -> assertThat(cluster.node(id).stderr()).doesNotContain("Expiry is"));
+        }
+    }
+
+    @Test
     void rollingRestartWarnsOfNoClockAndMessagesExpireNoSoonerThanTheRetention() {
         try (ProcessCluster cluster = ProcessCluster.started(3, "retention=20s")) {
             long startNs = System.nanoTime();

@@ -4,7 +4,6 @@ import static io.kestrel.consensus.LogClock.TOLERANCE_NS;
 import static io.kestrel.consensus.LogClock.UNKNOWN;
 
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Runs the {@link LogClock} for one epoch. The leader counts by its own boot clock, and each follower reports how far its own has got.
@@ -14,12 +13,17 @@ import java.util.concurrent.TimeUnit;
  * out no reading until the followers' answers show which it was.
  */
 public final class LeaderClock {
-    private static final long MIN_UNCONFIRMED_NS = TimeUnit.SECONDS.toNanos(1);
+    /** A leader may be twice the tolerance ahead of its followers, and two heartbeats pass before it knows their counts. */
+    private static final long MIN_UNCONFIRMED_NS = 3 * TOLERANCE_NS;
 
     /** A leader that no majority has answered for this many election timeouts gives up anyway. */
     private static final int TIMEOUTS_UNCONFIRMED = 4;
 
-    record Start(long timeline, long gapNs, long readingNs, long confirmedNs, boolean followsGap) {}
+    /** Leaders this many epochs apart may give their gaps the same reading. */
+    private static final int DISTINCT_GAPS = 1000;
+
+    /** The clock runs from {@code readingNs}, but shows {@code floorNs} until it has passed that. */
+    record Start(long timeline, long gapNs, long readingNs, long floorNs, long confirmedNs, boolean followsGap) {}
 
     private final LogClock clock;
     private final int epoch;
@@ -36,6 +40,12 @@ public final class LeaderClock {
     private final long[] allowedOffsetsNs;
 
     private final long[] maxOffsetsNs;
+
+    /** By follower, its count less its boot clock when that count last agreed with this clock; or {@link LogClock#UNKNOWN}. */
+    private final long[] agreedOffsetsNs;
+
+    /** As {@link #allowedOffsetsNs}, but a count that has never agreed with this clock sets no limit. */
+    private final long[] driftLimitsNs;
 
     /** The reading less this host's boot clock. */
     private long offsetNs;
@@ -55,15 +65,17 @@ public final class LeaderClock {
         this.id = id;
         this.members = members;
         this.timeline = start.timeline;
-        this.startNs = start.readingNs;
+        this.startNs = start.floorNs;
         this.maxUnconfirmedNs = maxUnconfirmedNs;
         this.countsNs = new long[members.size()];
         Arrays.fill(countsNs, UNKNOWN);
         this.allowedOffsetsNs = countsNs.clone();
         this.maxOffsetsNs = countsNs.clone();
+        this.agreedOffsetsNs = countsNs.clone();
+        this.driftLimitsNs = countsNs.clone();
         this.offsetNs = start.readingNs - bootNs;
         this.confirmedNs = Math.max(start.confirmedNs, start.readingNs - maxUnconfirmedNs);
-        this.lastNs = start.readingNs;
+        this.lastNs = start.floorNs;
         this.gapNs = start.gapNs;
         if (start.followsGap) {
             oweGap();
@@ -91,13 +103,32 @@ public final class LeaderClock {
         return readingNs;
     }
 
+    /** As {@link #markerReadingNs}, but this one does not stand still, as a follower counts on from it. */
+    public long heartbeatReadingNs() {
+        long runningNs = clock.bootNs() + offsetNs;
+        return Math.min(runningNs, markerReadingNs());
+    }
+
+    /**
+     * As {@link #markerReadingNs}. A checkpoint just before a gap's marker has no reading, because the log may be cut between the two, and
+     * the time that was given up would then count after all. The first of a stream has nothing before it.
+     */
+    public long checkpointReadingNs() {
+        return confirmedNs == 0 ? markerReadingNs() : readNs();
+    }
+
     /** Whether time may have gone uncounted, which the next marker must say. */
     public boolean owesGap() {
         return owesGap;
     }
 
-    public void onMarker() {
-        owesGap = false;
+    /** From now on the gap is known by its marker's reading, as it is in the log. */
+    public void onMarker(long readingNs) {
+        if (owesGap) {
+            owesGap = false;
+            gapNs = readingNs;
+            publish();
+        }
     }
 
     public long timeline() {
@@ -123,6 +154,12 @@ public final class LeaderClock {
         if (countNs != UNKNOWN) {
             countsNs[follower] = countNs;
             allowedOffsetsNs[follower] = countNs - echoedBootNs;
+            long countOffsetNs = countNs - followerBootNs;
+            if (clock.bootNs() + offsetNs - countNs <= TOLERANCE_NS) {
+                agreedOffsetsNs[follower] = countOffsetNs;
+            }
+            boolean hasAgreed = agreedOffsetsNs[follower] == countOffsetNs;
+            driftLimitsNs[follower] = hasAgreed ? allowedOffsetsNs[follower] : Long.MAX_VALUE;
         }
     }
 
@@ -131,16 +168,26 @@ public final class LeaderClock {
         if (reachedByMajority(countsNs) == UNKNOWN) {
             return;
         }
-        long excessNs = offsetNs - Math.min(offsetNs, takeMajority(allowedOffsetsNs)) - TOLERANCE_NS;
-        // A follower that has rebooted may have counted less than a majority once confirmed.
-        offsetNs = Math.max(offsetNs - Math.max(0, excessNs), Math.min(offsetNs, confirmedNs - clock.bootNs()));
-        if (excessNs > TOLERANCE_NS) {
-            // This host's clock may have been the right one.
-            oweGap();
-        }
+        keepToMajority();
         confirmedNs = Math.max(confirmedNs, Math.min(upperBoundNs(), takeMajority(countsNs)));
         lastNs = Math.max(lastNs, confirmedNs);
         publish();
+    }
+
+    /**
+     * Drift is taken off as it arises, without a gap. Any other disagreement may be the followers' error, as after their reboot. It is
+     * borne up to twice the tolerance, and beyond that it costs a gap, so that no later leader takes the time up again.
+     */
+    private void keepToMajority() {
+        long leadNs = offsetNs - Math.min(offsetNs, takeMajority(allowedOffsetsNs));
+        long driftNs = offsetNs - Math.min(offsetNs, takeMajority(driftLimitsNs));
+        boolean isGap = leadNs > 2 * TOLERANCE_NS;
+        long backNs = isGap ? leadNs : Math.max(0, driftNs - TOLERANCE_NS);
+        // A follower that has rebooted may have counted less than a majority once confirmed.
+        offsetNs = Math.max(offsetNs - backNs, Math.min(offsetNs, confirmedNs - clock.bootNs()));
+        if (isGap) {
+            oweGap();
+        }
     }
 
     /** The highest value that enough followers have reached to make a majority with the leader. */
@@ -160,11 +207,11 @@ public final class LeaderClock {
      * leaders that start from the same reading from giving their gaps the same one. */
     private void oweGap() {
         owesGap = true;
-        lastNs += epoch;
+        lastNs += 1 + (epoch - 1) % DISTINCT_GAPS;
         gapNs = lastNs;
     }
 
     private void publish() {
-        clock.set(epoch, timeline, gapNs, confirmedNs, offsetNs, offsetNs);
+        clock.set(epoch, timeline, gapNs, confirmedNs, offsetNs);
     }
 }

@@ -181,7 +181,7 @@ public final class Ledger implements Appender.Checkpoints {
         Marker.write(appender.buffer(), appender.payloadOffset(position), clock.timeline(), readingNs, clock.owesGap());
         Marker.writeCommitAge(appender.buffer(), appender.payloadOffset(position), datedEnd, commitAgeNs);
         time.onMarker(position, clock.timeline(), readingNs, clock.owesGap());
-        clock.onMarker();
+        clock.onMarker(readingNs);
         appender.flush();
         commits.onMarker(epoch, appender.position(), readingNs, datedEnd, commitAgeNs);
         return true;

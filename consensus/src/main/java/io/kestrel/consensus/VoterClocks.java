@@ -3,70 +3,99 @@ package io.kestrel.consensus;
 import static io.kestrel.consensus.LogClock.TOLERANCE_NS;
 import static io.kestrel.consensus.LogClock.UNKNOWN;
 
+import io.kestrel.consensus.LogClock.View;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 
 /** What a candidate's voters say of the {@link LogClock}, and from that, where the winner takes the clock up. */
 public final class VoterClocks {
-    /** @param offsetNs the voter's reading less the candidate's boot clock, or {@link LogClock#UNKNOWN} */
-    private record View(long timeline, long gapNs, long offsetNs, long confirmedNs) {}
+    /** @param receivedNs by the candidate's boot clock */
+    private record Heard(View view, long receivedNs) {}
 
     private final int id;
     private final Membership members;
     private final LogClock clock;
-    private final View[] views;
+    private final Heard[] votes;
     private final long maxUnconfirmedNs;
+
+    /** By the boot clock, a time before any of the votes was asked for. */
+    private long askedNs;
 
     public VoterClocks(int id, Membership members, LogClock clock, long electionTimeoutNs) {
         this.id = id;
         this.members = members;
         this.clock = clock;
-        this.views = new View[members.size()];
+        this.votes = new Heard[members.size()];
+        this.askedNs = clock.bootNs();
         this.maxUnconfirmedNs = LeaderClock.maxUnconfirmedNs(electionTimeoutNs);
     }
 
     public void forget() {
-        Arrays.fill(views, null);
+        Arrays.fill(votes, null);
+        askedNs = clock.bootNs();
     }
 
-    public void onVote(int voter, long timeline, long gapNs, long readingNs, long confirmedNs) {
-        views[voter] =
-                new View(timeline, gapNs, readingNs == UNKNOWN ? UNKNOWN : readingNs - clock.bootNs(), confirmedNs);
+    public void onVote(int voter, View view) {
+        votes[voter] = new Heard(view, clock.bootNs());
     }
 
     /**
-     * Starts the clock of the epoch that this node has won. It goes on from the highest reading that does not rest on one host's clock:
-     * one that a majority has reached, or that is close to a confirmed one. If there is none, a new timeline begins.
+     * Starts the clock of the epoch that this node has won.
+     *
+     * @param logEpoch the last epoch in this node's log
      */
-    public LeaderClock lead(int epoch, LoggedTime log, LongSupplier random) {
-        onVote(id, clock.timeline(), clock.gapNs(), clock.readingForVoteNs(), clock.confirmedNs());
+    public LeaderClock lead(int epoch, int logEpoch, LoggedTime log, LongSupplier random) {
+        long ownViewNs = clock.bootNs();
+        onVote(id, clock.view());
         long bootNs = clock.bootNs();
-        List<View> sameTimeline = Arrays.stream(views)
-                .filter(view -> view != null && view.timeline == log.timeline() && view.timeline != 0)
-                .filter(view -> view.gapNs == log.gapNs())
+        // The clock of an earlier epoch, or from before the last gap, still counts time that the log has since left out.
+        List<Heard> current = Arrays.stream(votes)
+                .filter(vote -> vote != null && vote.view.epoch() >= logEpoch && vote.view.gapNs() == log.gapNs())
+                .filter(vote -> vote.view.timeline() == log.timeline() && log.timeline() != 0)
                 .toList();
-        long confirmedNs = sameTimeline.stream().mapToLong(View::confirmedNs).reduce(0, Math::max);
-        long[] readings = sameTimeline.stream()
-                .filter(view -> view.offsetNs != UNKNOWN)
-                .mapToLong(view -> bootNs + view.offsetNs)
+        long confirmedNs =
+                current.stream().mapToLong(vote -> vote.view.confirmedNs()).reduce(0, Math::max);
+        long[] lowerBounds = current.stream()
+                .mapToLong(vote -> LogClock.plus(vote.view.minReadingNs(), bootNs - vote.receivedNs))
+                .filter(readingNs -> readingNs != UNKNOWN)
                 .sorted()
                 .toArray();
+        long upperBoundNs = current.stream()
+                .mapToLong(vote ->
+                        LogClock.plus(vote.view.maxReadingNs(), bootNs - (vote == votes[id] ? ownViewNs : askedNs)))
+                .filter(readingNs -> readingNs != UNKNOWN)
+                .min()
+                .orElse(UNKNOWN);
 
-        long floorNs = Math.max(confirmedNs, log.lastNs());
-        LeaderClock.Start start = null;
-        for (int i = readings.length - 1; i >= 0 && start == null; i--) {
+        long chosenNs = choose(lowerBounds, upperBoundNs, confirmedNs);
+        LeaderClock.Start start;
+        if (chosenNs == UNKNOWN) {
+            long floorNs = Math.max(confirmedNs, log.lastNs());
+            start = new LeaderClock.Start(random.getAsLong() | 1, log.gapNs(), floorNs, floorNs, floorNs, true);
+        } else {
+            long readingNs = Math.max(confirmedNs, chosenNs);
+            long floorNs = Math.max(readingNs, log.lastNs());
+            long highestNs = Math.max(Math.max(floorNs, upperBoundNs), lowerBounds[lowerBounds.length - 1]);
+            boolean mayLoseTime = upperBoundNs == UNKNOWN || highestNs - chosenNs > TOLERANCE_NS;
+            start = new LeaderClock.Start(log.timeline(), log.gapNs(), readingNs, floorNs, confirmedNs, mayLoseTime);
+        }
+        return new LeaderClock(clock, epoch, id, members, maxUnconfirmedNs, start, bootNs);
+    }
 
-            if (readings.length - i >= members.majoritySize() || readings[i] <= confirmedNs + maxUnconfirmedNs) {
-                boolean losesTime = Math.max(floorNs, readings[readings.length - 1]) - readings[i] > TOLERANCE_NS;
-                start = new LeaderClock.Start(
-                        log.timeline(), log.gapNs(), Math.max(floorNs, readings[i]), confirmedNs, losesTime);
+    /**
+     * The highest reading that does not rest on one host's clock: one that a majority has reached, or one that is close to a confirmed
+     * reading and that no voter contradicts. Returns {@link LogClock#UNKNOWN} if there is none.
+     */
+    private long choose(long[] lowerBounds, long upperBoundNs, long confirmedNs) {
+        long chosenNs = UNKNOWN;
+        for (int i = 0; i < lowerBounds.length; i++) {
+            if (lowerBounds.length - i >= members.majoritySize()) {
+                chosenNs = lowerBounds[i];
+            } else if (lowerBounds[i] <= confirmedNs + maxUnconfirmedNs) {
+                chosenNs = Math.max(chosenNs, LogClock.atMost(lowerBounds[i], upperBoundNs));
             }
         }
-        if (start == null) {
-            start = new LeaderClock.Start(random.getAsLong() | 1, log.gapNs(), floorNs, floorNs, true);
-        }
-
-        return new LeaderClock(clock, epoch, id, members, maxUnconfirmedNs, start, bootNs);
+        return chosenNs;
     }
 }

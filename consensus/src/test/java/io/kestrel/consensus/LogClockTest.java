@@ -57,10 +57,10 @@ class LogClockTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
-    void differenceOfReadingsExceedsTheRealTimeByUnderASecondThroughElectionsSleepsAndReboots(int size) {
+    void differenceOfReadingsNeverExceedsTheRealTimeThroughElectionsSleepsAndReboots(int size) {
         runAtRandom(size, () -> {});
 
-        assertThat(excessNs).isLessThan(SECOND);
+        assertThat(excessNs).isZero();
         assertThat(gaps).isGreaterThan(100);
         assertThat(log.lastNs()).isGreaterThan(realNs / 4);
     }
@@ -72,7 +72,7 @@ class LogClockTest {
         runAtRandom(
                 size, () -> members.getFirst().bootOffsetNs += random.nextLong(random.nextBoolean() ? SECOND : DAY));
 
-        assertThat(excessNs).isLessThan(10 * SECOND);
+        assertThat(excessNs).isLessThan(2 * SECOND);
     }
 
     @Test
@@ -101,6 +101,40 @@ class LogClockTest {
 
         assertThat(beforeNs).isGreaterThan(DAY);
         assertThat(log.gapNs()).isEqualTo(beforeNs + epoch);
+    }
+
+    /** A real leader takes a moment from its election to its first marker. */
+    @Test
+    void idleTimeOutlastsAnElectionThoughTheLastGapWasMarkedAMomentLate() {
+        members = IntStream.range(0, 3).mapToObj(Member::new).toList();
+        win(members.subList(0, 2));
+        realNs += MS;
+        mark();
+        beat(20);
+        realNs += DAY;
+        beat(3);
+
+        elect();
+
+        assertThat(log.lastNs()).isGreaterThan(DAY);
+        assertThat(gaps).as("the founding's").isEqualTo(1);
+    }
+
+    @Test
+    void leaderWhoseOnlyHeartbeatWasADayLateMarksAGap() {
+        electNodeThatIsADayBehind();
+
+        assertThat(gaps).isEqualTo(2);
+    }
+
+    @Test
+    void dayThatOneLeaderHasMissedDoesNotComeBackWithTheNext() {
+        Member first = electNodeThatIsADayBehind();
+
+        win(List.of(first, leader));
+        mark();
+
+        assertThat(excessNs).isZero();
     }
 
     @Test
@@ -173,6 +207,25 @@ class LogClockTest {
         }
     }
 
+    /** A node reboots, and is paused for a day with a heartbeat in its socket. Returns the first leader, which has counted that day. */
+    private Member electNodeThatIsADayBehind() {
+        found(3);
+        Member first = leader;
+        Member paused = members.get((first.id + 1) % 3);
+        Member third = members.get((first.id + 2) % 3);
+        paused.reboot();
+        long readingNs = running.readNs();
+        long confirmedNs = first.clock.confirmedNs();
+        realNs += DAY;
+        exchange(third);
+        running.review();
+        paused.clock.onHeartbeat(epoch, running.timeline(), first.clock.gapNs(), readingNs, confirmedNs, UNKNOWN);
+        third.reboot();
+        win(List.of(paused, third));
+        mark();
+        return first;
+    }
+
     private void found(int size) {
         members = IntStream.range(0, size).mapToObj(Member::new).toList();
         elect();
@@ -182,15 +235,20 @@ class LogClockTest {
     private void elect() {
         List<Member> shuffled = new ArrayList<>(members);
         Collections.shuffle(shuffled, random);
-        leader = shuffled.getFirst();
-        VoterClocks votes = new VoterClocks(leader.id, new Membership(members.size()), leader.clock, 30 * MS);
-        for (Member voter : shuffled.subList(1, members.size() / 2 + 1)) {
-            long readingNs = voter.clock.readingForVoteNs();
-            travel();
-            votes.onVote(voter.id, voter.clock.timeline(), voter.clock.gapNs(), readingNs, voter.clock.confirmedNs());
-        }
-        running = votes.lead(++epoch, log, random::nextLong);
+        win(shuffled.subList(0, members.size() / 2 + 1));
         mark();
+    }
+
+    /** The first of those nodes is elected by the others. */
+    private void win(List<Member> majority) {
+        leader = majority.getFirst();
+        VoterClocks votes = new VoterClocks(leader.id, new Membership(members.size()), leader.clock, 30 * MS);
+        for (Member voter : majority.subList(1, majority.size())) {
+            LogClock.View view = voter.clock.view();
+            travel();
+            votes.onVote(voter.id, view);
+        }
+        running = votes.lead(++epoch, epoch - 1, log, random::nextLong);
     }
 
     private void mark() {
@@ -199,7 +257,7 @@ class LogClockTest {
             assertThat(readingNs).isGreaterThanOrEqualTo(log.lastNs() + (running.owesGap() ? 1 : 0));
             gaps += running.owesGap() ? 1 : 0;
             log.onMarker(++markers, running.timeline(), readingNs, running.owesGap());
-            running.onMarker();
+            running.onMarker(readingNs);
             greatestLagNs = Math.max(greatestLagNs, realNs - readingNs);
             noteExcess(readingNs);
         }
@@ -219,7 +277,7 @@ class LogClockTest {
 
     private void exchange(Member follower) {
         long sentBootNs = leader.clock.bootNs();
-        long readingNs = running.markerReadingNs();
+        long readingNs = running.heartbeatReadingNs();
         travel();
         LogClock clock = follower.clock;
         clock.onHeartbeat(

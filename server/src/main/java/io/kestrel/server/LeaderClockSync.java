@@ -51,7 +51,7 @@ final class LeaderClockSync {
         // A commit that could not be dated while the log's clock was unconfirmed may be dated now.
         replica.commitTo(replica.commit());
         bootNs = replica.logClock.bootNs();
-        readingNs = logClock.markerReadingNs();
+        readingNs = logClock.heartbeatReadingNs();
     }
 
     /** As of the last {@link #review}. */

@@ -121,6 +121,7 @@ final class Peers {
     }
 
     void send(int to, Vote vote, boolean owesComparison, boolean isVouchedFor, LogClock logClock) {
+        LogClock.View view = logClock.view();
         VoteEncoder out = wire.begin(new VoteEncoder())
                 .sender(id)
                 .epoch(vote.epoch())
@@ -133,10 +134,10 @@ final class Peers {
                 .owesComparison(Wire.flag(owesComparison))
                 .isVouchedFor(Wire.flag(isVouchedFor))
                 .disk((byte) vote.disk().ordinal())
-                .clockTimeline(logClock.timeline())
-                .clockGapNs(logClock.gapNs())
-                .clockReadingNs(logClock.readingForVoteNs())
-                .clockConfirmedNs(logClock.confirmedNs())
+                .clockTimeline(view.timeline())
+                .clockGapNs(view.gapNs())
+                .clockReadingNs(view.minReadingNs()).clockMaxReadingNs(view.maxReadingNs()).clockEpoch(view.epoch())
+                .clockConfirmedNs(view.confirmedNs())
                 .wallTimeNs(node.host().wallClock().nanoTime());
         for (int peer = 0; peer < Admissions.MAX_NODES; peer++) {
             out.admissions(peer, vote.admissions().of(peer));
@@ -162,6 +163,10 @@ final class Peers {
         }
         return Admissions.from(
                 member -> member < members ? wire.in().getLong(wire.restOffset() + member * Long.BYTES) : 0);
+    }
+
+    static LogClock.View clockOf(VoteDecoder vote) {
+        return new LogClock.View(vote.clockEpoch(), vote.clockTimeline(), vote.clockGapNs(), vote.clockConfirmedNs(), vote.clockReadingNs(), vote.clockMaxReadingNs());
     }
 
     static Vote voteOf(VoteDecoder in) {

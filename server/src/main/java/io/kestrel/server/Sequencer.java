@@ -120,7 +120,7 @@ final class Sequencer {
         this.queue = new FairQueue(node.settings().keyBytesPerSecond(), geometry.maxPayloadBytes(), node.nowNs());
 
         this.appender =
-                new Appender(geometry, replica.terms, replica.chain, ledger, stamps, logClock::markerReadingNs, epoch);
+                new Appender(geometry, replica.terms, replica.chain, ledger, stamps, logClock::checkpointReadingNs, epoch);
         appender.setReadings(this::dueReadingNs);
         this.registrar = new Registrar(
                 node, replica, parts.recalls(), parts.retention(), room, appender, logClock, epoch, stepDown);
