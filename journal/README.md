@@ -58,6 +58,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 ## Clocks and expiry
 
 - [One elapsed-time clock in the log](log-clock.md)
+- [An independent check of the clock, of expiry and of the keyed hashes](check-of-the-clock.md)
 - [Timestamps within a second of the majority's clocks](majority-clock.md)
 - [Remembering what has expired](remembering-expiry.md)
 - [Verifying a stream that expires](verifying-what-expires.md)

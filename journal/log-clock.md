@@ -45,7 +45,7 @@ All scripted cases passed at the first attempt. A random test of the clock alone
 
 The aim was that a difference of readings never exceeds the real time, and the test first demanded 0. **That is not met.** A leader loses a network delay, and a later one may go on from a voter that has
 not lost it. The worst in three seeds, on three and on five nodes, is 0.9 s; with one host leaping by days it is 7.4 s. Zero would need each offset to be bound to its epoch, a write of the file at each election, and a gap whenever
-two leaders fail in quick succession. That was not built.
+two leaders fail in quick succession. That was not built at first. [An independent check](check-of-the-clock.md) then found that the excess had no bound at all, and brought it to 0.
 
 Letting simulated days pass by sleep, not by steps, also showed that a reader converted an offer's monotonic time as if it were the boot clock's.
 

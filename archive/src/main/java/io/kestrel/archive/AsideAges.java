@@ -39,16 +39,28 @@ public final class AsideAges {
         }
         Contents file = contents.computeIfAbsent(name, this::read);
         long next = SetAside.segmentOf(name) + geometry.segmentBytes();
-        boolean isOfThisStream = file.start != null && !rule.isOfOtherStream(file.start);
-        boolean looksOld = isOfThisStream
-                ? next <= rule.orderedEnd() || rule.isTooOld(file.start)
-                : rule.looksTooOld(file.lastTimestampNs);
-        return file.lastTimestampNs == NO_BATCH || (looksOld && logAges.mayExpireBefore(Math.max(next, logStart)));
+        long nextInLog = Math.max(next, logStart);
+        return file.lastTimestampNs == NO_BATCH
+                || (looksOld(file, next, nextInLog) && logAges.mayExpireBefore(nextInLog));
     }
 
     /** For when a file has gone, as another may take its name. */
     public void forget() {
         contents.clear();
+    }
+
+    /** The log's clock and an order speak only for this stream, and not for a fork that went on after the log had left that segment. */
+    private boolean looksOld(Contents file, long next, long nextInLog) {
+        if (file.start == null || rule.isOfOtherStream(file.start)) {
+            return rule.looksTooOld(file.lastTimestampNs);
+        }
+        if (next > rule.orderedEnd() && !rule.isTooOld(file.start)) {
+            return false;
+        }
+        SegmentStart following = logAges.startOf(nextInLog);
+        return following == null
+                || file.lastTimestampNs <= following.timestampNs()
+                || rule.looksTooOld(file.lastTimestampNs);
     }
 
     private Contents read(String name) {

@@ -4,7 +4,10 @@ import static io.kestrel.archive.Archive.SEGMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.Counter;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,8 +82,11 @@ class RetentionTest {
     private Archive archive;
     private Custody custody = new Custody(9L * SEGMENT, -1, -1);
 
+    @TempDir
+    Path folder;
+
     @BeforeEach
-    void write(@TempDir Path folder) {
+    void write() {
         archive = new Archive(folder);
         archive.commitUntil(9L * SEGMENT + 100);
     }
@@ -131,6 +137,24 @@ class RetentionTest {
         orderedEnd = 9L * SEGMENT;
         review(new Retention.Policy(NEVER, false, 1));
         assertThat(archive.segments.oldest()).isEqualTo(5L * SEGMENT);
+    }
+
+    @Test
+    void orderTakesASetAsideCopyOfTheLogButNotAForkWithLaterMessages(@TempDir Path forkFolder) throws IOException {
+        try (Archive fork = new Archive(forkFolder)) {
+            fork.timeNs = archive.timeNs;
+            fork.commitUntil(SEGMENT + 100);
+        }
+        String copy = "0000000000000000.0.aside";
+        String forked = "0000000000000000.1.aside";
+        Files.copy(folder.resolve(Segments.name(0)), folder.resolve(copy));
+        Files.copy(forkFolder.resolve(Segments.name(0)), folder.resolve(forked));
+        List.of(copy, forked).forEach(archive.segments.aside()::onListed);
+
+        orderedEnd = 2L * SEGMENT;
+        review(new Retention.Policy(NEVER, false, 1));
+
+        assertThat(archive.disk.list()).contains(forked).doesNotContain(copy);
     }
 
     @Test

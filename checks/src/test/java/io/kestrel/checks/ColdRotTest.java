@@ -267,6 +267,8 @@ class ColdRotTest extends ColdScenario {
     /** A message that did not fit would rightly time out while the store hangs. Each takes about 350 bytes of the log. */
     private void nearlyFillTheDisks() {
         long roomBytes = cluster.sites.getFirst().state().counters().get(Counter.ARCHIVE_ROOM_BYTES);
-        writer.send((int) (roomBytes / 360), 300);
+        int count = (int) (roomBytes / 360);
+        assertThat(count).as("the burst, which must not shrink unnoticed").isGreaterThanOrEqualTo(275);
+        writer.send(count, 300);
     }
 }

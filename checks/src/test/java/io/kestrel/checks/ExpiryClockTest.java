@@ -265,6 +265,27 @@ class ExpiryClockTest {
         assertThat(readFromTheStart().error).isNull();
     }
 
+    /** Without that record, only a wall clock could tell this from a store that has lost its first objects. */
+    @Test
+    void restoreWithoutTheRecordOfExpirySaysMissingAndServesAllThatIsLeft() {
+        cluster.world.runFor(40 * SECOND);
+        long young = publish(3000).acknowledged.firstKey();
+        requireExpiryBetween(FIRST, 10, 35);
+        cluster.sites.forEach(Site::kill);
+        cluster.bucket.objects().keySet().removeIf(name -> name.endsWith("start"));
+
+        restore(null);
+        cluster.world.runFor(2 * SECOND);
+
+        assertThat(readFromTheStart().error).contains("missing");
+        assertThat(cluster.reader(From.position(young)).awaitOrError(young).delivered)
+                .containsKey(young);
+        cluster.world.runFor(30 * SECOND);
+        assertThat(readFromTheStart().error)
+                .as("once the clock has made up the quiet spell")
+                .isNull();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void restoreGoesOnFromTheLastStoredReadingThoughClocksAndTimestampsAreAhead(int nodes) {

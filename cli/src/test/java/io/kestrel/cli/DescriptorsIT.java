@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.transport.Address;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,21 @@ class DescriptorsIT {
                 assertThat(cluster.node(id).stderr()).contains(SHORTAGE);
                 assertThat(cluster.metric(id, "kestrel_damaged_strides_total")).isZero();
             }
+        }
+    }
+
+    @Test
+    void leaderWithoutAFreeDescriptorHoldsUpNoPublisherAndStillStopsOnRequest() throws InterruptedException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            int id = cluster.leader();
+            limitOpenFiles(cluster, id, 4);
+
+            int published = Archives.publish(cluster, 1, 12).size();
+
+            assertThat(cluster.node(id).stderr()).contains(SHORTAGE);
+            assertThat(cluster.replay().size()).isEqualTo(published);
+            cluster.node(id).process.destroy();
+            assertThat(cluster.node(id).process.waitFor(Duration.ofSeconds(30))).isTrue();
         }
     }
 

@@ -16,6 +16,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -83,19 +85,8 @@ class ReleasedClustersIT {
     /** By their timestamps, the release's messages are long past this retention. Wrong clocks would make them look just the same. */
     @Test
     void upgradeExpiresNothingByTimestampsAndSaysWhatToRun() throws IOException {
-        Path folder = unpack(releases().stream()
-                .filter(archive -> archive.toString().matches(".*6fb37ca6.*cold.*"))
-                .findFirst()
-                .orElseThrow());
-        Path file = folder.resolve(ClusterFile.NAME);
-        Files.writeString(
-                file, Files.readString(file).replaceAll("(?m)^retention =.*$", "") + "\nretention = \"10min\"\n");
-        withCluster(folder, cluster -> {
-            for (int id : cluster.ids()) {
-                Files.createFile(cluster.data(id).resolve("retention.confirmed"));
-                cluster.start(id);
-            }
-            cluster.awaitHealthy();
+        withCluster(unpackColdCluster("10min"), cluster -> {
+            startWithItsRetentionConfirmed(cluster);
 
             Run.until(
                     "every node reports it",
@@ -119,6 +110,63 @@ class ReleasedClustersIT {
             Run.until("the store starts there", () -> cluster.metric("kestrel_cold_start") == 3.0 * end);
             assertThat(verify(cluster).get("start").asLong()).isEqualTo(end);
         });
+    }
+
+    @Test
+    void releasedStoreExpiresOnceTheRetentionHasPassedSinceTheUpgrade() throws IOException {
+        withCluster(unpackColdCluster("15s"), cluster -> {
+            List<Path> oldest = objectsOfTheFirstSegment(cluster);
+            long startNs = System.nanoTime();
+
+            startWithItsRetentionConfirmed(cluster);
+
+            Run.until("the store has deleted them", () -> oldest.stream().noneMatch(Files::exists));
+            assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isGreaterThan(Duration.ofSeconds(15));
+            assertThat(verify(cluster).get("start").asLong()).isPositive();
+        });
+    }
+
+    /** A release deleted a segment's objects without saying so in the object {@code start}. */
+    @Test
+    void restoreDoesNotMissWhatAReleaseHadExpired() throws IOException {
+        withCluster(unpackColdCluster("10min"), cluster -> {
+            for (Path object : objectsOfTheFirstSegment(cluster)) {
+                Files.delete(object);
+            }
+            cluster.ids().forEach(id -> IoUtil.delete(cluster.data(id).toFile(), false));
+
+            List.of(1, 2).forEach(cluster::start);
+            cluster.start(0, "--accept-loss");
+            cluster.awaitHealthy();
+
+            assertThat(cluster.replay().getFirst().position() / Tampering.SEGMENT)
+                    .isOne();
+        });
+    }
+
+    private static Path unpackColdCluster(String retention) throws IOException {
+        Path folder = unpack(Path.of("src/test/resources/releases/6fb37ca6-cold.zip"));
+        Path file = folder.resolve(ClusterFile.NAME);
+        Files.writeString(file, Files.readString(file) + "\nretention = \"" + retention + "\"\n");
+        return folder;
+    }
+
+    private static void startWithItsRetentionConfirmed(ProcessCluster cluster) throws IOException {
+        for (int id : cluster.ids()) {
+            Files.createFile(cluster.data(id).resolve("retention.confirmed"));
+            cluster.start(id);
+        }
+        cluster.awaitHealthy();
+    }
+
+    private static List<Path> objectsOfTheFirstSegment(ProcessCluster cluster) throws IOException {
+        try (Stream<Path> files = Files.walk(cluster.folder.resolve("cold"))) {
+            List<Path> objects = files.filter(
+                            file -> file.getFileName().toString().startsWith("0".repeat(16)))
+                    .toList();
+            assertThat(objects).isNotEmpty();
+            return objects;
+        }
     }
 
     private interface Scenario {

@@ -176,7 +176,8 @@ public final class LogClock {
     public State state() {
         while (true) {
             int before = version.get();
-            State state = new State(epoch, timeline, gapNs, confirmedNs, offsetNs, ownOffsetNs, minOffsetNs, maxOffsetNs);
+            State state =
+                    new State(epoch, timeline, gapNs, confirmedNs, offsetNs, ownOffsetNs, minOffsetNs, maxOffsetNs);
             if (before % 2 == 0 && version.get() == before) {
                 return state;
             }

@@ -49,7 +49,8 @@ public final class VoterClocks {
         long ownViewNs = clock.bootNs();
         onVote(id, clock.view());
         long bootNs = clock.bootNs();
-        // The clock of an earlier epoch, or from before the last gap, still counts time that the log has since left out.
+        // The clock of an earlier epoch, or from before the last gap, still counts time that the log has since left
+        // out.
         List<Heard> current = Arrays.stream(votes)
                 .filter(vote -> vote != null && vote.view.epoch() >= logEpoch && vote.view.gapNs() == log.gapNs())
                 .filter(vote -> vote.view.timeline() == log.timeline() && log.timeline() != 0)

@@ -65,7 +65,7 @@ class LogClockTest {
         assertThat(log.lastNs()).isGreaterThan(realNs / 4);
     }
 
-    /** The faulty host gains up to a second for each election that it wins before any follower has answered it. */
+    /** The faulty host gains up to 300 ms at each election or reboot in which no other clock can contradict it. */
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void oneClockThatKeepsLeapingByDaysGainsOnlySeconds(int size) {

@@ -23,14 +23,24 @@ final class ClockFile {
             "log-clock",
             in -> new Contents(
                     in.nextLong(),
-                    new LogClock.State((int) in.nextLong(), in.nextLong(), in.nextLong(), in.nextLong(), in.nextLong(), in.nextLong(), in.nextLong(), in.nextLong())),
+                    new LogClock.State(
+                            (int) in.nextLong(),
+                            in.nextLong(),
+                            in.nextLong(),
+                            in.nextLong(),
+                            in.nextLong(),
+                            in.nextLong(),
+                            in.nextLong(),
+                            in.nextLong())),
             (contents, out) -> out.putLong(contents.bootId)
                     .putLong(contents.state.epoch())
                     .putLong(contents.state.timeline())
                     .putLong(contents.state.gapNs())
                     .putLong(contents.state.confirmedNs())
                     .putLong(contents.state.offsetNs())
-                    .putLong(contents.state.ownOffsetNs()).putLong(contents.state.minOffsetNs()).putLong(contents.state.maxOffsetNs()));
+                    .putLong(contents.state.ownOffsetNs())
+                    .putLong(contents.state.minOffsetNs())
+                    .putLong(contents.state.maxOffsetNs()));
 
     /** @param bootId 0 if it could not be read */
     private record Contents(long bootId, LogClock.State state) {}
@@ -61,12 +71,15 @@ final class ClockFile {
         LogClock.State present = clock.state();
         LogClock.State saved = file.get().state;
         if (present.offsetNs() != LogClock.UNKNOWN
-                && (present.epoch() != saved.epoch() || present.timeline() != saved.timeline()
+                && (present.epoch() != saved.epoch()
+                        || present.timeline() != saved.timeline()
                         || present.gapNs() != saved.gapNs()
                         || bootId != file.get().bootId
                         || differ(present.confirmedNs(), saved.confirmedNs(), saveIntervalNs)
                         || differ(present.offsetNs(), saved.offsetNs(), MAX_OFFSET_ERROR_NS)
-                        || differ(present.minOffsetNs(), saved.minOffsetNs(), MAX_OFFSET_ERROR_NS) || differ(present.maxOffsetNs(), saved.maxOffsetNs(), MAX_OFFSET_ERROR_NS) || differ(present.ownOffsetNs(), saved.ownOffsetNs(), MAX_OFFSET_ERROR_NS))) {
+                        || differ(present.minOffsetNs(), saved.minOffsetNs(), MAX_OFFSET_ERROR_NS)
+                        || differ(present.maxOffsetNs(), saved.maxOffsetNs(), MAX_OFFSET_ERROR_NS)
+                        || differ(present.ownOffsetNs(), saved.ownOffsetNs(), MAX_OFFSET_ERROR_NS))) {
             file.save(new Contents(bootId, present));
         }
         return false;

@@ -272,7 +272,10 @@ final class Core implements Worker, Election.Member {
             }
             parts.coldTierCheck.compare(replica.end());
             LeaderClock logClock = voterClocks.lead(
-                    election.epoch(), replica.ledger.epochs().last(), replica.ledger.time(), node.host().random()::nextLong);
+                    election.epoch(),
+                    replica.ledger.epochs().last(),
+                    replica.ledger.time(),
+                    node.host().random()::nextLong);
             clock.onLoggedPace(replica.ledger.time().stampAtNs(logClock.upperBoundNs()));
             leader = new Leader(node, parts, peers, election, everyone, clock, logClock, nowNs);
             if (hasUnconfirmedVoter || election.vouching() != Vouching.NONE) {
@@ -487,8 +490,7 @@ final class Core implements Worker, Election.Member {
             return true;
         }
         clock.onPeerTime(vote.sender(), vote.wallTimeNs(), previousNs);
-        voterClocks.onVote(
-                vote.sender(), Peers.clockOf(vote));
+        voterClocks.onVote(vote.sender(), Peers.clockOf(vote));
         if (vote.standing() != 0 && vote.granted() != 0 && vote.epoch() == election.epoch()) {
             voterOwesComparison |= vote.owesComparison() != 0;
             vouchedVoterOwesComparison |= vote.owesComparison() != 0 && vote.isVouchedFor() != 0;

@@ -7,8 +7,9 @@ import io.kestrel.transport.Open;
 
 /**
  * Decides by the log's clock whether a publisher that asks for a client ID, the challenger, began to open before its holder did.
- * That clock may miss time but never adds any, so a holder is at least as old as it looks. A challenger that looks newer is
- * therefore newer. One that looks older is so only if the clock has missed nothing since the holder began.
+ * That clock may miss time but adds none, so a challenger that looks newer is newer. In the cases that {@link LogClock} excepts it may
+ * be slightly older, but then both were opening at once, and only one gets the ID.
+ * One that looks older is so only if the clock has missed nothing since the holder began.
  */
 final class OpeningOrder {
     enum Challenger {

@@ -136,7 +136,9 @@ final class Peers {
                 .disk((byte) vote.disk().ordinal())
                 .clockTimeline(view.timeline())
                 .clockGapNs(view.gapNs())
-                .clockReadingNs(view.minReadingNs()).clockMaxReadingNs(view.maxReadingNs()).clockEpoch(view.epoch())
+                .clockReadingNs(view.minReadingNs())
+                .clockMaxReadingNs(view.maxReadingNs())
+                .clockEpoch(view.epoch())
                 .clockConfirmedNs(view.confirmedNs())
                 .wallTimeNs(node.host().wallClock().nanoTime());
         for (int peer = 0; peer < Admissions.MAX_NODES; peer++) {
@@ -166,7 +168,13 @@ final class Peers {
     }
 
     static LogClock.View clockOf(VoteDecoder vote) {
-        return new LogClock.View(vote.clockEpoch(), vote.clockTimeline(), vote.clockGapNs(), vote.clockConfirmedNs(), vote.clockReadingNs(), vote.clockMaxReadingNs());
+        return new LogClock.View(
+                vote.clockEpoch(),
+                vote.clockTimeline(),
+                vote.clockGapNs(),
+                vote.clockConfirmedNs(),
+                vote.clockReadingNs(),
+                vote.clockMaxReadingNs());
     }
 
     static Vote voteOf(VoteDecoder in) {

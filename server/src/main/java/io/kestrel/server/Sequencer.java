@@ -119,8 +119,8 @@ final class Sequencer {
         this.epoch = reign.epoch;
         this.queue = new FairQueue(node.settings().keyBytesPerSecond(), geometry.maxPayloadBytes(), node.nowNs());
 
-        this.appender =
-                new Appender(geometry, replica.terms, replica.chain, ledger, stamps, logClock::checkpointReadingNs, epoch);
+        this.appender = new Appender(
+                geometry, replica.terms, replica.chain, ledger, stamps, logClock::checkpointReadingNs, epoch);
         appender.setReadings(this::dueReadingNs);
         this.registrar = new Registrar(
                 node, replica, parts.recalls(), parts.retention(), room, appender, logClock, epoch, stepDown);
