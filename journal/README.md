@@ -54,6 +54,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Margins on a slow store](slow-store-margins.md)
 - [Who may change the cold store](store-ownership.md)
 - [Signed indexes in the cold tier](signed-cold-indexes.md)
+- [An independent check of the cold tier](check-of-the-cold-tier.md)
 
 ## Clocks and expiry
 

@@ -8,7 +8,7 @@ With a [list of stores](bugs/loss-31-the-cold-tier-is-one-copy.md), it would als
 | Hash the whole object against its seal before serving any of it | It needs no new format. But a search by time visits some 23 segments, and would download 1.5 GB. Kept for objects with no signature. |
 | Keep each stride's hash on the nodes | 20 GB at 10 million segments, and gone when a restore needs them. |
 | Put plain hashes in the index | A forger rewrites them. |
-| Put hashes and a MAC in the index | Chosen. The index grows from 660 to 2,752 bytes, and starts as it did, so a program that reads the old layout still works. |
+| Put hashes and a MAC in the index | Chosen. The index grows from 660 to 2,760 bytes, and starts as it did, so a program that reads the old layout still works. |
 
 The hashes are of the compressed pieces, so the scrub need not decompress. The index names its key. A wrong MAC under the present key is damage, and an unknown key only means the slow way, so changing `node.key` loses nothing.
 Old indexes are not signed afresh: that would rewrite every index of an upgraded store, and they expire anyway.

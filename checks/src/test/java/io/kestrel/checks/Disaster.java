@@ -23,6 +23,7 @@ import io.kestrel.server.ImportNeeded;
 import io.kestrel.server.Node;
 import io.kestrel.server.Relay;
 import io.kestrel.server.StartMode;
+import io.kestrel.server.tiering.RetentionGrace;
 import io.kestrel.server.tiering.StoreClaims;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Drive;
@@ -199,6 +200,14 @@ final class Disaster {
             if (program != null) {
                 program.kill();
             }
+        }
+
+        void restartWithRetentionConfirmed() {
+            kill();
+            Program operator = host.start("touch");
+            drive.mount(operator).create(RetentionGrace.CONFIRMATION, 0).close();
+            operator.kill();
+            start();
         }
 
         void pause() {
@@ -415,6 +424,16 @@ final class Disaster {
         List<Reader> readers = new ArrayList<>(List.of(reader(from), new Reader(relayHost, from, List.of())));
         sites.forEach(site -> readers.add(new Reader(outside, from, List.of(cluster.feedAddress(site.id)))));
         return readers;
+    }
+
+    /** Runs this cluster and a drill side by side. They have at most their stores in common. */
+    void runBeside(Disaster drill, int seconds) {
+        for (int step = 0; step < 100 * seconds; step++) {
+            for (Disaster each : List.of(this, drill)) {
+                TraceLogging.sendTo(each.world);
+                each.world.runFor(World.SECOND / 100);
+            }
+        }
     }
 
     boolean hasLeader() {

@@ -46,6 +46,23 @@ class RevocationAfterLossTest {
     }
 
     @Test
+    void coldTierKeepsARevocationOfAHistoryThatIsHandedTheStoreOnlyAfterItsDisksAreLost() {
+        cluster = new Disaster(1, 3, true);
+        cluster.relay.kill();
+        cluster.writer(2).publish(200).program.kill();
+        cluster.world.runFor(World.SECOND);
+        cluster.sites.forEach(Site::wipe);
+        acceptLoss(cluster.sites);
+        revokeAKey();
+        cluster.sites.forEach(Site::wipe);
+
+        cluster.handStoreOver();
+        acceptLoss(cluster.sites);
+
+        assertThatItIsOutForGood(subscribe(leaked));
+    }
+
+    @Test
     void relayHandsBackARevocation() {
         revoke(false);
         loseAllButTheOldCopy();
@@ -125,6 +142,10 @@ class RevocationAfterLossTest {
 
     private void revoke(boolean hasColdTier) {
         cluster = new Disaster(1, 3, hasColdTier);
+        revokeAKey();
+    }
+
+    private void revokeAKey() {
         cluster.writer(1).publish(5);
         cluster.world.runFor(World.SECOND);
         oldCopy = cluster.sites.get(2).backUp();

@@ -9,10 +9,8 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.server.StartMode;
-import io.kestrel.server.tiering.RetentionGrace;
 import io.kestrel.server.tiering.RollCall;
 import io.kestrel.server.tiering.StoreClaims.Heir;
-import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.TraceLogging;
 import java.util.HexFormat;
 import java.util.Map;
@@ -194,13 +192,7 @@ class StoreHandOverTest extends LossScenario {
     }
 
     private static void publishUntilGone(Disaster from, String name) {
-        for (Site site : from.sites) {
-            site.kill();
-            Program operator = site.host.start("touch");
-            site.drive.mount(operator).create(RetentionGrace.CONFIRMATION, 0).close();
-            operator.kill();
-            site.start();
-        }
+        from.sites.forEach(Site::restartWithRetentionConfirmed);
         Disaster.Writer gateway = from.writer(6);
         for (int second = 0; second < 60 && from.bucket.objects().containsKey(name); second++) {
             gateway.publish(50);

@@ -21,7 +21,6 @@ import io.kestrel.server.tiering.StoreClaims;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Program;
-import io.kestrel.sim.world.TraceLogging;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -413,7 +412,7 @@ class StoreIdentityTest {
         Map<String, byte[]> before = Map.copyOf(visible);
         Disaster drill = startDrill();
 
-        runBeside(drill, 20);
+        cluster.runBeside(drill, 20);
 
         assertThat(drill.hasLeader()).isFalse();
         assertThat(withoutRollCall()).isEqualTo(before);
@@ -426,12 +425,12 @@ class StoreIdentityTest {
         publish(3000);
         Map<String, byte[]> before = Map.copyOf(visible);
         Disaster drill = startDrill();
-        runBeside(drill, afterSeconds);
+        cluster.runBeside(drill, afterSeconds);
 
         drill.bucket.fill();
-        runBeside(drill, 30);
+        cluster.runBeside(drill, 30);
         drill.bucket.heal();
-        runBeside(drill, 20);
+        cluster.runBeside(drill, 20);
 
         assertThat(drill.hasLeader())
                 .as("one that was told off accepts no loss")
@@ -454,13 +453,13 @@ class StoreIdentityTest {
             site.comeBackWith(cluster.sites.get(site.id).backUp());
         }
         drill.sites.forEach(Site::start);
-        runBeside(drill, 10);
+        cluster.runBeside(drill, 10);
         drill.bucket.heal();
 
         Disaster.Writer writer = drill.writer(2);
-        runBeside(drill, 1);
+        cluster.runBeside(drill, 1);
         writer.send(100, 500);
-        runBeside(drill, 20);
+        cluster.runBeside(drill, 20);
 
         assertThat(writer.acknowledged).hasSize(100);
         assertThat(withoutRollCall()).isEqualTo(before);
@@ -476,14 +475,14 @@ class StoreIdentityTest {
         drill.bucket.unmount(_ -> true);
         drill.sites.forEach(Site::format);
         drill.sites.forEach(Site::start);
-        runBeside(drill, 3);
+        cluster.runBeside(drill, 3);
 
         drill.bucket.heal();
-        runBeside(drill, 3);
+        cluster.runBeside(drill, 3);
         assertThatThrownBy(() -> drill.sites.getFirst().start(drill.cluster, StartMode.ACCEPT_LOSS))
                 .hasMessageContaining("belongs to stream");
         drill.sites.getFirst().kill();
-        runBeside(drill, 20);
+        cluster.runBeside(drill, 20);
 
         assertThat(withoutRollCall()).isEqualTo(before);
     }
@@ -503,7 +502,7 @@ class StoreIdentityTest {
         List.of(cluster, drill).forEach(each -> each.bucket.fill());
 
         drill.sites.forEach(Site::start);
-        runBeside(drill, 40);
+        cluster.runBeside(drill, 40);
 
         assertThat(withoutRollCall()).isEqualTo(before);
         assertThat(drill.trace).anyMatch(line -> line.contains("make a little room"));
@@ -533,7 +532,7 @@ class StoreIdentityTest {
 
         Disaster drill = startDrill();
 
-        runBeside(drill, 20);
+        cluster.runBeside(drill, 20);
 
         Map<String, byte[]> after = withoutRollCall();
         assertThat(after.remove(drill.historyRecord())).isNotNull();
@@ -547,7 +546,7 @@ class StoreIdentityTest {
         cluster.bucket.refuseReads(bytes -> bytes.length == Long.BYTES);
         Disaster drill = startDrill();
 
-        runBeside(drill, 20);
+        cluster.runBeside(drill, 20);
 
         assertThat(drill.hasLeader()).isFalse();
         assertThat(withoutRollCall()).isEqualTo(before);
@@ -582,17 +581,17 @@ class StoreIdentityTest {
     void drillOutwaitsAShortOutageButNotTheEndOfTheRealCluster() {
         publish(3000);
         Disaster drill = startDrill();
-        runBeside(drill, 20);
+        cluster.runBeside(drill, 20);
 
         cluster.sites.forEach(Site::kill);
-        runBeside(drill, 2);
+        cluster.runBeside(drill, 2);
         cluster.sites.forEach(Site::start);
-        runBeside(drill, 30);
+        cluster.runBeside(drill, 30);
         assertThat(visible.keySet()).noneMatch(name -> name.startsWith("histories/"));
 
         cluster.sites.forEach(Site::kill);
         drill.sites.getFirst().start(drill.cluster, StartMode.ACCEPT_LOSS);
-        runBeside(drill, 10);
+        cluster.runBeside(drill, 10);
         assertThat(visible).containsKey(drill.historyRecord());
     }
 
@@ -606,12 +605,12 @@ class StoreIdentityTest {
             site.comeBackWith(cluster.sites.get(site.id).backUp());
         }
         drill.sites.forEach(Site::start);
-        runBeside(drill, 1);
+        cluster.runBeside(drill, 1);
 
         Disaster.Writer writer = drill.writer(2);
-        runBeside(drill, 1);
+        cluster.runBeside(drill, 1);
         writer.send(100, 500);
-        runBeside(drill, 10);
+        cluster.runBeside(drill, 10);
 
         assertThat(writer.acknowledged).hasSize(100);
         assertThat(withoutRollCall()).isEqualTo(before);
@@ -766,16 +765,6 @@ class StoreIdentityTest {
         drill.bucket.shareObjectsOf(cluster.bucket);
         drill.sites.forEach(site -> site.start(drill.cluster, site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL));
         return drill;
-    }
-
-    /** The two have nothing in common but the store. */
-    private void runBeside(Disaster drill, int seconds) {
-        for (int step = 0; step < 100 * seconds; step++) {
-            for (Disaster each : List.of(cluster, drill)) {
-                TraceLogging.sendTo(each.world);
-                each.world.runFor(SECOND / 100);
-            }
-        }
     }
 
     private Map<String, byte[]> withoutRollCall() {

@@ -38,20 +38,36 @@ record LastLossFile(Path path) {
         }
     }
 
+    /** Before a loss is accepted, since one that is not noted could be undone by the next. */
+    void requireWritable(int node) {
+        try {
+            Files.delete(writeDraft(History.ORIGINAL, node));
+        } catch (IOException e) {
+            throw new KestrelException(
+                    "The loss could not be noted in " + path + " (" + e
+                            + "); run this node by hand, and let its user write"
+                            + " that folder until the loss has been accepted.",
+                    e);
+        }
+    }
+
     /** A failure is only a warning, as the cluster is running by now. */
     void write(History history, int node) {
-        byte[] bytes = new byte[HistoryObject.MAX_BYTES];
-        int length = HistoryObject.write(history, new UnsafeBuffer(bytes));
-        Path draft = path.resolveSibling(path.getFileName() + "." + node + ".new");
         try {
-            Files.deleteIfExists(draft);
-            Files.write(draft, Arrays.copyOf(bytes, length), StandardOpenOption.CREATE, StandardOpenOption.DSYNC);
-            Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+            Files.move(writeDraft(history, node), path, StandardCopyOption.ATOMIC_MOVE);
             Errors.say("The loss is noted in " + path + "; keep that file with the cluster file.");
         } catch (IOException e) {
             Errors.say("The loss cannot be noted in " + path + " (" + e
                     + "); never accept another on a folder from before this one, as what was given up would return.");
         }
+    }
+
+    private Path writeDraft(History history, int node) throws IOException {
+        byte[] bytes = new byte[HistoryObject.MAX_BYTES];
+        int length = HistoryObject.write(history, new UnsafeBuffer(bytes));
+        Path draft = path.resolveSibling(path.getFileName() + "." + node + ".new");
+        Files.deleteIfExists(draft);
+        return Files.write(draft, Arrays.copyOf(bytes, length), StandardOpenOption.CREATE, StandardOpenOption.DSYNC);
     }
 
     /** A new stream has had no loss. */

@@ -190,11 +190,12 @@ final class NodeCommand implements Runnable {
                     + ", so a key works again if only the lost disks knew that it was revoked;"
                     + " if `kestrel key revoke` was ever run, bring that file from there, or revoke those keys again.");
         }
-        return mode.withRecords(
-                trustHistory,
-                hasColdTier
-                        ? History.ORIGINAL
-                        : LastLossFile.beside(options.file()).read());
+        if (hasColdTier) {
+            return mode.withRecords(trustHistory, History.ORIGINAL);
+        }
+        LastLossFile note = LastLossFile.beside(options.file());
+        note.requireWritable(id);
+        return mode.withRecords(trustHistory, note.read());
     }
 
     /** Waits until the cluster has gone on, in a new history or without one. */

@@ -93,6 +93,18 @@ class DisasterIT {
     }
 
     @Test
+    void lossThatCouldNotBeNotedIsNotAccepted() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            loseEveryDisk(cluster);
+            // Permissions would not stop a test that runs as root, but a folder in the draft's place does.
+            Files.createDirectories(cluster.file.resolveSibling("last-loss.0.new/obstacle"));
+
+            cluster.run("node", "--id=0", "--data", cluster.data(0), "--accept-loss")
+                    .failsWith(1, "could not be noted", "last-loss");
+        }
+    }
+
+    @Test
     void coldTierAloneIsEnoughToGoOnFromButNotToFormatOver() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + cold, SMALL_DISK)) {
             List<JsonNode> acks = publish(cluster, 1, 14);

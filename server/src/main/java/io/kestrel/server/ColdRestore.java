@@ -111,7 +111,7 @@ final class ColdRestore {
                     "The cold tier has segments of " + storedBytes + " bytes; set segment to that size in every"
                             + " node's cluster file, as it cannot change, and use new data folders in place of any that were made with another.");
         }
-        ColdAccess access = new ColdAccess(node, segments);
+        ColdAccess access = new ColdAccess(node, segments, ledger::streamId);
         ColdImport cold =
                 new ColdImport(access.newReader(store), segments, node.host().memory(), ledger.commit());
         StreamReader own = new StreamReader(storage.terms, segments, node.geometry(), ReadGate.OPEN, ledger::commit);

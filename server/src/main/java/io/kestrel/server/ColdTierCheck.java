@@ -71,7 +71,9 @@ final class ColdTierCheck {
         this.handOver = storage.store == null ? null : new HandOverWatch(node, storage.guard);
         this.node = node;
         this.storage = storage;
-        this.cold = storage.store == null ? null : new ColdAccess(node, storage.segments).newReader(storage.store);
+        this.cold = storage.store == null
+                ? null
+                : new ColdAccess(node, storage.segments, storage.ledger::streamId).newReader(storage.store);
         this.catalog = storage.segments.catalog(node.host().memory());
         this.wantedFrom = new AtomicLong(storage.chain.position());
     }

@@ -48,7 +48,7 @@ final class ForkCheck {
         try {
             storage.guard.requireKnown();
             ColdImport cold = new ColdImport(
-                    new ColdAccess(node, storage.segments).newReader(storage.store),
+                    new ColdAccess(node, storage.segments, storage.ledger::streamId).newReader(storage.store),
                     storage.segments,
                     node.host().memory(),
                     asked.position());

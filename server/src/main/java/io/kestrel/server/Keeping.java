@@ -85,7 +85,8 @@ final class Keeping implements Retention.Custody {
         StreamReader reader = storage.ownReader(gate);
         this.sealer =
                 new Sealer(storage.segments, reader, node.host().memory(), node.counters(), notaryNetwork::giveWay);
-        this.access = new ColdAccess(node, storage.segments, this::askPeersForSeal, schedule::want);
+        this.access =
+                new ColdAccess(node, storage.segments, storage.ledger::streamId, this::askPeersForSeal, schedule::want);
         this.tier = store == null
                 ? null
                 : new ColdTier(node.geometry(), node.counters(), node.host().clock());

@@ -13,7 +13,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public record HistoryObject(History history, State state) {
     public static final int MAX_BYTES = 2 * (History.MAX_BYTES + Integer.BYTES);
 
-    /** How far a record can be believed. */
+    /** How far a record can be believed, from least to most. */
     public enum State {
         MISSING,
         DAMAGED,

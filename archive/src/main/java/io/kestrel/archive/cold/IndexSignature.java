@@ -10,25 +10,30 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * @param keyId says which key made the MAC, as the nodes' key can be replaced
  * @param pieceHashes the SHA-256 of each compressed piece
+ * @param streamId as each stream that is founded under one key uses the same names
  * @param mac covers all of the index before it
  */
-public record IndexSignature(long keyId, List<Hash> pieceHashes, Hash mac) {
+public record IndexSignature(long keyId, List<Hash> pieceHashes, long streamId, Hash mac) {
     static int bytes(int pieces) {
-        return Long.BYTES + (pieces + 1) * Hash.BYTES;
+        return 2 * Long.BYTES + (pieces + 1) * Hash.BYTES;
     }
 
     static IndexSignature read(UnsafeBuffer buffer, int at, int pieces) {
-        List<Hash> hashes = IntStream.rangeClosed(0, pieces)
+        List<Hash> hashes = IntStream.range(0, pieces)
                 .mapToObj(i -> Hash.read(buffer, at + Long.BYTES + i * Hash.BYTES))
                 .toList();
-        return new IndexSignature(buffer.getLong(at), hashes.subList(0, pieces), hashes.getLast());
+        int end = at + Long.BYTES + pieces * Hash.BYTES;
+        return new IndexSignature(buffer.getLong(at), hashes, buffer.getLong(end), Hash.read(buffer, end + Long.BYTES));
     }
 
     void write(UnsafeBuffer buffer, int at) {
         buffer.putLong(at, keyId);
-        for (int i = 0; i <= pieceHashes.size(); i++) {
-            Hash hash = i < pieceHashes.size() ? pieceHashes.get(i) : mac;
-            buffer.putBytes(at + Long.BYTES + i * Hash.BYTES, hash.bytes());
+        int end = at + Long.BYTES;
+        for (Hash hash : pieceHashes) {
+            buffer.putBytes(end, hash.bytes());
+            end += Hash.BYTES;
         }
+        buffer.putLong(end, streamId);
+        buffer.putBytes(end + Long.BYTES, mac.bytes());
     }
 }

@@ -3,7 +3,9 @@ package io.kestrel.archive.cold;
 import io.kestrel.archive.Checksum;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
+import io.kestrel.log.StreamId;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -11,23 +13,31 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class IndexSigner {
     private final UnaryOperator<Hash> mac;
     private final long keyId;
+    private final LongSupplier streamId;
     private final Hasher hasher = new Hasher();
     private final Checksum checksum = new Checksum();
 
     /** @param mac computes the MAC of a hash under that secret */
-    public IndexSigner(UnaryOperator<Hash> mac) {
+    public IndexSigner(UnaryOperator<Hash> mac, LongSupplier streamId) {
+        this.streamId = streamId;
         this.mac = mac;
         this.keyId = mac.apply(Hash.ORIGIN).first();
     }
 
     Index sign(Index index, List<Hash> pieceHashes) {
-        Index draft = index.with(new IndexSignature(keyId, pieceHashes, Hash.ORIGIN));
-        return index.with(new IndexSignature(keyId, pieceHashes, macOf(draft)));
+        long stream = streamId.getAsLong();
+        Index draft = index.with(new IndexSignature(keyId, pieceHashes, stream, Hash.ORIGIN));
+        return index.with(new IndexSignature(keyId, pieceHashes, stream, macOf(draft)));
     }
 
     /** Whether the index says that this key signed it. Otherwise an earlier release wrote it, or the key has been replaced since. */
     boolean isNamedBy(Index index) {
         return index.signature() != null && index.signature().keyId() == keyId;
+    }
+
+    /** Whether the index says that it is of another stream than this node's log, whichever key signed it. */
+    boolean isOfOtherStream(Index index) {
+        return index.signature() != null && StreamId.differ(index.signature().streamId(), streamId.getAsLong());
     }
 
     /** Whether the index has been changed since this key signed it. */

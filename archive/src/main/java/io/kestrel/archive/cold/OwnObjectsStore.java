@@ -20,6 +20,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  *   <li>A small object is copied on write, to a name with the history's ID.
  * </ul>
  *
+ * <p>A history keeps its own version of a small object after the hand-over too, since that may come when its nodes are gone.
+ *
  * <p>This lies below {@link HistoryStore}, so the names of segments have their IDs already.
  */
 public final class OwnObjectsStore implements Store {
@@ -53,6 +55,9 @@ public final class OwnObjectsStore implements Store {
     public void put(String name, UnsafeBuffer from, int length) {
         History own = history.get();
         if (mayChangeAll(own)) {
+            if (own.id() != 0 && isSmall(name) && !name.endsWith(Index.OBJECT_SUFFIX)) {
+                store.put(ownName(name, own), from, length);
+            }
             store.put(name, from, length);
         } else if (isInherited(name, own)
                 && HistoryStore.reader(store, geometry, memory, own).stored(HistoryStore.segmentOf(name)) != null) {
@@ -65,10 +70,15 @@ public final class OwnObjectsStore implements Store {
 
     @Override
     public int get(String name, long offset, UnsafeBuffer into, int length) {
-        History own = history.get();
-        boolean mayHaveOwn = own.id() != 0 && isSmall(name) && owner.getAsLong() != own.id();
-        int count = mayHaveOwn ? store.get(ownName(name, own), offset, into, length) : MISSING;
-        return count != MISSING ? count : store.get(name, offset, into, length);
+        if (isSmall(name)) {
+            for (History.Jump jump : history.get().jumps().reversed()) {
+                int count = store.get(HistoryStore.nameIn(jump.position(), name), offset, into, length);
+                if (count != MISSING) {
+                    return count;
+                }
+            }
+        }
+        return store.get(name, offset, into, length);
     }
 
     @Override

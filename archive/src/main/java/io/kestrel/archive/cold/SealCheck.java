@@ -52,14 +52,14 @@ public final class SealCheck {
     /** Seals that are chained to each other. They are anchored if the last leads to one that is known to be true. */
     private record Walk(List<Imprint> links, boolean isAnchored) {}
 
-    /** Whether this node has another seal for the index's segment. It may be the node that is wrong, so the peers are asked. */
+    /** Whether this node has another seal for the index's segment, or another stream. It may be the node that is wrong, so the peers are asked. */
     boolean contradicts(Index index) {
         Imprint own = ownSeals.apply(index.imprint().segment());
         boolean differs = own != null && !own.equals(index.imprint());
         if (differs) {
             boolean _ = askPeers.test(own.segment());
         }
-        return differs;
+        return own == null ? signer.isOfOtherStream(index) : differs;
     }
 
     /** Whether the index, which one of those stores has just supplied, bears its segment's true seal. */
@@ -101,6 +101,9 @@ public final class SealCheck {
         List<Imprint> links = new ArrayList<>();
         Index index = store.index(segment);
         for (long count = 0; index != null; count++) {
+            if (signer.isOfOtherStream(index)) {
+                return null;
+            }
             Imprint link = index.imprint();
             if (count < MILESTONE_LINKS || count % MILESTONE_LINKS == 0) {
                 links.add(link);

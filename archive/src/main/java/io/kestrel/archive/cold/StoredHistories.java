@@ -6,6 +6,7 @@ import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -190,8 +191,12 @@ public final class StoredHistories {
         return History.ORIGINAL;
     }
 
+    /** From the store that has it in the best state. */
     private HistoryObject read(String name) {
         UnsafeBuffer buffer = memory.allocate(HistoryObject.MAX_BYTES);
-        return HistoryObject.read(buffer, store.get(name, 0, buffer, HistoryObject.MAX_BYTES));
+        return store.copies().stream()
+                .map(copy -> HistoryObject.read(buffer, copy.get(name, 0, buffer, HistoryObject.MAX_BYTES)))
+                .max(Comparator.comparing(HistoryObject::state))
+                .orElseThrow();
     }
 }

@@ -210,10 +210,9 @@ public final class ClusterAudit implements AutoCloseable {
         long generation = identity == null ? 0 : identity.generation();
         long present = nodes.stream().mapToLong(Account::storeGeneration).max().orElseThrow();
         if (present > Math.max(generation, StoreIdentity.FIRST_GENERATION)) {
-            throw new KestrelException(
-                    "The cold store " + cluster.settings().cold().store()
-                            + " lacks the identity of the last `kestrel claim-store`, so it is not the one that the nodes use;"
-                            + " give this cluster file their cold_store, or mount that.");
+            throw new KestrelException("The cold store " + store.location()
+                    + " lacks the identity of the last `kestrel claim-store`, so it is not the one that the nodes use;"
+                    + " give this cluster file their cold_store, or mount that.");
         }
     }
 

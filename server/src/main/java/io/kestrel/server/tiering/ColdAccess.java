@@ -15,27 +15,31 @@ import io.kestrel.transport.Secret;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
 /** Makes each thread's reader and packer, which hold all that comes from the cold tier against this node's key and seals. */
 public final class ColdAccess {
     private final Context node;
     private final Segments segments;
+    private final LongSupplier streamId;
     private final LongPredicate askPeers;
     private final LongConsumer onUnsound;
     private final ProvenObjects proven = new ProvenObjects();
 
     /** For a node that is not running yet, and so has no peers and no scrub. */
-    public ColdAccess(Context node, Segments segments) {
-        this(node, segments, _ -> false, _ -> {});
+    public ColdAccess(Context node, Segments segments, LongSupplier streamId) {
+        this(node, segments, streamId, _ -> false, _ -> {});
     }
 
     /**
      * @param askPeers as for {@link SealCheck}
      * @param onUnsound is told each segment that some store has failed to supply
      */
-    public ColdAccess(Context node, Segments segments, LongPredicate askPeers, LongConsumer onUnsound) {
+    public ColdAccess(
+            Context node, Segments segments, LongSupplier streamId, LongPredicate askPeers, LongConsumer onUnsound) {
         this.node = node;
         this.segments = segments;
+        this.streamId = streamId;
         this.askPeers = askPeers;
         this.onUnsound = onUnsound;
     }
@@ -74,6 +78,7 @@ public final class ColdAccess {
         Secret root = node.key().root();
         return new IndexSigner(
                 hash -> Hash.parse(root.derive("cold-index", hash.first(), hash.second(), hash.third(), hash.fourth())
-                        .toHex()));
+                        .toHex()),
+                streamId);
     }
 }

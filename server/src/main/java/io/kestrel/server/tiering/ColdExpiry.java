@@ -29,7 +29,7 @@ public final class ColdExpiry {
     private final Segments segments;
     private final ColdReader cold;
     private final SegmentAges ages;
-    private final StoredExpiry stored;
+    private final List<StoredExpiry> stored;
     private final ColdStart start;
     private final ColdJob job;
 
@@ -37,6 +37,8 @@ public final class ColdExpiry {
     private long warningDueNs = Long.MIN_VALUE;
     private long reviewedExpiry;
     private long reviewedOrder;
+    private long reviewedHistory;
+    private int reviewedResets;
 
     public ColdExpiry(Context node, Network network, Tiering parts) {
         StreamReader reader = parts.readers().apply(network);
@@ -48,7 +50,7 @@ public final class ColdExpiry {
         this.cold = parts.newColdReader(node);
         this.ages = parts.newAges(node, cold, reader);
         SegmentAges gapAges = parts.newAges(node, cold, reader);
-        this.stored = new StoredExpiry(node, parts, gapAges);
+        this.stored = StoredExpiry.ofEachStore(node, parts, gapAges);
         this.start = new ColdStart(node, parts, cold, gapAges);
         this.job = new ColdJob(node, parts.tier(), this::review);
     }
@@ -62,24 +64,33 @@ public final class ColdExpiry {
     private boolean review() {
         long expired = segments.expiry().recordedEnd();
         long ordered = parts.expiryRule().orderedEnd();
+        long history = parts.expiryRule().history();
+        int resets = segments.resets();
         if (!parts.tier().takeDoubt()
                 && expired == reviewedExpiry
                 && ordered == reviewedOrder
+                && history == reviewedHistory
+                && resets == reviewedResets
                 && node.nowNs() < reviewDueNs) {
             return false;
         }
         reviewedExpiry = expired;
         reviewedOrder = ordered;
+        reviewedHistory = history;
+        reviewedResets = resets;
         long oldest = segments.oldest();
         List<String> names = oldestNames(oldest);
         long first = ColdReader.firstIn(names);
-        stored.explainStart(first);
+        for (StoredExpiry copy : stored) {
+            copy.explainStart(first);
+            start.passInherited(first, copy.end());
+        }
         start.review(first, oldest);
         long limit = Math.min(oldest, parts.peers().oldest());
         boolean deleted = first < limit && expire(names, limit);
         if (first != Long.MAX_VALUE) {
             // The store may have been full at the deletion, or been set up after something had expired.
-            stored.extendTo(Math.min(segments.expiry().end(), first));
+            stored.forEach(copy -> copy.extendTo(Math.min(segments.expiry().end(), first)));
         }
         if (!deleted) {
             parts.tier()
@@ -108,7 +119,7 @@ public final class ColdExpiry {
                 segments.expiry().extendTo(segment + node.geometry().segmentBytes());
             }
             for (; index != null && segment < reviewedExpiry && deleted <= i; deleted++) {
-                stored.extendTo(reviewedExpiry);
+                stored.forEach(copy -> copy.extendTo(reviewedExpiry));
                 if (!delete(names.get(deleted))) {
                     return false;
                 }

@@ -1,6 +1,7 @@
 package io.kestrel.server.tiering;
 
 import io.kestrel.archive.cold.HistoryObject;
+import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.client.KestrelException;
@@ -25,11 +26,13 @@ public final class HistoryToRestore {
     /** Waits for the store, and throws unless a loss may be accepted on it. */
     public HistoryToRestore(Context node, StoreGuard guard) {
         guard.requireKnown();
-        if (StoreClaims.isLeft(guard.store(), node.host().memory())) {
-            throw new KestrelException(
-                    "The cold store " + guard.store().location() + " was marked by `kestrel leave-store`,"
-                            + " so another may hold more of the stream; mount or name that one, and only if there is none, run"
-                            + " `kestrel claim-store` on this one.");
+        for (Store store : guard.store().copies()) {
+            if (StoreClaims.isLeft(store, node.host().memory())) {
+                throw new KestrelException(
+                        "The cold store " + store.location() + " was marked by `kestrel leave-store`,"
+                                + " so another may hold more of the stream; mount or name that one, and only if there is none, run"
+                                + " `kestrel claim-store` on this one.");
+            }
         }
         this.histories =
                 new StoredHistories(guard.store(), node.geometry(), node.host().memory());

@@ -1,9 +1,11 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.archive.cold.Failover;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.server.Context;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -36,6 +38,7 @@ public final class RollCall {
 
     private final Context node;
     private final Store store;
+    private final Failover<Store> stores;
     private final String name;
     private final UnsafeBuffer buffer;
 
@@ -58,6 +61,7 @@ public final class RollCall {
         this.name = HistoryStore.nameIn(history, NAME);
         this.node = node;
         this.store = store;
+        this.stores = new Failover<>(store.copies());
         this.buffer = node.host().memory().allocate(Long.BYTES);
     }
 
@@ -89,13 +93,24 @@ public final class RollCall {
                 makeCall();
             } else if (!isCleared) {
                 gapNs = Math.max(gapNs, listen());
-            } else if (hasLeader && (isUnreadable || read() != NONE)) {
-                store.delete(name);
+            } else if (hasLeader) {
+                answer(isUnreadable);
             }
         } catch (UncheckedIOException e) {
             LOG.debug("The object {} will be tried again: {}", name, e.getMessage());
         }
         dueNs = node.nowNs() + gapNs;
+    }
+
+    /** The caller may share only one store of a list, so a store that is down keeps no other from being answered. */
+    private void answer(boolean isUnreadable) {
+        failedLooks++;
+        stores.each(copy -> {
+            if (isUnreadable || readFrom(copy) != NONE) {
+                copy.delete(name);
+            }
+        });
+        failedLooks = 0;
     }
 
     /** Returns how long to pause. */
@@ -153,11 +168,16 @@ public final class RollCall {
         return isDue;
     }
 
+    /** A call stands only while every store has it, as a drill may have copies of some stores and share the others. */
     private long read() {
-        buffer.putLong(0, NONE);
         failedLooks++;
-        boolean isMissing = store.get(name, 0, buffer, Long.BYTES) == Store.MISSING;
+        List<Long> calls = store.copies().stream().map(this::readFrom).toList();
         failedLooks = 0;
-        return isMissing ? NONE : buffer.getLong(0) | 1;
+        return calls.contains(NONE) ? NONE : calls.getFirst();
+    }
+
+    private long readFrom(Store copy) {
+        buffer.putLong(0, NONE);
+        return copy.get(name, 0, buffer, Long.BYTES) == Store.MISSING ? NONE : buffer.getLong(0) | 1;
     }
 }

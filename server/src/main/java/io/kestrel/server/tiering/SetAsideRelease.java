@@ -18,6 +18,7 @@ import io.kestrel.log.Memory;
 import io.kestrel.server.Context;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -34,7 +35,7 @@ public final class SetAsideRelease {
     private final Packer packer;
     private final SegmentAges ages;
     private final AsideAges asideAges;
-    private final StoredExpiry stored;
+    private final List<StoredExpiry> stored;
     private final AsideCheck asideCheck;
     private final ColdJob releasing;
 
@@ -59,7 +60,7 @@ public final class SetAsideRelease {
                 memory.allocate(node.geometry().strideBytes()),
                 parts.newAges(node, cold, reader),
                 parts.expiryRule());
-        this.stored = new StoredExpiry(node, parts, ages);
+        this.stored = StoredExpiry.ofEachStore(node, parts, ages);
         UnsafeBuffer stride = memory.allocate(node.geometry().strideBytes());
         this.asideCheck = new AsideCheck(segments.aside(), cold::read, node.geometry(), memory, stride);
         this.releasing = new ColdJob(node, parts.tier(), this::releaseSetAside);
@@ -138,7 +139,7 @@ public final class SetAsideRelease {
                 return true;
             }
             long first = cold.first();
-            stored.explainStart(first);
+            stored.forEach(copy -> copy.explainStart(first));
             boolean isOld = first != Long.MAX_VALUE && ages.mayExpireBefore(first);
             expiredEnd = isOld ? first : Math.min(first, segments.expiry().end());
             expiredDueNs = node.nowNs() + ColdExpiry.MAX_REVIEW_GAP_NS;

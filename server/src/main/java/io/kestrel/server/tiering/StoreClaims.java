@@ -10,6 +10,7 @@ import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Host;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 
@@ -108,14 +109,15 @@ public final class StoreClaims {
                                 + " or correct cold_store, and only if it is meant to be empty, add --empty.");
             }
         }
+        // A store that is put back on the list, or has lost its identity, must not undo the last hand-over.
         Store source = stores.stream()
                 .filter(StoreIdentity::holdsStream)
-                .findFirst()
+                .max(Comparator.comparingLong(store -> ownIdentityIn(store).generation()))
                 .orElse(mayBeEmpty ? null : stores.getFirst());
         StoreIdentity claim = source == null
                 ? pending(StoreIdentity.DAMAGED).ownedBy(StoreIdentity.CLAIMANT, 0)
                 : handOver(source, heir);
-        stores.forEach(store -> requireSameStream(store, claim));
+        stores.forEach(store -> requireSameStream(store, source, claim));
         for (Store store : stores) {
             if (source == null) {
                 histories(store).forgetAll();
@@ -126,10 +128,14 @@ public final class StoreClaims {
         return claim.owner();
     }
 
+    /** One that is missing or another cluster's counts as damaged. */
+    private StoreIdentity ownIdentityIn(Store store) {
+        StoreIdentity found = StoreIdentity.readFrom(store, host.memory());
+        return found != null && found.clusterId() == cluster.id() ? found : StoreIdentity.DAMAGED;
+    }
+
     private StoreIdentity handOver(Store source, Heir heir) {
-        StoreIdentity found = StoreIdentity.readFrom(source, host.memory());
-        StoreIdentity claim =
-                pending(found != null && found.clusterId() == cluster.id() ? found : StoreIdentity.DAMAGED);
+        StoreIdentity claim = pending(ownIdentityIn(source));
         StoredHistories histories = histories(source);
         long settled = Math.max(claim.settledThrough(), heir.history());
         if (!heir.isNamed()) {
@@ -158,11 +164,11 @@ public final class StoreClaims {
                 true);
     }
 
-    private void requireSameStream(Store store, StoreIdentity claim) {
+    private void requireSameStream(Store store, Store source, StoreIdentity claim) {
         StoreIdentity found = StoreIdentity.readFrom(store, host.memory());
-        if (found != null && StreamId.differ(found.streamId(), claim.streamId()) && StoreIdentity.holdsStream(store)) {
-            throw new KestrelException("The cold store " + store.location()
-                    + " holds another stream than the first that is listed; take one of them out of cold_store.");
+        if (found != null && StreamId.differ(found.streamId(), claim.streamId())) {
+            throw new KestrelException("The cold store " + store.location() + " belongs to another stream than "
+                    + source.location() + "; take one of them out of cold_store.");
         }
     }
 

@@ -4,14 +4,17 @@ import io.kestrel.archive.Expiry;
 import io.kestrel.archive.SegmentAges;
 import io.kestrel.archive.SegmentStart;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.server.Context;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The cold store's copy of the record of {@link Expiry}, in the object {@code start}. When every disk is lost, only that tells what has
+ * One cold store's copy of the record of {@link Expiry}, in the object {@code start}. When every disk is lost, only that tells what has
  * expired from what is missing. It belongs to one thread.
  */
 final class StoredExpiry {
@@ -28,12 +31,21 @@ final class StoredExpiry {
     /** What the object was last known to say; negative until it has been read or written. */
     private long storedEnd = -1;
 
-    StoredExpiry(Context node, Tiering parts, SegmentAges ages) {
+    private StoreIdentity identity;
+    private long history;
+
+    private StoredExpiry(Context node, Tiering parts, Store store, SegmentAges ages) {
         this.parts = parts;
-        this.store = parts.store();
+        this.store = store;
         this.record = parts.segments().expiry();
         this.ages = ages;
         this.buffer = node.host().memory().allocate(BYTES);
+    }
+
+    static List<StoredExpiry> ofEachStore(Context node, Tiering parts, SegmentAges ages) {
+        return parts.store().copies().stream()
+                .map(copy -> new StoredExpiry(node, parts, copy, ages))
+                .toList();
     }
 
     /**
@@ -42,7 +54,15 @@ final class StoredExpiry {
      * @param first the store's oldest segment, or {@link Long#MAX_VALUE}
      */
     void explainStart(long first) {
-        if (first == 0 || first == Long.MAX_VALUE) {
+        StoreIdentity present = parts.guard().identity();
+        if (!Objects.equals(identity, present)
+                || history != parts.guard().history().id()) {
+            // The store that has been claimed may be an empty one, and each history has its own object.
+            history = parts.guard().history().id();
+            identity = present;
+            storedEnd = -1;
+        }
+        if ((first == 0 && history == 0) || first == Long.MAX_VALUE) {
             return;
         }
         if (storedEnd < first) {
@@ -57,6 +77,11 @@ final class StoredExpiry {
                 record.extendTo(first);
             }
         }
+    }
+
+    /** What the object was last known to say; not positive if it says nothing. */
+    long end() {
+        return storedEnd;
     }
 
     /** Has the object say that all before that position has expired. A store that is full must still expire, so this may fail. */

@@ -21,6 +21,9 @@ public final class UploadAhead {
 
     private static final long STANDSTILL_NS = TimeUnit.SECONDS.toNanos(3);
 
+    /** A mount that hangs fails no call, so a standstill of this length counts as an outage too. */
+    private static final long HANG_NS = TimeUnit.SECONDS.toNanos(30);
+
     private final Context node;
     private final Tiering parts;
     private final StoreReader store;
@@ -62,8 +65,7 @@ public final class UploadAhead {
             failuresBefore = failures;
             next = end;
         }
-        return failures > failuresBefore
-                && node.nowNs() - storedNs >= STANDSTILL_NS
+        return node.nowNs() - storedNs >= (failures > failuresBefore ? STANDSTILL_NS : HANG_NS)
                 && parts.guard().mayWrite()
                 && parts.peers().furthest(peer -> node.id() - peer.node()) <= 0;
     }
