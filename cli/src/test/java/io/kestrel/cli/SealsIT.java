@@ -46,7 +46,7 @@ class SealsIT {
             assertThat(intact.get("head").asText()).isEqualTo(Tampering.head(data, 3));
 
             long end = intact.get("end").asLong();
-            long lastBatch = last - 40;
+            long lastBatch = Tampering.batchStart(data, last);
             RandomGenerator random = new SplittableRandom(1);
             for (long position : Stream.concat(
                             random.longs(200, 0, end).boxed(),

@@ -23,6 +23,16 @@ final class Tampering {
         return data.resolve(HexFormat.of().toHexDigits(position & -SEGMENT) + ".segment");
     }
 
+    /** Returns where the batch that holds that position starts. Records may lie between its header and its first message. */
+    static long batchStart(Path data, long position) throws IOException {
+        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(segment(data, position))).order(ByteOrder.LITTLE_ENDIAN);
+        int at = 0;
+        while (at + bytes.getInt(at + 4) <= position % SEGMENT) {
+            at += bytes.getInt(at + 4);
+        }
+        return (position & -SEGMENT) + at;
+    }
+
     /** Doing it twice undoes it. */
     static void flipBit(Path file, long offset, int bit) throws IOException {
         try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
