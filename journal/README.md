@@ -52,6 +52,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Room, and who uploads](room-and-uploader.md)
 - [A store that is slow, and who goes first](slow-store.md)
 - [Margins on a slow store](slow-store-margins.md)
+- [The upload lease went to nodes that read the store slowly](upload-lease-and-slow-readers.md)
 - [Who may change the cold store](store-ownership.md)
 - [Signed indexes in the cold tier](signed-cold-indexes.md)
 - [An independent check of the cold tier](check-of-the-cold-tier.md)

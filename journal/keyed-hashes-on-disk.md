@@ -48,7 +48,7 @@ So the stream costs 95 µs a MiB where it cost 117, in a thread that no message 
 - That was not enough. Strides that were read ahead while their segment was unproven stayed in the feed's cache as failures, and each cost its reader 100 ms. They are now read again.
 - A hash that ended before the loaded segments counted as missing, and held up an ordinary start after a power loss by half a second. Its end is now signed, so it can be recognised without its bytes.
 - The change moved the simulator's timing, and the test of a majority with slow paths to the store, in `OffloadScenarioTest`, went from 2 slow seeds of its 16 to 4, which fails it.
-  Over 48 seeds it was slow on 5 before and on 6 after, so the shortfall seems older. In the one seed that was traced, the uploads moved to the slow nodes. This is not mended.
+  Over 48 seeds it was slow on 5 before and on 6 after, so the shortfall seems older. In the one seed that was traced, the uploads moved to the slow nodes. This was [mended afterwards](upload-lease-and-slow-readers.md).
 
 ## What remains, and why
 

@@ -396,5 +396,6 @@
     <field name="latelyReadFrom" id="26" type="int64"/>
     <field name="latelyReadEnd" id="27" type="int64"/>
     <field name="retentionNs" id="28" type="int64"/>
+    <field name="objectReadNs" id="40" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

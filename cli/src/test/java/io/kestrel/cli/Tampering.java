@@ -25,7 +25,8 @@ final class Tampering {
 
     /** Returns where the batch that holds that position starts. Records may lie between its header and its first message. */
     static long batchStart(Path data, long position) throws IOException {
-        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(segment(data, position))).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer bytes =
+                ByteBuffer.wrap(Files.readAllBytes(segment(data, position))).order(ByteOrder.LITTLE_ENDIAN);
         int at = 0;
         while (at + bytes.getInt(at + 4) <= position % SEGMENT) {
             at += bytes.getInt(at + 4);

@@ -22,6 +22,7 @@ import java.util.List;
  * @param imprint that of the segment asked about, or else its newest; null if it has none
  * @param storeGeneration the latest generation of the store's identity that it knows of, or 0
  * @param latelyRead segments whose objects it has just read in full, or known to have just been read
+ * @param objectReadNs how long it takes to read a whole object from the cold tier; 0 if it has read none
  * @param retentionNs the one that it has in force
  */
 public record Account(
@@ -45,6 +46,7 @@ public record Account(
         Imprint imprint,
         long storeGeneration,
         Span latelyRead,
+        long objectReadNs,
         long retentionNs) {
     /** From one position up to another. */
     public record Span(long from, long end) {

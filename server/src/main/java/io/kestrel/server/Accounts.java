@@ -143,6 +143,7 @@ public final class Accounts {
                 Imprint.read(account.buffer(), account.offset() + AccountDecoder.imprintEncodingOffset()),
                 account.storeGeneration(),
                 new Account.Span(account.latelyReadFrom(), account.latelyReadEnd()),
+                account.objectReadNs(),
                 account.retentionNs()));
     }
 }

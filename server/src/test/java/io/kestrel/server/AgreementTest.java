@@ -102,6 +102,7 @@ class AgreementTest {
                 theirs,
                 0,
                 Account.Span.NONE,
+                0,
                 0));
     }
 

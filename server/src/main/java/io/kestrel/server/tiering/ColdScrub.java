@@ -29,7 +29,7 @@ public final class ColdScrub {
     private static final long LATELY_NS = TimeUnit.MINUTES.toNanos(1);
 
     /** The reading lags once a segment has been due for this long, and then counts as too slow for {@link #SLOW_SPELL_NS}. So it does if it trails a peer's while room is wanting. */
-    private static final long LAG_NS = TimeUnit.SECONDS.toNanos(3);
+    static final long LAG_NS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long SLOW_SPELL_NS = TimeUnit.MINUTES.toNanos(1);
 
@@ -42,6 +42,7 @@ public final class ColdScrub {
     /** This node's last reading of these failed. */
     private final NavigableSet<Long> suspect = new TreeSet<>();
 
+    private final ObjectReadTimer timer = new ObjectReadTimer();
     private final Trail fresh = new Trail();
     private final Trail read = new Trail();
 
@@ -81,6 +82,15 @@ public final class ColdScrub {
     public synchronized Account.Span latelyRead() {
         read.follow(readEnd, LATELY_NS, node.nowNs());
         return new Account.Span(read.position(), readEnd);
+    }
+
+    /** How long this node takes to read a whole object; 0 if it has read none. */
+    public long objectReadNs() {
+        return timer.durationNs(node.nowNs());
+    }
+
+    ObjectReadTimer timer() {
+        return timer;
     }
 
     synchronized void onStored(long newEnd, boolean isRoomWanting) {

@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 /**
  * Decides whether this node is the one that uploads. The holder keeps the lease for as long as it answers its peers and
  * is fit to upload, whoever leads; a vacant lease goes to the first fit follower, and to the leader only if there is none.
+ * Every upload is read back, so a node that reads from the store far more slowly than another fit node is passed over.
  * The holder's own path to the store may be what is slow. So while room is short, the other nodes now and then time an {@link
  * UploadTrial}, and one whose single stream would outrun all the holder's takes the lease. So each change is for the better.
  *
@@ -37,6 +38,9 @@ public final class UploadLease {
 
     /** A change of holder repeats the uploads that are under way, so it must gain this factor. */
     private static final double LEAST_GAIN = 1.25;
+
+    /** Readings on like paths vary, so a node is passed over only if its own take this many times as long as another's. */
+    private static final int SLOW_READ_FACTOR = 4;
 
     /** A node's trials are as far apart as the holder takes for this many segments, so they cost a slow store little. */
     private static final int SEGMENTS_BETWEEN_TRIALS = 50;
@@ -133,19 +137,22 @@ public final class UploadLease {
      *
      * @param agreedEnd how far this node has segments that it could upload
      * @param storedEnd how far it knows them to be stored; negative until the store has answered, and this node may write to it
+     * @param objectReadNs as in this node's {@link Account}
      */
-    public void review(boolean leads, long agreedEnd, long storedEnd) {
+    public void review(boolean leads, long agreedEnd, long storedEnd, long objectReadNs) {
         long nowNs = node.nowNs();
         judgeFitness(agreedEnd, storedEnd, nowNs);
         long rival = peers.furthest(Account::uploadLease);
         timeHolder(leads, Math.max(number, rival), agreedEnd, Math.max(storedEnd, peers.storedEnd()), nowNs);
         highestNumber = Math.max(highestNumber, rival);
+        long readLimitNs = readLimitNs(objectReadNs);
+        boolean isCandidate = isFit && objectReadNs <= readLimitNs;
         boolean isFirst = true;
         int fitFollowers = 0;
         for (int id = 0; id < node.members().size(); id++) {
             Account peer = peers.live(id);
-            if (peer != null && peer.fitToUpload() && peer.uploadLease() != DEAF) {
-                isFirst &= isFit && (peer.leads() == leads ? node.id() < id : peer.leads());
+            if (isFit(peer) && peer.objectReadNs() <= readLimitNs) {
+                isFirst &= isCandidate && (peer.leads() == leads ? node.id() < id : peer.leads());
                 fitFollowers += peer.leads() ? 0 : 1;
             }
         }
@@ -166,6 +173,20 @@ public final class UploadLease {
             hold(highestNumber);
         }
         mayUpload = number > 0 ? !passesOn : isNext && storedEnd >= 0 && (mayUpload || !isFit);
+    }
+
+    /** A node whose readings take longer than this is passed over. The quickest of the fit nodes never is. */
+    private long readLimitNs(long ownReadNs) {
+        long quickestNs = isFit ? ownReadNs : Long.MAX_VALUE / SLOW_READ_FACTOR;
+        for (int id = 0; id < node.members().size(); id++) {
+            Account peer = peers.live(id);
+            quickestNs = isFit(peer) ? Math.min(quickestNs, peer.objectReadNs()) : quickestNs;
+        }
+        return Math.max(ColdScrub.LAG_NS, SLOW_READ_FACTOR * quickestNs);
+    }
+
+    private static boolean isFit(Account peer) {
+        return peer != null && peer.fitToUpload() && peer.uploadLease() != DEAF;
     }
 
     /** A holder without a backlog goes at the stream's pace, which says nothing of its own. */

@@ -27,6 +27,8 @@ public final class Uploader {
 
     private long storedByPeers;
     private boolean hasJustRead;
+    private boolean isTimingRead;
+    private boolean wasReadSound;
     private boolean isWriting;
     private boolean isAlone;
     private long startedNs;
@@ -46,6 +48,11 @@ public final class Uploader {
 
     /** Reading and uploading take turns, as room waits for both. */
     public boolean advance() {
+        if (isTimingRead) {
+            // A reading is timed until the thread is free for its next step, as an UploadTrial is.
+            parts.scrub().timer().onEnded(startedNs, node.nowNs(), wasReadSound);
+            isTimingRead = false;
+        }
         seekAnchor();
         if (hasJustRead && storeNext()) {
             hasJustRead = false;
@@ -61,7 +68,11 @@ public final class Uploader {
         long end = Math.min(parts.retention().dueEnd(), tier.checkedEnd(resets));
         long segment = parts.scrub().take(from, end, parts.isRoomWanting());
         if (segment >= 0) {
-            parts.scrub().giveBack(segment, scrub(segment));
+            startedNs = node.nowNs();
+            parts.scrub().timer().onBegan(startedNs);
+            isTimingRead = true;
+            wasReadSound = scrub(segment);
+            parts.scrub().giveBack(segment, wasReadSound);
         }
         return segment >= 0;
     }
@@ -98,7 +109,6 @@ public final class Uploader {
 
     /** Returns whether every store now has a sound copy of the segment. */
     private boolean scrub(long segment) {
-        startedNs = node.nowNs();
         try {
             return copier.scrub(segment);
         } catch (UncheckedIOException e) {

@@ -11,6 +11,7 @@ import io.kestrel.transport.Host;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ class UploadLeaseTest {
         final UploadLease lease;
         long agreedEnd = 40 * SEGMENT;
         long storedEnd;
+        long objectReadNs;
         boolean isPaused;
         /** How long one upload takes on this node's path. */
         long uploadMs = 1000;
@@ -50,7 +52,7 @@ class UploadLeaseTest {
         }
 
         void review() {
-            lease.review(leader == id, agreedEnd, storedEnd);
+            lease.review(leader == id, agreedEnd, storedEnd, objectReadNs);
         }
 
         Account account() {
@@ -75,6 +77,7 @@ class UploadLeaseTest {
                     null,
                     0,
                     Account.Span.NONE,
+                    objectReadNs,
                     0);
         }
     }
@@ -111,6 +114,32 @@ class UploadLeaseTest {
         isUploading = false;
         pass(10);
         assertThat(uploaders()).containsExactly(0);
+    }
+
+    @Test
+    void leaderKeepsTheLeaseUntilAFollowerReadsQuicklyAndThenPassesItToThatOne() {
+        members.get(0).objectReadNs = TimeUnit.SECONDS.toNanos(10);
+        members.get(2).objectReadNs = TimeUnit.SECONDS.toNanos(10);
+        leader = 1;
+        roomIsShort = false;
+        isUploading = false;
+        pass(100);
+        assertThat(uploaders()).containsExactly(1);
+
+        members.get(2).objectReadNs = TimeUnit.SECONDS.toNanos(1);
+        pass(10);
+        assertThat(uploaders()).containsExactly(2);
+    }
+
+    @Test
+    void vacantLeaseGoesToASlowReaderIfNoFitNodeIsQuicker() {
+        members.get(0).objectReadNs = TimeUnit.SECONDS.toNanos(8);
+        members.get(2).objectReadNs = TimeUnit.SECONDS.toNanos(10);
+
+        members.get(1).lease.onUpload(false);
+        pass(10);
+
+        assertThat(uploaders()).containsExactly(2);
     }
 
     @Test
