@@ -141,7 +141,7 @@ groups:
             or (kestrel_twins_shut_out_total > 0 and kestrel_uptime_seconds < 3600)
         labels: {severity: page}
         annotations:
-          summary: "Twins sent different bytes, and {{ $labels.instance }} shut one out. See 'A twin is shut out' in the runbook."
+          summary: "Twins sent different bytes, and {{ $labels.instance }} has logged which one is shut out. See 'A twin is shut out' in the runbook."
 
       - alert: KestrelArchiveDamaged
         expr: |

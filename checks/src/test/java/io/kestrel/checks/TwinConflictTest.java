@@ -124,6 +124,24 @@ class TwinConflictTest {
         assertThat(bad.endedBy()).contains(Failure.OPEN_AGAIN);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200, 400, 800, 1600, 100_000})
+    void survivorsCountAShutOutWheneverItsLeaderDies(int microsecondsAfterTheConflict) {
+        goodDesk.publish(good, 1, "good1");
+        int leader = rig.leader();
+
+        bad.publish(1, Desk.message("BAD1"));
+        rig.world.runFor(microsecondsAfterTheConflict * MS / 1000);
+        rig.programs[leader].kill();
+        rig.world.runFor(SECOND);
+
+        assertThat(bad.endedBy()).contains(Failure.SHUT_OUT);
+        assertThat(IntStream.range(0, Rig.NODES)
+                        .filter(id -> id != leader)
+                        .mapToLong(id -> rig.nodes[id].counters().get(Counter.TWINS_SHUT_OUT)))
+                .containsExactly(1L, 1L);
+    }
+
     @Test
     void nobodyIsToldOfAShutOutUntilItIsCommitted() {
         goodDesk.publish(good, 1, "good1");

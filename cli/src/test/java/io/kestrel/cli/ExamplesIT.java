@@ -139,7 +139,12 @@ class ExamplesIT {
                 boolean trades = trading.process.isAlive();
 
                 assertThat((trades ? resting : trading).stderr()).contains("seq=1051", "shut out", "to rejoin");
-                assertThat(results.metric("kestrel_twins_shut_out_total")).isOne();
+                assertThat(results.metric(results.leader(), "kestrel_twins_shut_out_total"))
+                        .isOne();
+                Run.until(
+                        "every node counts it",
+                        () -> results.ids().stream()
+                                .allMatch(id -> results.metric(id, "kestrel_twins_shut_out_total") == 1));
                 Run.until(
                         "a node logs it",
                         () -> results.ids().stream()

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -31,10 +32,16 @@ public final class ShutOutTwins implements LogState {
     /** The top bit of an entry's generation in a checkpoint. */
     private static final int SUMMARY = Integer.MIN_VALUE;
 
+    /** A record's payload is the survivor's generation, and then the sequence number. */
+    private static final int PAYLOAD_BYTES = Integer.BYTES + Long.BYTES;
+
+    /** A twin, and the number under which it sent other bytes. */
+    public record ShutOut(int client, int generation, long seq) {}
+
     private record Entry(int client, int generation, int survivor, boolean isSummary) {}
 
     /** The table as it was before the record at that position. */
-    private record Undo(long position, List<Entry> entries) {}
+    private record Undo(long position, ShutOut twin, List<Entry> entries) {}
 
     private final int maxEntries;
     private final Deque<Undo> uncommitted = new ArrayDeque<>();
@@ -44,8 +51,15 @@ public final class ShutOutTwins implements LogState {
     /** Oldest first. The list is replaced, and never changed. */
     private List<Entry> entries = List.of();
 
+    private Consumer<ShutOut> commitListener = _ -> {};
+
     ShutOutTwins(int maxEntries) {
         this.maxEntries = maxEntries;
+    }
+
+    /** The listener gets each shut-out that becomes committed from now on. */
+    public void setCommitListener(Consumer<ShutOut> listener) {
+        commitListener = listener;
     }
 
     public boolean contains(int client, int generation) {
@@ -72,16 +86,12 @@ public final class ShutOutTwins implements LogState {
                 < maxEntries;
     }
 
-    /**
-     * Returns the record's position.
-     *
-     * @param survivor the generation of the twin that is most likely to carry on, or 0
-     */
-    public long append(Appender appender, int client, int generation, int survivor) {
-        long position = appender.claim(Frame.SHUT_OUT, client, generation, Integer.BYTES);
+    /** @param survivor the generation of the twin that is most likely to carry on, or 0 */
+    public void append(Appender appender, ShutOut twin, int survivor) {
+        long position = appender.claim(Frame.SHUT_OUT, twin.client, twin.generation, PAYLOAD_BYTES);
         appender.buffer().putInt(appender.payloadOffset(position), survivor);
-        add(new Entry(client, generation, survivor, false), position);
-        return position;
+        appender.buffer().putLong(appender.payloadOffset(position) + Integer.BYTES, twin.seq);
+        add(twin, survivor, position);
     }
 
     @Override
@@ -93,7 +103,8 @@ public final class ShutOutTwins implements LogState {
     public void apply(Batch record) {
         if (record.type() == Frame.SHUT_OUT) {
             int survivor = record.buffer().getInt(record.payloadOffset());
-            add(new Entry(record.client(), (int) record.seq(), survivor, false), record.framePosition());
+            long seq = record.buffer().getLong(record.payloadOffset() + Integer.BYTES);
+            add(new ShutOut(record.client(), (int) record.seq(), seq), survivor, record.framePosition());
         }
     }
 
@@ -107,7 +118,7 @@ public final class ShutOutTwins implements LogState {
     @Override
     public void onCommit(long commit) {
         while (!uncommitted.isEmpty() && uncommitted.getFirst().position < commit) {
-            uncommitted.removeFirst();
+            commitListener.accept(uncommitted.removeFirst().twin);
         }
     }
 
@@ -142,10 +153,10 @@ public final class ShutOutTwins implements LogState {
         setEntries(read);
     }
 
-    private void add(Entry entry, long position) {
-        uncommitted.add(new Undo(position, entries));
+    private void add(ShutOut twin, int survivor, long position) {
+        uncommitted.add(new Undo(position, twin, entries));
         List<Entry> longer = new ArrayList<>(entries);
-        longer.add(entry);
+        longer.add(new Entry(twin.client, twin.generation, survivor, false));
         setEntries(longer);
         if (entries.size() > maxEntries) {
             summarise();

@@ -248,12 +248,14 @@ class LedgerTest {
         Ledger leader = new Ledger(42, geometry);
         Chain chain = new Chain(geometry);
         Appender appender = new Appender(geometry, terms, chain, leader, () -> 0, 1);
-        IntStream.rangeClosed(3, 20).forEach(generation -> leader.shutOutTwins().append(appender, 7, generation, 2));
+        IntStream.rangeClosed(3, 20)
+                .forEach(generation ->
+                        leader.shutOutTwins().append(appender, new ShutOutTwins.ShutOut(7, generation, 1), 2));
         while (appender.position() <= geometry.segmentBytes()) {
             leader.appendMarker(appender, 1, (_, _) -> 0);
         }
         long tail = chain.position();
-        leader.shutOutTwins().append(appender, 7, 2, 21);
+        leader.shutOutTwins().append(appender, new ShutOutTwins.ShutOut(7, 2, 1), 21);
         appender.flush();
         Ledger restored = new Ledger(42, geometry);
         IntPredicate mayPublish = generation -> !restored.shutOutTwins().keepsOut(7, generation);

@@ -94,7 +94,7 @@ public enum Counter {
     COLD_COPIES_MENDED,
     /** Read from the cold stores to find damage, by the scrub and before recycling. */
     COLD_SCRUBBED_BYTES,
-    /** Twins that this node, as leader, has shut out for sending other bytes than the stream has. */
+    /** Twins that were shut out for sending other bytes than the stream has. Every node in good standing counts each. */
     TWINS_SHUT_OUT,
     /** 1 while the cold store waits for an operator's claim: after an accepted loss, a drill, or the start of a move. */
     COLD_STORE_AWAITS_CLAIM,

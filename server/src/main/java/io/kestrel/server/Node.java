@@ -238,6 +238,9 @@ public final class Node implements AutoCloseable {
                     }
                 });
         dater = replica.dater;
+        replica.ledger
+                .shutOutTwins()
+                .setCommitListener(new ShutOutReporter(replica, counters, node::nowNs)::onCommitted);
         RecallBuffers pool = new RecallBuffers(node.geometry(), host.memory());
         PeerRecalls peerRecalls = new PeerRecalls(node, pool, resources.network(), terms, archives);
         resources.add(peerRecalls::close);

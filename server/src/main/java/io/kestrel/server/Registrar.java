@@ -110,7 +110,7 @@ final class Registrar {
         this.terms = appender.buffer();
         this.epoch = epoch;
         this.history = replica.history().id();
-        this.twins = new TwinGuard(ledger.shutOutTwins(), appender, counters, node.nowNs());
+        this.twins = new TwinGuard(ledger.shutOutTwins(), appender);
         this.geometry = node.geometry();
         this.checks = new TokenBucket(CHECKED_BYTES_PER_SECOND, geometry.segmentBytes() / 16, node.nowNs());
         this.fenceReserveBytes = node.geometry().segmentBytes() / 4;
@@ -135,10 +135,6 @@ final class Registrar {
     /** How many messages it has appended in this batch. */
     int sequenced() {
         return sequenced;
-    }
-
-    void onCommit(long commit, long atNs) {
-        twins.reportCommitted(commit, atNs);
     }
 
     /** What goes with the last {@link #answer}. */

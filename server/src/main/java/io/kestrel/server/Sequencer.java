@@ -241,7 +241,6 @@ final class Sequencer {
 
     /** Wakes the lanes that hold answers beyond the commit position that they last saw. */
     void onCommit(long previousCommit, long commit, long nowNs) {
-        registrar.onCommit(commit, nowNs);
         long commitNs = window.onCommitted(commit, link.isFull(nowNs), nowNs);
         if (commitNs >= 0) {
             counters.increment(Counter.COMMITS_TIMED);
