@@ -43,7 +43,7 @@ Most of these have one cause. "An object is there if any store has it" is right 
 
 It ran on the build before these remedies, on a host with a load of 130 to 190 on 32 cores. The deployment and the rolling restart passed. **Replacing a host failed:** both survivors restart at once there, which left no leader for 5.8 s,
 and `pub`, which waits 5 s, had ended. The nodes then went on as they should. Under such a load a node took 5.8 to 6.8 s to start at 6fb37ca6, and 5.3 to 7.4 s now, so the load explains it.
-A start took 12 to 24% more processor time than before, in three pairs of runs. That step has yet to be run on a quiet host.
+A start took 12 to 24% more processor time than before, in three pairs of runs. That step has yet to be run on a quiet host. The three power losses and the two steps with all disks full were then run by themselves, and passed.
 
 ## What stands
 

@@ -44,8 +44,8 @@ record LastLossFile(Path path) {
             Files.delete(writeDraft(History.ORIGINAL, node));
         } catch (IOException e) {
             throw new KestrelException(
-                    "The loss could not be noted in " + path + " (" + e
-                            + "); run this node by hand, and let its user write"
+                    "The loss could not be noted, as " + path
+                            + " cannot be written; run this node by hand, and let its user write"
                             + " that folder until the loss has been accepted.",
                     e);
         }
