@@ -19,6 +19,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Telling a replaced host from the present one](admission-numbers.md)
 - [Recognising a data folder that is a copy](copied-folders.md)
 - [An independent check of the data folder](check-of-the-data-folder.md)
+- [An independent check of clients' records, on file format 2](check-of-clients-records.md)
 - [Trying to refute the "impossible" known issues](assumptions.md)
 - [When a checksum is not enough](checksums-are-not-enough.md)
 - [Keyed hashes on the disk](keyed-hashes-on-disk.md)
@@ -145,6 +146,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [The audit](audit.md)
 - [The independent check moves into the repository](audit-kit.md)
 - [An independent check of the data folder](check-of-the-data-folder.md)
+- [An independent check of clients' records, on file format 2](check-of-clients-records.md)
 - [An independent check of the clients' side](check-of-the-clients-side.md)
 - [Trying to refute the "impossible" known issues](assumptions.md)
 - [The fixes since 9013643: what they have passed, and what they cost](checks-of-the-fixes.md)
