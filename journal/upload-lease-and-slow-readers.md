@@ -26,5 +26,9 @@ The first way gained nothing because a simulated thread's first blocking call re
 **Rejected without building.** Counting a node as unfit while `ColdScrub` calls it too slow needs no new field. But that spell lapses every minute, and on a store that is slow
 for all it would leave no node fit. Passing the lease only to a follower that has found all that is stored fails too, as a slow node catches up whenever a reading ends.
 
-**What remains.** Step 1: when a majority's downloads become that slow, commits pause if the disks' room lasts for less than one reading. Here it lasts for 4 s, and commits paused for 6 s.
-Step 4 needs a path that is quick for an eighth of a segment and slow for a whole one.
+**A second fix, for step 1.** With the lease mended, commits still stopped if the disks' room lasted for less than one reading: for about 6 s in the trace.
+Now `RecyclingCheck` itself looks for what peers have stored while every stream has been reading for a second. What must be checked before a segment goes is unchanged.
+`commitsGoOnWhileSlowReadingsOccupyEveryStreamOfAMajority` has a second without any commit under the first fix alone, and more than a segment in each of 20 seconds under both.
+The second fix was not measured without the first. Keeping one stream out of the reading was not tried, as reading would then have fewer streams than uploading.
+
+**What remains.** Step 4, which needs a path that is quick for an eighth of a segment and slow for a whole one.

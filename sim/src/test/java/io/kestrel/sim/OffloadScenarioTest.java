@@ -200,6 +200,21 @@ class OffloadScenarioTest {
     }
 
     @Test
+    void commitsGoOnWhileSlowReadingsOccupyEveryStreamOfAMajority() {
+        fillDisksOf(64);
+        stage.world.runFor(5 * SECOND);
+        Member uploader = stage.followers().getFirst();
+        assertThat(uploader.count(Counter.UPLOAD_LEASE_HELD)).isPositive();
+
+        stage.venue.bucket.slowDownloads(host -> host != uploader.machine, 20 * SECOND);
+
+        for (int second = 0; second < 20; second++) {
+            assertThat(stage.committedDuring(SECOND))
+                    .isGreaterThan(stage.venue.plan.settings().segmentBytes());
+        }
+    }
+
+    @Test
     void uploadsGoOnWhileManyObjectsWaitToBeRead() {
         fillDisksOf(64);
         stage.gateway.finish();

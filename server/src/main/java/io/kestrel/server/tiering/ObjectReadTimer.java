@@ -19,6 +19,11 @@ final class ObjectReadTimer {
         lastNs = succeeded ? nowNs - beganNs : lastNs;
     }
 
+    /** Whether at least that many readings that are under way had begun by that time. */
+    synchronized boolean hasUnderWay(int readings, long beganByNs) {
+        return underWay.size() >= readings && underWay.getLong(readings - 1) <= beganByNs;
+    }
+
     /** How long the last reading took, or one that is under way has taken if that is longer; 0 before the first. */
     synchronized long durationNs(long nowNs) {
         return underWay.isEmpty() ? lastNs : Math.max(lastNs, nowNs - underWay.getLong(0));

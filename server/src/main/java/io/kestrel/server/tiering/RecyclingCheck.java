@@ -13,9 +13,13 @@ import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoreReader;
 import io.kestrel.server.Context;
 import io.kestrel.transport.Network;
+import java.util.concurrent.TimeUnit;
 
 /** Finds each segment in the cold tier before this node's copy may be recycled. It belongs to one thread. */
 public final class RecyclingCheck {
+    /** An uploader counts as held up once it has been reading one object for this long. */
+    private static final long HELD_UP_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final Context node;
     private final Tiering parts;
     private final Retention retention;
@@ -46,7 +50,7 @@ public final class RecyclingCheck {
         this.packer = parts.access().newPacker(network::giveWay);
         this.copier = new SegmentCopier(node, network, parts, () -> {});
         this.segmentBytes = node.geometry().segmentBytes();
-        this.vouching = new ColdJob(node, tier, () -> locateEnd() && vouch());
+        this.vouching = new ColdJob(node, tier, () -> locateEnd() && (findStoredByPeers() || vouch()));
         this.lookingAhead = new ColdJob(node, tier, this::lookAhead);
     }
 
@@ -75,6 +79,30 @@ public final class RecyclingCheck {
         locatedEnd = low;
         locatedResets = resets;
         return true;
+    }
+
+    /** The {@link Uploader}s look for what peers have stored. While slow readings hold them all up, this does, as room waits for it. */
+    private boolean findStoredByPeers() {
+        long next = tier.storedEnd();
+        boolean isNeeded = tier.checkedEnd(segments.resets()) >= next
+                && parts.scrub().timer().hasUnderWay(node.settings().cold().streams(), node.nowNs() - HELD_UP_NS);
+        if (!isNeeded) {
+            return false;
+        }
+        long storedByPeers = Math.min(parts.sealer().sealedEnd(), parts.peers().storedEnd());
+        if (tier.take(0, storedByPeers, segment -> segment == next) < 0) {
+            return false;
+        }
+        boolean isStored = false;
+        try {
+            isStored = cold.copies().stream().allMatch(store -> store.stored(next) != null);
+        } finally {
+            tier.giveBack(next, isStored);
+        }
+        if (!isStored) {
+            vouching.backOff();
+        }
+        return isStored;
     }
 
     /**
