@@ -10,21 +10,21 @@
   <description>A sequenced, replicated log for an exchange.</description>
 
   <modules>
-    <module>log</module>
-    <module>transport</module>
-    <module>archive</module>
-    <module>consensus</module>
-    <module>client</module>
-    <module>server</module>
-    <module>s3</module>
-    <module>sim</module>
-    <module>harness</module>
+    <module>core/log</module>
+    <module>core/transport</module>
+    <module>core/archive</module>
+    <module>core/consensus</module>
+    <module>core/client</module>
+    <module>core/server</module>
+    <module>adapters/s3</module>
+    <module>testing/sim</module>
+    <module>testing/harness</module>
     <module>bench</module>
-    <module>chaos</module>
-    <module>soupbintcp</module>
+    <module>testing/chaos</module>
+    <module>adapters/soupbintcp</module>
     <module>examples</module>
     <module>cli</module>
-    <module>checks</module>
+    <module>testing/checks</module>
   </modules>
 
   <properties>
@@ -238,7 +238,10 @@
         <inherited>false</inherited>
         <configuration>
           <java>
-            <includes><include>*/src/*/java/**/*.java</include></includes>
+            <includes>
+              <include>*/src/*/java/**/*.java</include>
+              <include>*/*/src/*/java/**/*.java</include>
+            </includes>
             <palantirJavaFormat><version>2.101.0</version></palantirJavaFormat>
           </java>
         </configuration>

@@ -1,7 +1,7 @@
 package io.kestrel.bench;
 
-import io.kestrel.client.NodeState;
-import io.kestrel.client.Survey;
+import io.kestrel.client.status.NodeState;
+import io.kestrel.client.status.StatusClient;
 import io.kestrel.log.Counter;
 import io.kestrel.transport.Network;
 import java.util.List;
@@ -15,7 +15,7 @@ record Census(Optional<NodeState> leader, List<NodeState> nodes) {
     static Census take(Rig rig, long timeoutNs, Predicate<Census> enough) {
         long deadlineNs = System.nanoTime() + timeoutNs;
         try (Network network = rig.host().networks().get();
-                Survey survey = new Survey(rig.host(), network, rig.cluster(), rig.key())) {
+                StatusClient survey = new StatusClient(rig.host(), network, rig.cluster(), rig.key())) {
             while (true) {
                 survey.poll();
                 List<NodeState> nodes = IntStream.range(0, rig.cluster().size())
@@ -26,7 +26,7 @@ record Census(Optional<NodeState> leader, List<NodeState> nodes) {
                 if (enough.test(census) || System.nanoTime() - deadlineNs >= 0) {
                     return census;
                 }
-                network.await(Survey.PATIENCE_NS);
+                network.await(StatusClient.PATIENCE_NS);
             }
         }
     }

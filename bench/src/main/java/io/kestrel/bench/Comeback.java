@@ -1,7 +1,7 @@
 package io.kestrel.bench;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kestrel.client.NodeState;
+import io.kestrel.client.status.NodeState;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;

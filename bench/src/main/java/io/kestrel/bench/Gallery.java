@@ -1,7 +1,7 @@
 package io.kestrel.bench;
 
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.NodeState;
+import io.kestrel.client.status.NodeState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

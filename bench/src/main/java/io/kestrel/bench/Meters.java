@@ -2,7 +2,7 @@ package io.kestrel.bench;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kestrel.client.NodeState;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.harness.Program;
 import io.kestrel.log.Counter;
 import io.kestrel.transport.Address;

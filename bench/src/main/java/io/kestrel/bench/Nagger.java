@@ -3,8 +3,8 @@ package io.kestrel.bench;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Handshake;
-import io.kestrel.transport.Inflow;
 import io.kestrel.transport.Network;
+import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -85,7 +85,7 @@ final class Nagger implements Socket.Listener, AutoCloseable {
                 .history(0)
                 .wantsOffer(Wire.flag(position < 0));
         if (position >= 0) {
-            int at = wire.extend(Inflow.GAP_BYTES);
+            int at = wire.extend(ReceiveWindow.GAP_BYTES);
             wire.out().putLong(at, position);
             wire.out().putLong(at + Long.BYTES, position + WINDOW_BYTES);
             naks++;

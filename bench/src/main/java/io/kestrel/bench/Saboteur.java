@@ -3,7 +3,7 @@ package io.kestrel.bench;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.Connection;
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.NodeState;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.harness.Program;
 import io.kestrel.log.Frame;
 import io.kestrel.transport.Network;

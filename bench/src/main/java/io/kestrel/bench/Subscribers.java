@@ -2,9 +2,9 @@ package io.kestrel.bench;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.Cluster;
-import io.kestrel.client.NodeState;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.log.From;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;

@@ -2,7 +2,7 @@ package io.kestrel.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.client.NodeState;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.kestrel.cli;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kestrel.client.NodeState;
 import io.kestrel.client.os.Quantities;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.kestrel.cli;
 
 import io.kestrel.client.Cluster;
-import io.kestrel.client.NodeState;
 import io.kestrel.client.Setting;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.consensus.Membership;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
-import io.kestrel.server.tiering.ExpiryDelay;
+import io.kestrel.server.retention.ExpiryDelay;
 import io.kestrel.transport.VersionRange;
 import java.time.Duration;
 import java.time.Instant;

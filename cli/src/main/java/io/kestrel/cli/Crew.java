@@ -1,7 +1,7 @@
 package io.kestrel.cli;
 
 import io.kestrel.client.Settings;
-import io.kestrel.server.ImportNeeded;
+import io.kestrel.server.disaster.ImportNeededException;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.os.WorkerThread;
 import java.time.Duration;
@@ -31,7 +31,7 @@ final class Crew implements AutoCloseable {
         Consumer<Throwable> stopAll = failure -> {
             try {
                 // Halting may wait a moment for the log's reader, and the others must not carry on meanwhile.
-                if (!(failure instanceof ImportNeeded)) {
+                if (!(failure instanceof ImportNeededException)) {
                     threads.forEach(WorkerThread::stop);
                 }
             } finally {
@@ -42,12 +42,15 @@ final class Crew implements AutoCloseable {
     }
 
     /** A node that is to start again waits for its threads however long they take, as it must wait for the store anyway. */
-    static Crew ofNode(List<Worker> workers, Settings settings, CompletableFuture<ImportNeeded> importNeeded) {
+    static Crew ofNode(List<Worker> workers, Settings settings, CompletableFuture<ImportNeededException> importNeeded) {
         return ofNode(workers, settings, importNeeded, Crew::leave);
     }
 
     static Crew ofNode(
-            List<Worker> workers, Settings settings, CompletableFuture<ImportNeeded> importNeeded, Runnable leave) {
+            List<Worker> workers,
+            Settings settings,
+            CompletableFuture<ImportNeededException> importNeeded,
+            Runnable leave) {
         Runnable onStuck = () -> {
             if (importNeeded.isDone()) {
                 Errors.say("waiting for a call to the disk or the cold tier to return");
@@ -56,7 +59,7 @@ final class Crew implements AutoCloseable {
             }
         };
         return new Crew(workers, settings, onStuck, failure -> {
-            if (failure instanceof ImportNeeded needed) {
+            if (failure instanceof ImportNeededException needed) {
                 importNeeded.complete(needed);
             } else {
                 halt(failure);

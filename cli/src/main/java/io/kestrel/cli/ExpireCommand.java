@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.Quantities;
 import io.kestrel.log.From;
-import io.kestrel.server.tiering.ManualExpiry;
+import io.kestrel.server.audit.ManualExpiry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

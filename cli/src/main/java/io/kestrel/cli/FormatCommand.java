@@ -5,7 +5,7 @@ import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.server.Node;
-import io.kestrel.server.tiering.StoreClaims;
+import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.transport.Host;
 import java.io.IOException;
 import java.nio.file.Files;

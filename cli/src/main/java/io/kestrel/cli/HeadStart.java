@@ -3,7 +3,7 @@ package io.kestrel.cli;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.dataformat.toml.TomlFactory;
 import io.kestrel.log.os.Descriptors;
-import io.kestrel.transport.Seal;
+import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Secret;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +21,7 @@ final class HeadStart {
     static void begin() {
         List<Runnable> parts = List.of(
                 () -> Descriptors.close(Descriptors.open(Path.of("/"), Descriptors.O_RDONLY)),
-                () -> new Seal(Secret.random(new SecureRandom())),
+                () -> new PacketMac(Secret.random(new SecureRandom())),
                 HeadStart::readSomeToml);
         parts.forEach(part -> Thread.ofPlatform().name("head-start").daemon().start(part));
     }

@@ -4,7 +4,7 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.os.FileKind;
-import io.kestrel.server.Relay;
+import io.kestrel.server.relay.Relay;
 import io.kestrel.soupbintcp.Users;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;

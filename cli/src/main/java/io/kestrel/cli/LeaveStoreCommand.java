@@ -5,7 +5,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
 import io.kestrel.client.os.Hosts;
-import io.kestrel.server.tiering.StoreClaims;
+import io.kestrel.server.ownership.StoreClaims;
 import java.util.List;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;

@@ -1,12 +1,12 @@
 package io.kestrel.cli;
 
 import com.sun.management.ThreadMXBean;
-import io.kestrel.client.NodeState;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.server.Node;
-import io.kestrel.server.Relay;
+import io.kestrel.server.relay.Relay;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;

@@ -7,15 +7,15 @@ import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.archive.os.SlowDisk;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.NodeState;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.log.History;
 import io.kestrel.log.os.Shortage;
-import io.kestrel.server.Identity;
-import io.kestrel.server.ImportNeeded;
 import io.kestrel.server.Node;
-import io.kestrel.server.StartMode;
+import io.kestrel.server.disaster.ImportNeededException;
+import io.kestrel.server.replica.HardStateFile;
+import io.kestrel.server.replica.StartMode;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Worker;
@@ -141,7 +141,7 @@ final class NodeCommand implements Runnable {
         long address = cluster.peerAddress(id);
         long[] revoked =
                 mode.acceptsLoss() ? RevokedKeysFile.beside(options.file()).read() : new long[0];
-        CompletableFuture<ImportNeeded> again = new CompletableFuture<>();
+        CompletableFuture<ImportNeededException> again = new CompletableFuture<>();
         CompletableFuture<?> end = CompletableFuture.anyOf(stop, again);
         // What starting has left alive would otherwise be copied by the first collection, while messages wait.
         System.gc();
@@ -239,7 +239,7 @@ final class NodeCommand implements Runnable {
 
     private boolean isFreshlyFormatted() {
         String[] names = data.toFile().list();
-        return Files.exists(data.resolve(Identity.FILE))
+        return Files.exists(data.resolve(HardStateFile.FILE))
                 && names != null
                 && Arrays.stream(names).allMatch(name -> Segments.positionOf(name) < 0);
     }

@@ -3,9 +3,9 @@ package io.kestrel.cli;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.NodeState;
-import io.kestrel.client.Survey;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.client.status.NodeState;
+import io.kestrel.client.status.StatusClient;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -76,9 +76,9 @@ final class Operator {
     /** Asks until the answers are enough or the time is up. */
     Answers survey(Predicate<Answers> enough, Duration limit) {
         try (Network network = host.networks().get();
-                Survey survey = new Survey(host, network, cluster, key)) {
+                StatusClient survey = new StatusClient(host, network, cluster, key)) {
             survey.poll();
-            for (Deadline deadline = new Deadline(limit); ; network.await(Survey.PATIENCE_NS)) {
+            for (Deadline deadline = new Deadline(limit); ; network.await(StatusClient.PATIENCE_NS)) {
                 boolean last = deadline.hasPassed();
                 survey.poll();
                 SortedMap<Integer, VersionRange> otherVersions = new TreeMap<>();
@@ -119,7 +119,7 @@ final class Operator {
             CompletableFuture<Void> done = command.apply(connection);
             for (Deadline deadline = new Deadline(limit); !done.isDone() && !deadline.hasPassed(); ) {
                 if (connection.poll() == 0) {
-                    network.await(Math.min(connection.patienceNs(), Survey.PATIENCE_NS));
+                    network.await(Math.min(connection.patienceNs(), StatusClient.PATIENCE_NS));
                 }
             }
             if (!done.isDone()) {

@@ -10,7 +10,7 @@ import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.server.Node;
-import io.kestrel.server.StartMode;
+import io.kestrel.server.replica.StartMode;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;

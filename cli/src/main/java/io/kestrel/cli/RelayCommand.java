@@ -6,7 +6,7 @@ import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.os.Shortage;
-import io.kestrel.server.Relay;
+import io.kestrel.server.relay.Relay;
 import io.kestrel.soupbintcp.SoupServer;
 import io.kestrel.soupbintcp.Users;
 import io.kestrel.transport.Key;

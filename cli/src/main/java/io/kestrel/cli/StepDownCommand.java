@@ -1,7 +1,7 @@
 package io.kestrel.cli;
 
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.NodeState;
+import io.kestrel.client.status.NodeState;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

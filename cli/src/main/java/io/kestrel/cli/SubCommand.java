@@ -2,10 +2,10 @@ package io.kestrel.cli;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscriber;
-import io.kestrel.client.Survey;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.client.status.StatusClient;
 import io.kestrel.log.From;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Host;
@@ -134,7 +134,8 @@ final class SubCommand implements Runnable {
         // sleeping.
         try (ProgressLine progress = new ProgressLine(true);
                 Network aside = endsAtTime ? host.networks().get() : null;
-                Survey survey = endsAtTime ? new Survey(host, aside, options.cluster(), options.key()) : null;
+                StatusClient survey =
+                        endsAtTime ? new StatusClient(host, aside, options.cluster(), options.key()) : null;
                 Network network = host.networks().get();
                 Subscriber subscriber =
                         new Subscriber(host, network, options.cluster(), options.key(), from, sources)) {
@@ -164,7 +165,7 @@ final class SubCommand implements Runnable {
             Host host,
             Network network,
             Subscriber subscriber,
-            Survey survey,
+            StatusClient survey,
             StreamPrinter printer,
             Stdout out,
             ProgressLine progress) {
@@ -238,7 +239,7 @@ final class SubCommand implements Runnable {
      * A quiet stream has no later message to show that a time has passed, so the leader is asked. This host's clock only says how often.
      * The survey is null unless the end is a time, and is kept, as an answer may take any time.
      */
-    private void settleEndTime(Host host, Survey survey, StreamPrinter printer) {
+    private void settleEndTime(Host host, StatusClient survey, StreamPrinter printer) {
         if (survey != null && (host.wallClock().nanoTime() > to.value() || nextEarlyAsk.hasPassed())) {
             survey.askWhereTimeEnds(to.value());
             survey.poll();

@@ -17,7 +17,7 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
 import io.kestrel.log.os.HostMemory;
-import io.kestrel.server.Identity;
+import io.kestrel.server.replica.HardStateFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -165,7 +165,7 @@ class ArchiveIT {
 
             cluster.kill(List.of(0));
             try (FolderDisk disk = new FolderDisk(cluster.data(0))) {
-                Identity.inspect(disk, new HostMemory(cluster.data(0)))
+                HardStateFile.inspect(disk, new HostMemory(cluster.data(0)))
                         .open(Expiry.TYPE)
                         .write(4L * SEGMENT);
             }

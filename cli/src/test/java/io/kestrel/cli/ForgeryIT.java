@@ -5,19 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.Wiretap.Datagram;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
-import io.kestrel.client.NodeState;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
-import io.kestrel.client.Survey;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.client.status.NodeState;
+import io.kestrel.client.status.StatusClient;
 import io.kestrel.log.From;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Request;
-import io.kestrel.transport.Seal;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -207,7 +207,7 @@ class ForgeryIT implements Publisher.Listener {
     @Test
     void aStrangerWhoReplaysHandshakesGetsFewerBytesThanItSentAndNoSession() {
         open(5);
-        try (Survey survey = new Survey(tap.host, tap.network, cluster.cluster, cluster.key())) {
+        try (StatusClient survey = new StatusClient(tap.host, tap.network, cluster.cluster, cluster.key())) {
             survey.poll();
         }
         List<Datagram> overheard = new ArrayList<>(ofType(tap.sent, HelloDecoder.TEMPLATE_ID));
@@ -244,7 +244,7 @@ class ForgeryIT implements Publisher.Listener {
                 .readWith(welcome);
         Secret session = key.write().derive("session", welcome.session(), welcome.attempt(), welcome.nonce());
         wire.begin(new PieceEncoder());
-        wire.extend(order.bytes().length - Seal.TAG_BYTES - wire.extend(0));
+        wire.extend(order.bytes().length - PacketMac.TAG_BYTES - wire.extend(0));
         wire.out().putBytes(0, order.bytes());
         int request = Entry.text(order.bytes()).indexOf("not mine") - Request.HEADER_BYTES;
         wire.out().putInt(request + Integer.BYTES, 7);
@@ -314,7 +314,7 @@ class ForgeryIT implements Publisher.Listener {
     }
 
     private Datagram seal(long peer, Secret secret) {
-        byte[] bytes = new byte[wire.finish(new Seal(secret))];
+        byte[] bytes = new byte[wire.finish(new PacketMac(secret))];
         wire.out().getBytes(0, bytes);
         return new Datagram(peer, bytes);
     }

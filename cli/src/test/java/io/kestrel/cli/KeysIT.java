@@ -7,7 +7,7 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
-import io.kestrel.server.Relay;
+import io.kestrel.server.relay.Relay;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Secret;

@@ -2,12 +2,12 @@ package io.kestrel.cli;
 
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
-import io.kestrel.archive.Imprint;
+import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.Segments;
-import io.kestrel.archive.Slots;
+import io.kestrel.archive.TwoSlotFile;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.client.Cluster;
-import io.kestrel.consensus.Ledger;
+import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.Appender;
 import io.kestrel.log.Chain;
 import io.kestrel.log.DiskState;
@@ -15,7 +15,7 @@ import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.log.os.HostMemory;
-import io.kestrel.server.Identity;
+import io.kestrel.server.replica.HardStateFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -43,7 +43,7 @@ final class LongHistory {
     private final Path folder;
     private final TermBuffers terms;
     private final Chain chain;
-    private final Ledger ledger;
+    private final ReplicatedState replicatedState;
     private final Appender appender;
 
     private int messages;
@@ -56,8 +56,8 @@ final class LongHistory {
         this.terms =
                 TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(segmentBytes, 1)]), segmentBytes);
         this.chain = new Chain(geometry);
-        this.ledger = new Ledger(cluster.id(), geometry);
-        this.appender = new Appender(geometry, terms, chain, ledger, () -> firstTimeNs + messages * GAP_NS, 1);
+        this.replicatedState = new ReplicatedState(cluster.id(), geometry);
+        this.appender = new Appender(geometry, terms, chain, replicatedState, () -> firstTimeNs + messages * GAP_NS, 1);
         for (int i = 0; i < segments; i++) {
             writeSegment();
         }
@@ -67,9 +67,9 @@ final class LongHistory {
     /** A log in a folder that is otherwise as {@code format} left it would be taken for a restored copy. */
     static void markAsUsed(Path folder) {
         try (FolderDisk disk = new FolderDisk(folder)) {
-            Slots<Identity.Contents> ballot =
-                    Identity.inspect(disk, new HostMemory(folder)).open(Identity.TYPE);
-            Identity.Contents contents = ballot.read();
+            TwoSlotFile<HardStateFile.Contents> ballot =
+                    HardStateFile.inspect(disk, new HostMemory(folder)).open(HardStateFile.TYPE);
+            HardStateFile.Contents contents = ballot.read();
             ballot.write(contents.with(contents.state().with(DiskState.INTACT)));
         }
     }
@@ -93,14 +93,14 @@ final class LongHistory {
             file.setLength(geometry.segmentBytes());
             for (int at = 0; at < geometry.segmentBytes(); at += geometry.strideBytes()) {
                 if (messages == 0) {
-                    appender.claim(Frame.FENCE, 1, 1, Ledger.FENCE_BYTES);
+                    appender.claim(Frame.FENCE, 1, 1, ReplicatedState.FENCE_BYTES);
                 }
                 positions[messages] = appender.claim(Frame.MESSAGE, 1, messages + 1L, Long.BYTES);
                 long left = geometry.strideEnd(chain.position()) - appender.position();
                 appender.claim(Frame.MARKER, 0, 0, (int) left - Frame.HEADER_BYTES);
                 appender.flush();
-                ledger.apply(chain.batch());
-                ledger.onCommit(chain.position());
+                replicatedState.apply(chain.batch());
+                replicatedState.onCommit(chain.position());
                 messages++;
                 file.seek(at);
                 byte[] written = new byte[WRITTEN_BYTES];
@@ -113,13 +113,13 @@ final class LongHistory {
     private void seal(int segments) throws IOException {
         List<Hash> digests =
                 IntStream.range(0, segments).parallel().mapToObj(this::digest).toList();
-        int perFile = geometry.strideBytes() / Imprint.BYTES;
+        int perFile = geometry.strideBytes() / SegmentDigest.BYTES;
         Hash previous = Hash.ORIGIN;
         for (int first = 0; first < segments; first += perFile) {
             UnsafeBuffer file = new UnsafeBuffer(new byte[geometry.strideBytes()]);
             for (int i = first; i < Math.min(segments, first + perFile); i++) {
-                Imprint imprint = new Imprint(start(i), start(i + 1), previous, digests.get(i));
-                imprint.write(file, (i - first) * Imprint.BYTES);
+                SegmentDigest imprint = new SegmentDigest(start(i), start(i + 1), previous, digests.get(i));
+                imprint.write(file, (i - first) * SegmentDigest.BYTES);
                 previous = imprint.head();
             }
             Files.write(folder.resolve(HexFormat.of().toHexDigits(start(first)) + ".imprints"), file.byteArray());

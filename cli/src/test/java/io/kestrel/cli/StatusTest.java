@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Cluster;
-import io.kestrel.client.NodeState;
 import io.kestrel.client.Setting;
 import io.kestrel.client.Settings;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
 import io.kestrel.transport.Address;

@@ -1,0 +1,63 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import io.kestrel.log.TermBuffers;
+import java.util.function.LongSupplier;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * While the {@link SegmentDigester} is behind, hashes later segments before they leave memory. So what the sealer must read from
+ * the disk is a fixed amount, and it catches up however slowly it reads. One thread drives it, and never waits for a disk.
+ */
+public final class HashAhead {
+    private final SegmentDigester digester;
+    private final TermBuffers terms;
+    private final LongSupplier commit;
+    private final Geometry geometry;
+    private final StreamReader reader;
+    private final UnsafeBuffer stride;
+    private final Hasher hasher;
+    private long hashedEnd;
+
+    /** @param commit how far the term buffers are committed, which a node that is recovering knows but does not publish */
+    public HashAhead(
+            SegmentDigester digester,
+            TermBuffers terms,
+            LongSupplier commit,
+            Geometry geometry,
+            Memory memory,
+            Runnable giveWay) {
+        this.digester = digester;
+        this.terms = terms;
+        this.commit = commit;
+        this.geometry = geometry;
+        this.reader = new StreamReader(terms, StrideSource.NONE, geometry);
+        this.stride = memory.allocate(geometry.strideBytes());
+        this.hasher = new Hasher(giveWay);
+    }
+
+    /** Takes a step, and returns whether there was one. */
+    public boolean advance() {
+        long afterSealer = digester.sealedEnd() + geometry.segmentBytes();
+        long first = Math.max(afterSealer, terms.floor());
+        if (hashedEnd < first) {
+            hashedEnd = first;
+            hasher.reset();
+        }
+        long end = commit.getAsLong();
+        boolean isBehind = afterSealer + geometry.segmentBytes() <= end;
+        if (!isBehind
+                || hashedEnd + stride.capacity() > end
+                || !terms.copy(hashedEnd, stride, 0, stride.capacity())
+                || !reader.verifies(hashedEnd, stride, stride.capacity())) {
+            return false;
+        }
+        hasher.add(stride, stride.capacity());
+        hashedEnd += stride.capacity();
+        if (hashedEnd == geometry.segmentStart(hashedEnd)) {
+            digester.offer(hashedEnd - geometry.segmentBytes(), hasher.finish());
+        }
+        return true;
+    }
+}

@@ -1,0 +1,148 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.Memory;
+import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has the next segments' files ready before the writer needs them. A sync into blocks that were written before costs
+ * about half of one into fresh blocks, so an expired file is best, and one filled with zeros next. But filling doubles
+ * the disk's work, so a busy log gets files that are only reserved.
+ */
+public final class SegmentPreallocator implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentPreallocator.class);
+    private static final String FILLING = "spare.partial";
+    private static final int CHUNK_BYTES = 64 << 10;
+    private static final long BUSY_BYTES_PER_SECOND = 40 << 20;
+    private static final long MIN_CHUNK_GAP_NS = TimeUnit.MICROSECONDS.toNanos(100);
+    private static final long MAX_CHUNK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Segments segments;
+    private final Disk disk;
+    private final int segmentBytes;
+    private final Retention.Policy policy;
+    private final BooleanSupplier diskHasTime;
+    private final UnsafeBuffer zeros;
+
+    private Disk.File filling;
+    private int filledBytes;
+    private long dueNs = Long.MIN_VALUE;
+    private long sampledNs;
+    private long sampledDurable;
+    private long bytesPerSecond;
+
+    /** @param diskHasTime whether the disk can spare the time to fill a file */
+    public SegmentPreallocator(
+            Segments segments,
+            Retention.Policy policy,
+            BooleanSupplier diskHasTime,
+            Memory memory,
+            long durable,
+            long nowNs) {
+        this.segments = segments;
+        this.disk = segments.disk();
+        this.segmentBytes = segments.geometry().segmentBytes();
+        this.policy = policy;
+        this.diskHasTime = diskHasTime;
+        this.zeros = memory.allocate(Math.min(CHUNK_BYTES, segmentBytes));
+        this.sampledDurable = durable;
+        this.sampledNs = nowNs;
+    }
+
+    /** Before a new cluster's writer starts. A node that returns has no time for this: it is missed meanwhile. */
+    public void prepareFirst() {
+        try {
+            while (!segments.has(0) && isAffordable()) {
+                fill(0);
+            }
+        } catch (UncheckedIOException e) {
+            LOG.warn("Cannot prepare the first segment: {}", e.getMessage());
+            close();
+        }
+    }
+
+    /** Takes one step if it is due, and returns when to come back at the latest. */
+    public long prepare(long durable, long nowNs) {
+        if (nowNs - sampledNs >= SAMPLE_NS) {
+            bytesPerSecond = (long) ((durable - sampledDurable) * 1e9 / (nowNs - sampledNs));
+            sampledDurable = durable;
+            sampledNs = nowNs;
+        }
+        if (nowNs >= dueNs) {
+            try {
+                dueNs = nowNs + step(durable);
+            } catch (UncheckedIOException e) {
+                LOG.warn("Cannot prepare the next segment: {}", e.getMessage());
+                close();
+                dueNs = nowNs + RETRY_NS;
+            }
+        }
+        return dueNs;
+    }
+
+    @Override
+    public void close() {
+        if (filling != null) {
+            filling.close();
+            filling = null;
+        }
+    }
+
+    private long step(long durable) {
+        // The small files grow with the stream, and get their space only from an expired file that is not used again.
+        if (filling == null && disk.freeBytes() < segmentBytes && segments.dropExpiredBeyond(0)) {
+            return 0;
+        }
+        long current = segments.geometry().segmentStart(durable);
+        long last = current + (long) policy.spareSegments() * segmentBytes;
+        long wanted = current;
+        while (wanted <= last && segments.has(wanted)) {
+            wanted += segmentBytes;
+        }
+        if (wanted > last) {
+            return segments.dropExpiredBeyond(policy.spareSegments()) ? 0 : 2 * MAX_CHUNK_GAP_NS;
+        }
+        if (segments.recycleAs(wanted)) {
+            return 0;
+        }
+        boolean urgent = wanted > current && wanted - durable < segmentBytes / 2;
+        boolean affordable = isAffordable();
+        if (urgent && affordable) {
+            segments.openOrCreate(wanted).close();
+        } else if (affordable && bytesPerSecond < BUSY_BYTES_PER_SECOND && diskHasTime.getAsBoolean()) {
+            fill(wanted);
+            // Half as fast again as the log, in small pieces, so that few of its writes queue behind one.
+            return bytesPerSecond <= 0
+                    ? MIN_CHUNK_GAP_NS
+                    : Math.min(MAX_CHUNK_GAP_NS, (long) (zeros.capacity() * 1e9 / (1.5 * bytesPerSecond)));
+        }
+        return 2 * MAX_CHUNK_GAP_NS;
+    }
+
+    private boolean isAffordable() {
+        return segments.fileBytes() + segmentBytes <= policy.budgetBytes()
+                && (filling != null || disk.canCreate(2L * segmentBytes));
+    }
+
+    private void fill(long segment) {
+        if (filling == null) {
+            filling = disk.create(FILLING, segmentBytes);
+            filledBytes = 0;
+        }
+        if (filledBytes < segmentBytes) {
+            filling.write(filledBytes, zeros, 0, zeros.capacity());
+            filledBytes += zeros.capacity();
+            return;
+        }
+        filling.sync();
+        if (segments.install(FILLING, segment)) {
+            close();
+        }
+    }
+}

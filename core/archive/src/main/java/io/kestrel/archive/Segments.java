@@ -1,0 +1,708 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import java.io.UncheckedIOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.LongToIntFunction;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The segment files of one node, each named by its first position. Files before {@link #oldest} wait to be recycled,
+ * and files beyond the log's end are spares. A name is durable before anything is written under it.
+ *
+ * <p>No file of the log is deleted or recycled until {@link #expireBefore} has passed it, and only {@link Retention} calls
+ * that. Whatever else takes files out of the log puts them in {@link SetAside}.
+ */
+public final class Segments implements StrideSource {
+    /** The oldest position that is kept. Files before it are recycled, so it moves on only with proof that they may go. */
+    public static final RecordType<Long> START = RecordType.ofLong("start");
+
+    private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
+    private static final String SUFFIX = ".segment";
+    /** While a file of this name exists, the files before the log's start have not expired, but are being set aside. */
+    private static final String SETTING_ASIDE = "setting-aside";
+
+    private static final RecordType<Long> GIVEN_UP = RecordType.ofLong("given-up");
+    private static final String EARLIER = "earlier.partial";
+    private static final int NAME_DIGITS = 16;
+
+    private final Disk disk;
+    private final Geometry geometry;
+    private final Counters counters;
+    private final SmallFiles smallFiles;
+    private final TwoSlotFile<Long> startFile;
+    private final Expiry expiry;
+    private final CommitRecord commitRecord;
+    private final SetAside aside;
+    private final UnsafeBuffer blankTail;
+    private final HintFile<Long> givenUp;
+    /** Only for the names of its files. */
+    private final DigestCatalog seals;
+
+    private final NavigableSet<Long> files = new TreeSet<>();
+    private final StrideSet damaged;
+    private final StrideHashes strideHashes;
+    private final Unproven unproven;
+    /** Those of the damaged strides that no peer could read either. */
+    private final StrideSet damagedEverywhere;
+    /** Those of the damaged strides that would pass their checksums. */
+    private final NavigableSet<Long> forged = new ConcurrentSkipListSet<>();
+
+    private boolean startWasRecorded;
+
+    /** The seals wait for {@link #handOver}. */
+    private volatile boolean owesFile;
+
+    private volatile long oldest;
+    private volatile int resets;
+    private volatile long lastDamaged = -1;
+    private volatile long lastUnopened = -1;
+    private volatile long damagedInMemory = -1;
+    private volatile long lastCopyEnd = -1;
+    private volatile LoadedLog loaded = LoadedLog.NONE;
+    private volatile long forgedInMemoryEnd;
+    private LongToIntFunction epochs = _ -> ANY_EPOCH;
+
+    public Segments(SmallFiles smallFiles, Geometry geometry, Counters counters) {
+        this.smallFiles = smallFiles;
+        this.disk = smallFiles.disk();
+        this.geometry = geometry;
+        this.counters = counters;
+        this.damagedEverywhere = new StrideSet(geometry.strideBytes());
+        this.damaged = new StrideSet(geometry.strideBytes());
+        this.strideHashes = new StrideHashes(disk, smallFiles.memory(), geometry, this::oldest);
+        this.unproven = new Unproven(strideHashes, geometry);
+        this.startFile = smallFiles.open(START);
+        disk.syncFolder();
+        this.expiry = new Expiry(smallFiles);
+        this.commitRecord = new CommitRecord(smallFiles);
+        this.aside = new SetAside(disk, geometry);
+        this.blankTail = smallFiles.memory().allocate(TailCopy.SLOTS * disk.blockBytes());
+        this.givenUp = bookmark(GIVEN_UP);
+        this.seals = catalog(smallFiles.memory());
+        List<String> names = disk.list();
+        for (String name : names) {
+            aside.onListed(name);
+            strideHashes.onListed(name);
+            long position = positionOf(name);
+            if (position >= 0 && position == geometry.segmentStart(position)) {
+                files.add(position);
+            }
+        }
+        Long start = startFile.readAndRepair();
+        this.startWasRecorded = start != null;
+        this.oldest = start != null ? start : files.isEmpty() ? 0 : files.first();
+        if (names.contains(EARLIER)) {
+            dropEarlier();
+        }
+        if (names.contains(SETTING_ASIDE)) {
+            finishSettingAside(Long.MAX_VALUE);
+        }
+    }
+
+    public static String name(long segment) {
+        return HexFormat.of().toHexDigits(segment) + SUFFIX;
+    }
+
+    /** Negative if that is not a segment's name. */
+    public static long positionOf(String name) {
+        return positionOf(name, SUFFIX);
+    }
+
+    static long positionOf(String name, String suffix) {
+        String digits = name.substring(0, Math.min(name.length(), NAME_DIGITS));
+        boolean named = name.equals(digits + suffix) && digits.chars().allMatch(HexFormat::isHexDigit);
+        return named ? HexFormat.fromHexDigitsToLong(digits) : -1;
+    }
+
+    /** Before any thread reads: who answers {@link #epochAt}. */
+    public void checkEpochsWith(LongToIntFunction index) {
+        epochs = index;
+    }
+
+    @Override
+    public int epochAt(long position) {
+        return epochs.applyAsInt(position);
+    }
+
+    @Override
+    public void onDamageInMemory(long stride) {
+        damagedInMemory = stride;
+    }
+
+    /** The stride that a reader has found damaged in memory since the last call, or -1. */
+    public long takeDamagedInMemory() {
+        long stride = damagedInMemory;
+        if (stride >= 0) {
+            damagedInMemory = -1;
+        }
+        return stride;
+    }
+
+    public DigestCatalog catalog(Memory memory) {
+        return new DigestCatalog(disk, memory, geometry);
+    }
+
+    public <T> HintFile<T> bookmark(RecordType<T> type) {
+        return smallFiles.bookmark(type);
+    }
+
+    public SmallFiles smallFiles() {
+        return smallFiles;
+    }
+
+    public TailCopy tailCopy(Memory memory, Runnable wake, Runnable onDone) {
+        return new TailCopy(this, memory, wake, onDone);
+    }
+
+    public Expiry expiry() {
+        return expiry;
+    }
+
+    /** Whoever advances it must close it. */
+    public CommitRecord commitRecord() {
+        return commitRecord;
+    }
+
+    public SetAside aside() {
+        return aside;
+    }
+
+    public Geometry geometry() {
+        return geometry;
+    }
+
+    @Override
+    public long oldest() {
+        return oldest;
+    }
+
+    @Override
+    public boolean read(long stride, UnsafeBuffer into, int pieceBytes) {
+        if (!forged.isEmpty()
+                && !forged.subSet(stride, stride + into.capacity()).isEmpty()) {
+            return false;
+        }
+        long segment = geometry.segmentStart(stride);
+        try (Disk.File file = disk.open(name(segment))) {
+            counters.add(Counter.ARCHIVE_BYTES_READ, into.capacity());
+            boolean whole = file != null;
+            for (int at = 0; whole && at < into.capacity(); at += pieceBytes) {
+                int piece = Math.min(pieceBytes, into.capacity() - at);
+                whole = file.read(stride - segment + at, into, at, piece) == piece;
+            }
+            return whole;
+        } catch (Disk.CannotOpen e) {
+            onUnopened(segment, e);
+            throw e;
+        } catch (UncheckedIOException e) {
+            LOG.warn("Cannot read {}: {}", name(segment), e.getMessage());
+            return false;
+        }
+    }
+
+    /** Whether the disk says, without an error, that the stride's file lacks some of it. */
+    boolean endsWithin(long stride, UnsafeBuffer scratch) {
+        long segment = geometry.segmentStart(stride);
+        try (Disk.File file = disk.open(name(segment))) {
+            return file != null && file.read(stride - segment, scratch, 0, scratch.capacity()) < scratch.capacity();
+        } catch (UncheckedIOException e) {
+            return false;
+        }
+    }
+
+    @Override
+    public boolean admits(long stride, UnsafeBuffer bytes) {
+        boolean isForged = strideHashes.contradicts(stride, bytes, 0);
+        if (isForged) {
+            condemn(geometry.segmentStart(stride), resets);
+        }
+        return !isForged;
+    }
+
+    @Override
+    public boolean withholds(long stride) {
+        return unproven.withholds(stride);
+    }
+
+    public Unproven unproven() {
+        return unproven;
+    }
+
+    public StrideHashes strideHashes() {
+        return strideHashes;
+    }
+
+    @Override
+    public void onDamage(long stride) {
+        if (damaged.add(stride)) {
+            damagedEverywhere.remove(stride);
+            lastDamaged = stride;
+            counters.increment(Counter.DAMAGED_STRIDES);
+            if (!damaged.contains(stride - geometry.strideBytes())) {
+                LOG.warn("The archive is damaged at or after position {}; it will be repaired", stride);
+            }
+        }
+    }
+
+    /** Nothing within reach has a copy of what is before that position, so damage there cannot be repaired for now. */
+    void setLastCopyEnd(long position) {
+        lastCopyEnd = position;
+    }
+
+    @Override
+    public boolean isMissing(long stride) {
+        // Asking the peers takes seconds a stride, so one answer stands for the whole run of damage.
+        StrideSet.Run run = damaged.runOf(stride);
+        return run != null && (stride < lastCopyEnd || damagedEverywhere.hasAnyIn(run.start(), run.end()));
+    }
+
+    /** Every peer that answers and claims that damaged stride has said that it cannot read it. */
+    public void onDamageEverywhere(long stride) {
+        damagedEverywhere.removeBefore(oldest);
+        damagedEverywhere.add(stride);
+    }
+
+    /** The segment is not the one that was sealed, so none of it is read until it has been replaced. */
+    synchronized void condemn(long segment, int expectedResets) {
+        long last = segment + geometry.segmentBytes() - geometry.strideBytes();
+        if (resets == expectedResets && segment >= oldest && !(forged.contains(segment) && forged.contains(last))) {
+            countForged();
+            if (segment < loaded.end()) {
+                forgedInMemoryEnd = Math.max(forgedInMemoryEnd, segment + geometry.segmentBytes());
+            }
+            counters.increment(Counter.DAMAGED_STRIDES);
+            lastDamaged = segment;
+            LOG.warn("The segment at position {} is not the one that was sealed; it will be replaced", segment);
+            for (long stride = segment; stride <= last; stride += geometry.strideBytes()) {
+                forged.add(stride);
+                damaged.add(stride);
+            }
+            strideHashes.forget(segment);
+        }
+    }
+
+    /** As {@link #condemn}, for bytes that may have been wrong in memory too, wherever they came from. */
+    synchronized void condemnInMemoryToo(long segment, int expectedResets) {
+        if (resets == expectedResets) {
+            forgedInMemoryEnd = Math.max(forgedInMemoryEnd, segment + geometry.segmentBytes());
+        }
+        condemn(segment, expectedResets);
+    }
+
+    void countForged() {
+        counters.increment(Counter.FORGED_SEGMENTS);
+    }
+
+    /** A majority has another batch at that position, which the start loaded. The caller must stop the node. */
+    public void rejectAtNextStart(long history, long position) {
+        TailHash unmatchable = new TailHash();
+        unmatchable.end = position + Long.BYTES;
+        unmatchable.signedEnd = strideHashes.newMac().signEnd(unmatchable.end);
+        commitRecord.pinTailHash(history, unmatchable);
+        condemnInMemoryToo(geometry.segmentStart(position), resets);
+    }
+
+    /** What memory has of that came from this disk, and is no better than it. */
+    void setLoaded(LoadedLog log) {
+        loaded = log;
+        strideHashes.setFreshFrom(log.provenEnd() >= log.end() ? geometry.segmentStart(log.end()) : log.end());
+    }
+
+    public LoadedLog loaded() {
+        return loaded;
+    }
+
+    /** Memory may hold a condemned segment before this position, so it must give up all before it. */
+    public long forgedInMemoryEnd() {
+        return forgedInMemoryEnd;
+    }
+
+    /** The stride that last failed its checksums, repaired or not; -1 if none has. */
+    public long lastDamaged() {
+        return lastDamaged;
+    }
+
+    /** The strides that wait to be repaired. */
+    public StrideSet damaged() {
+        return damaged;
+    }
+
+    /** How often the log has been thrown away. What was begun before the last time must not touch the files. */
+    public int resets() {
+        return resets;
+    }
+
+    /** Puts verified, committed bytes in the place of a damaged stride. */
+    public synchronized void repair(long stride, UnsafeBuffer bytes, int expectedResets) {
+        if (resets == expectedResets && stride >= oldest) {
+            try {
+                if (!hasRoomFor(geometry.segmentStart(stride))) {
+                    return;
+                }
+                overwrite(stride, bytes);
+            } catch (Disk.NoRoom | Disk.CannotOpen e) {
+                return;
+            }
+            forged.remove(stride);
+            counters.increment(Counter.REPAIRED_STRIDES);
+            LOG.info("Repaired the archive at position {}", stride);
+        }
+        damaged.remove(stride);
+    }
+
+    /** Before a start overwrites the segment with the cold tier's copy, in which the last markers may differ from this disk's. */
+    public void forgetHashesOf(long segment) {
+        commitRecord.dropTailHash();
+        strideHashes.forget(segment);
+    }
+
+    /** Writes and syncs one stride, which the disk's writer must not be using. */
+    public void overwrite(long stride, UnsafeBuffer bytes) {
+        long segment = geometry.segmentStart(stride);
+        try (Disk.File file = openOrCreate(segment)) {
+            file.write(stride - segment, bytes, 0, geometry.strideBytes());
+            file.sync();
+        }
+    }
+
+    /** Makes durable what a killed process left of a repair, which reads as intact but may not stay so. */
+    public void settle(long segment) {
+        try {
+            disk.settle(name(segment));
+        } catch (Disk.CannotOpen e) {
+            onUnopened(segment, e);
+            throw e;
+        }
+    }
+
+    private void onUnopened(long segment, Disk.CannotOpen failure) {
+        counters.increment(Counter.FAILED_OPENS);
+        if (segment != lastUnopened) {
+            lastUnopened = segment;
+            LOG.warn("Readers must use other nodes, as this one {}; check the file and its disk", failure.getMessage());
+        }
+    }
+
+    /** Gives up everything before that segment, for which the caller must have proof. */
+    public synchronized void expireBefore(long segment, int expectedResets) {
+        if (resets == expectedResets && segment > oldest) {
+            startFile.write(segment);
+            moveStartTo(segment);
+        }
+    }
+
+    /**
+     * Moves the start past segments that have no file, though not past that segment. Nothing is lost by this. The record on the
+     * disk passes only what is before {@code excusedEnd}, so that an audit of the folder still misses the rest.
+     */
+    public synchronized void skipMissingBefore(long segment, long excusedEnd, int expectedResets) {
+        long first = Math.min(segment, firstFile());
+        expireBefore(Math.min(first, excusedEnd), expectedResets);
+        if (resets == expectedResets && first > oldest) {
+            LOG.warn(
+                    "No node that answers has positions {} to {}, which have not expired; run `kestrel verify`",
+                    oldest,
+                    first);
+            moveStartTo(first);
+        }
+    }
+
+    /** Takes the first segment out of the log, but keeps its file. After a crash in between, that file is merely missing from the start. */
+    synchronized void setFirstAside(long segment, int expectedResets) {
+        if (resets == expectedResets && segment == oldest) {
+            setAside(files.subSet(segment, true, segment, true), Long.MAX_VALUE);
+            expireBefore(segment + geometry.segmentBytes(), expectedResets);
+        }
+    }
+
+    /**
+     * For the start of a node without a cold tier. Expiry is recorded before the log's start moves, so an unexpired file before
+     * that start has been put there by an operator, and may be the last copy.
+     */
+    public synchronized void setUnexpiredAside() {
+        NavigableSet<Long> unexpired = files.subSet(Math.min(expiry.end(), oldest), true, oldest, false);
+        if (expiry.hasFile() && !unexpired.isEmpty()) {
+            setAside(unexpired, Long.MAX_VALUE);
+        }
+    }
+
+    private void moveStartTo(long segment) {
+        oldest = segment;
+        damaged.removeBefore(segment);
+        forged.headSet(segment).clear();
+    }
+
+    /** A file to be filled with the segment before the log's start, or null if the disk has no space for one. */
+    public Disk.File createEarlier() {
+        return disk.canCreate(geometry.segmentBytes()) ? disk.create(EARLIER, geometry.segmentBytes()) : null;
+    }
+
+    public void dropEarlier() {
+        disk.delete(EARLIER);
+    }
+
+    /** Makes that file, which is whole and synced, the log's first segment, unless the log's start has moved meanwhile. */
+    public synchronized void installEarlier(long segment, int expectedResets) {
+        if (resets != expectedResets || segment + geometry.segmentBytes() != oldest) {
+            dropEarlier();
+            return;
+        }
+        // It may come from a file that has lain aside while the node was stopped.
+        strideHashes.forget(segment);
+        disk.rename(EARLIER, name(segment));
+        disk.syncFolder();
+        files.add(segment);
+        startFile.write(segment);
+        oldest = segment;
+    }
+
+    /** Sets the log aside, so that it can be copied afresh from that segment on. Any of it may have been committed. */
+    public void reset(long segment) {
+        reset(segment, Long.MAX_VALUE);
+    }
+
+    /** As the other {@link #reset}, for a log whose tail from that position on is dispensable unless the stream has it too. */
+    public synchronized void reset(long segment, long tailStart) {
+        commitRecord.clear();
+        resets++;
+        strideHashes.forgetAll();
+        while (!files.isEmpty() && files.first() < oldest) {
+            disk.delete(name(files.pollFirst()));
+        }
+        TailCopy.erase(disk, blankTail);
+        noteGivenUp(segment, files.isEmpty() ? oldest : Math.max(oldest, files.last()));
+        // The start moves before the older files do, so that a crash leaves no log with holes in it. That takes a note.
+        boolean hasRoomForNote = disk.canCreate(2L * disk.blockBytes());
+        setAside(files.tailSet(hasRoomForNote ? segment : 0, true), tailStart);
+        if (!files.isEmpty()) {
+            disk.create(SETTING_ASIDE, disk.blockBytes()).close();
+            disk.syncFolder();
+        }
+        startFile.write(segment);
+        oldest = segment;
+        if (!files.isEmpty()) {
+            finishSettingAside(tailStart);
+        }
+        damaged.clear();
+        forged.clear();
+        setLoaded(LoadedLog.NONE);
+        forgedInMemoryEnd = 0;
+    }
+
+    /**
+     * The log has started again before this segment, on purpose. Seals and later files from before that time may lie ahead of
+     * the log, so a log that breaks off before this segment is not shown by them to be damaged.
+     */
+    synchronized long givenUpBefore() {
+        return givenUp.get();
+    }
+
+    /** For a new history, in which the seals from that segment on have been erased. */
+    public synchronized void forgetGivenUpFrom(long segment) {
+        if (givenUpBefore() > segment) {
+            givenUp.save(segment);
+        }
+    }
+
+    /** Before the log's start moves. If the note cannot be written, a later start only suspects more than it should. */
+    private void noteGivenUp(long newStart, long reached) {
+        if (reached > Math.max(newStart, givenUpBefore())) {
+            givenUp.save(reached);
+        }
+    }
+
+    private void finishSettingAside(long tailStart) {
+        setAside(files.headSet(oldest, false), tailStart);
+        disk.delete(SETTING_ASIDE);
+        disk.syncFolder();
+    }
+
+    /** Newest first, so that what is left after a crash is a shorter log. */
+    private void setAside(NavigableSet<Long> segments, long tailStart) {
+        for (Long segment; (segment = segments.pollLast()) != null; ) {
+            if (isOnDisk(segment)) {
+                aside.add(segment, tailStart);
+            }
+        }
+        disk.syncFolder();
+    }
+
+    /** Whether the segment has a file, which may just have been recycled for it, or the disk has the space for one. */
+    synchronized boolean hasRoomFor(long segment) {
+        return (exists(segment) && isOnDisk(segment)) || recycleAs(segment) || disk.canCreate(geometry.segmentBytes());
+    }
+
+    /** As {@link #openOrCreate}, but null if the disk is seen to be full. */
+    synchronized Disk.File openIfRoom(long segment) {
+        return hasRoomFor(segment) ? openOrCreate(segment) : null;
+    }
+
+    /** A writer that has outrun its spares takes an expired file, so that the disk does not hold both that and a new one. */
+    synchronized Disk.File openOrCreate(long segment) {
+        if (files.ceiling(segment) == null) {
+            recycleAs(segment);
+        }
+        Disk.File file = exists(segment) ? disk.open(name(segment)) : null;
+        if (file == null) {
+            file = disk.create(name(segment), geometry.segmentBytes());
+            disk.syncFolder();
+            files.add(segment);
+        }
+        return file;
+    }
+
+    /** Gives a file the segment's name, unless the writer has got there first. */
+    synchronized boolean install(String file, long segment) {
+        if (exists(segment)) {
+            return false;
+        }
+        disk.rename(file, name(segment));
+        // If the sync fails, the old name is gone all the same. The new one is not counted on until it has been synced.
+        files.removeIf(expired -> expired < oldest && name(expired).equals(file));
+        disk.syncFolder();
+        files.add(segment);
+        return true;
+    }
+
+    /** Asks the disk about a name that is not listed here, so that nothing is ever created or renamed over a segment. */
+    private boolean exists(long segment) {
+        if (!files.contains(segment)) {
+            try (Disk.File unlisted = disk.open(name(segment))) {
+                if (unlisted == null) {
+                    return false;
+                }
+            }
+            disk.syncFolder();
+            files.add(segment);
+        }
+        return true;
+    }
+
+    /** Turns an expired file into that segment's, if there is one. */
+    synchronized boolean recycleAs(long segment) {
+        if (!hasExpiredFile() || isKeptForSeals(files.first()) || !install(name(files.first()), segment)) {
+            return false;
+        }
+        counters.increment(Counter.SEGMENTS_RECYCLED);
+        return true;
+    }
+
+    /**
+     * If there is no such file and no inode for it, gives that name to an expired file, with those bytes at its start. Nothing can
+     * expire that is not sealed, so the log can better spare a file than the seals. The caller syncs the folder.
+     */
+    synchronized void handOver(String name, UnsafeBuffer start) {
+        owesFile = !disk.canCreate(0) && !disk.has(name);
+        if (owesFile && hasExpiredFile()) {
+            repurpose(files.first(), name, start);
+            owesFile = false;
+        }
+    }
+
+    /**
+     * Opens the {@link TailCopy}'s file, or makes it. The log cannot grow without it, so on a full disk it takes an expired file,
+     * or else a spare that lies wholly beyond that end of the log. The caller syncs the folder.
+     */
+    synchronized Disk.File openTail(long logEnd) {
+        boolean needsFile = !disk.canCreate(blankTail.capacity()) && !disk.has(TailCopy.FILE);
+        if (needsFile && hasExpiredFile() && !isKeptForSeals(files.first())) {
+            repurpose(files.first(), TailCopy.FILE, blankTail);
+        } else if (needsFile && files.higher(logEnd) != null && isOnDisk(files.last())) {
+            repurpose(files.last(), TailCopy.FILE, blankTail);
+        }
+        Disk.File file = disk.open(TailCopy.FILE);
+        return file != null ? file : disk.create(TailCopy.FILE, blankTail.capacity());
+    }
+
+    private void repurpose(long segment, String name, UnsafeBuffer start) {
+        try (Disk.File file = disk.open(name(segment))) {
+            file.write(0, start, 0, start.capacity());
+            file.sync();
+        }
+        disk.rename(name(segment), name);
+        files.remove(segment);
+    }
+
+    /** Whether that is the last file that can be {@linkplain #handOver handed over}, as the seals need a new one before any other can expire. */
+    private boolean isKeptForSeals(long expired) {
+        return expired + geometry.segmentBytes() == oldest && !disk.canCreate(0) && !disk.has(seals.name(oldest));
+    }
+
+    /** How long the log can be in the files that it has, if the disk can make no other; otherwise {@link Long#MAX_VALUE}. */
+    long limitByInodes() {
+        if (disk.canCreate(0)) {
+            owesFile = false;
+            return Long.MAX_VALUE;
+        }
+        return fileBytes() - (owesFile ? geometry.segmentBytes() : 0);
+    }
+
+    private boolean hasExpiredFile() {
+        while (!files.isEmpty() && files.first() < oldest && !isOnDisk(files.first())) {
+            files.pollFirst();
+        }
+        return !files.isEmpty() && files.first() < oldest;
+    }
+
+    /** Deletes an expired file if more than that many are waiting. */
+    synchronized boolean dropExpiredBeyond(int kept) {
+        boolean surplus =
+                files.headSet(oldest).stream().skip(kept).findAny().isPresent() && !isKeptForSeals(files.first());
+        if (surplus) {
+            disk.delete(name(files.pollFirst()));
+        }
+        return surplus;
+    }
+
+    private boolean isOnDisk(long segment) {
+        try (Disk.File file = disk.open(name(segment))) {
+            return file != null;
+        }
+    }
+
+    /** The first segment of the log that has a file, or {@link Long#MAX_VALUE}. It is {@link #oldest} unless files are lost. */
+    public synchronized long firstFile() {
+        Long first = files.ceiling(oldest);
+        return first == null ? Long.MAX_VALUE : first;
+    }
+
+    synchronized boolean has(long segment) {
+        return files.contains(segment);
+    }
+
+    synchronized long fileBytes() {
+        return (long) files.size() * geometry.segmentBytes();
+    }
+
+    /** The newest file at or before that position, or null. */
+    synchronized Long atOrBefore(long position) {
+        Long segment = files.floor(position);
+        return segment == null || segment < oldest ? null : segment;
+    }
+
+    boolean startWasRecorded() {
+        return startWasRecorded;
+    }
+
+    /** The oldest file may have been lost with the record, so all is claimed until the peers show what has expired. */
+    synchronized void recordStart() {
+        noteGivenUp(0, startWasRecorded ? oldest : 0);
+        startFile.write(0L);
+        startWasRecorded = true;
+        oldest = 0;
+    }
+
+    Disk disk() {
+        return disk;
+    }
+}

@@ -1,0 +1,241 @@
+package io.kestrel.archive.cold;
+
+import io.kestrel.archive.DigestCatalog;
+import io.kestrel.archive.SegmentDigest;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.log.Batch;
+import io.kestrel.log.Frame;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Finds where the cold tier ends, and copies its last segments to a disk that is behind it, before the node runs. */
+public final class ColdImport {
+    /** Recovery starts a segment or two before the end. */
+    private static final int SEGMENTS_COPIED_AFRESH = 4;
+
+    private static final int SEGMENTS_SEARCHED_FOR_HOLES = 256;
+
+    private final Segments segments;
+    private final Geometry geometry;
+    private final Memory memory;
+    private final ColdReader cold;
+    /** The disk has all before this. */
+    private final long committed;
+
+    private final long furthestEnd;
+    /** A segment that only the disk has, or -1. */
+    private final long onlyOnDisk;
+
+    private final long start;
+    private final long end;
+
+    /** Waits for the store. The disk's log is committed up to {@code commit}. */
+    public ColdImport(ColdReader cold, Segments segments, Memory memory, long commit) {
+        this.segments = segments;
+        this.geometry = segments.geometry();
+        this.memory = memory;
+        this.cold = cold;
+        this.committed = geometry.segmentStart(commit);
+        this.furthestEnd = findFurthestEnd();
+        long lowest = Math.max(committed, Math.min(cold.first(), furthestEnd));
+        this.end = findEnd(lowest);
+        boolean isFarBehind = end - committed > bytes(ColdTier.WINDOW_SEGMENTS + SEGMENTS_COPIED_AFRESH);
+        this.onlyOnDisk = end > committed ? firstMissing(Math.max(segments.oldest(), cold.first()), commit) : -1;
+        long first = end;
+        while (first > (isFarBehind ? Math.max(lowest, end - bytes(SEGMENTS_COPIED_AFRESH)) : lowest)
+                && isStored(first - bytes(1))) {
+            first -= bytes(1);
+        }
+        this.start = first;
+    }
+
+    /** Where the last whole segment ends; 0 if there is none beyond the disk's commit. */
+    public long end() {
+        return end;
+    }
+
+    /** Where the last segment with an index ends, even if its object is missing. */
+    public long furthestEnd() {
+        return furthestEnd;
+    }
+
+    /** The epoch of the batch that ends at {@link #end}, which must not be 0. */
+    public int lastEpoch() {
+        UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
+        read(end - stride.capacity(), stride);
+        Batch batch = new Batch();
+        for (int offset = 0; offset < stride.capacity(); offset += batch.length()) {
+            batch.wrap(stride, offset);
+        }
+        return batch.epoch();
+    }
+
+    /** A segment, or the start of one, that only this disk has, and that {@link #copy} would drop; or -1. */
+    public long firstOnlyOnDisk() {
+        return start == committed ? -1 : onlyOnDisk;
+    }
+
+    /** The segments not long before the disk's oldest that the store lacks. Only a full check finds older holes. */
+    public Set<Long> holesBeforeTheLog() {
+        long from = Math.max(cold.first(), segments.oldest() - bytes(SEGMENTS_SEARCHED_FOR_HOLES));
+        return LongStream.iterate(from, segment -> segment < segments.oldest(), segment -> segment + bytes(1))
+                .filter(segment -> !isStored(segment))
+                .boxed()
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether the store has other bytes in the disk's last whole segment, or up to its last committed message. */
+    public boolean hasParted(StreamReader disk) {
+        long last = committed - bytes(1);
+        Index index = last < 0 ? null : cold.index(last);
+        SegmentDigest seal = segments.catalog(memory).read(last);
+        boolean differs = index != null && seal != null && !seal.equals(index.imprint());
+        UnsafeBuffer ours = memory.allocate(geometry.strideBytes());
+        UnsafeBuffer theirs = memory.allocate(geometry.strideBytes());
+        for (long at = committed; !differs && at < Math.min(disk.commit(), end); at += ours.capacity()) {
+            int bytes = endOfMessages(ours, Math.min(disk.read(at, ours), disk.commit() - at));
+            differs = bytes > 0
+                    && cold.read(at, theirs)
+                    && !new UnsafeBuffer(ours, 0, bytes).equals(new UnsafeBuffer(theirs, 0, bytes));
+        }
+        return differs;
+    }
+
+    /** Old copies commit markers of their own before the store shows them up, and those may go. */
+    private static int endOfMessages(UnsafeBuffer stride, long bytes) {
+        Batch batch = new Batch();
+        int end = 0;
+        for (int offset = 0; offset < bytes; offset += batch.length()) {
+            for (batch.wrap(stride, offset); batch.nextFrame(); ) {
+                end = batch.type() == Frame.MESSAGE ? offset + batch.length() : end;
+            }
+        }
+        return end;
+    }
+
+    /**
+     * Puts back what the store has lost of the disk's sealed segments, so that copying may drop them. Returns whether there was
+     * any, in which case this plan is out of date.
+     */
+    public boolean uploadWhatOnlyTheDiskHas(Packer packer, StreamReader disk) {
+        DigestCatalog catalog = segments.catalog(memory);
+        UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
+        boolean uploaded = false;
+        for (long segment = onlyOnDisk; segment >= 0; segment = firstMissing(segment + bytes(1), committed)) {
+            SegmentDigest imprint = segment < committed ? catalog.get(segment) : null;
+            if (imprint != null && isReadable(segment, disk, stride)) {
+                packer.pack(imprint, disk);
+                cold.copies().forEach(copy -> packer.store(copy.store(), copy.index(imprint.segment()), () -> {}));
+                uploaded = true;
+            }
+        }
+        return uploaded;
+    }
+
+    private boolean isReadable(long segment, StreamReader disk, UnsafeBuffer stride) {
+        return LongStream.iterate(segment, at -> at < segment + bytes(1), at -> at + stride.capacity())
+                .allMatch(at -> disk.read(at, stride) == stride.capacity());
+    }
+
+    /** Extends the disk's log to {@link #end}. A log that is far behind is dropped, as the store has all of it. */
+    public void copy() {
+        makeRoom();
+        if (start != committed) {
+            segments.reset(start);
+        }
+        UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
+        for (long segment = start; segment < end; segment += bytes(1)) {
+            segments.forgetHashesOf(segment);
+            for (long at = segment; at < segment + bytes(1); at += stride.capacity()) {
+                read(at, stride);
+                segments.overwrite(at, stride);
+            }
+            segments.catalog(memory).put(cold.seal(segment));
+        }
+    }
+
+    /** With a cold tier a disk is normally full. So as many of its oldest segments go as will come, if the store has them as sealed. */
+    private void makeRoom() {
+        DigestCatalog catalog = segments.catalog(memory);
+        long limit = Math.min(segments.oldest() + end - start, committed - bytes(SEGMENTS_COPIED_AFRESH));
+        UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
+        long kept = segments.oldest();
+        for (; kept < limit; kept += bytes(1)) {
+            Index index = cold.stored(kept);
+            if (index == null || !index.imprint().equals(catalog.get(kept)) || !isIntact(kept, stride)) {
+                break;
+            }
+        }
+        segments.expireBefore(kept, segments.resets());
+    }
+
+    private boolean isIntact(long segment, UnsafeBuffer stride) {
+        return LongStream.iterate(segment, at -> at < segment + bytes(1), at -> at + stride.capacity())
+                .allMatch(at -> cold.read(at, stride));
+    }
+
+    private void read(long stride, UnsafeBuffer into) {
+        if (!cold.read(stride, into)) {
+            throw damageAt(stride);
+        }
+    }
+
+    private UncheckedIOException damageAt(long position) {
+        String message = "position " + position + " is damaged in the cold tier; put back or remove "
+                + Index.name(geometry.segmentStart(position)) + ", and try again";
+        return new UncheckedIOException(message, new IOException(message));
+    }
+
+    /**
+     * A hole near the end may be an upload that never finished, as they finish out of order. What follows it was committed
+     * all the same, so no hole is a reason to give that up.
+     */
+    private long findEnd(long lowest) {
+        long reached = furthestEnd;
+        while (reached > lowest && !isStored(reached - bytes(1))) {
+            reached -= bytes(1);
+        }
+        return reached > lowest ? reached : 0;
+    }
+
+    private long firstMissing(long from, long to) {
+        long segment = from;
+        while (segment < to && isStored(segment)) {
+            segment += bytes(1);
+        }
+        return segment < to ? segment : -1;
+    }
+
+    private boolean isStored(long segment) {
+        return cold.stored(segment) != null;
+    }
+
+    /** A galloping search, begun again from whatever lies beyond a hole. */
+    private long findFurthestEnd() {
+        long found = 0;
+        for (Index next; (next = cold.nextFrom(Math.max(found, committed))) != null; ) {
+            long last = next.imprint().segment();
+            for (long step = bytes(1); cold.index(last + step) != null; step *= 2) {
+                last += step;
+            }
+            found = last + bytes(1);
+        }
+        long unreadable = cold.nextListed(Math.max(found, committed));
+        // One that is sound has been uploaded meanwhile, by a cluster that has lost nothing.
+        if (unreadable >= 0 && cold.index(unreadable) == null) {
+            throw damageAt(unreadable);
+        }
+        return found;
+    }
+
+    private long bytes(int segmentCount) {
+        return (long) segmentCount * geometry.segmentBytes();
+    }
+}

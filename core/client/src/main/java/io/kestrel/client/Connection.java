@@ -1,0 +1,441 @@
+package io.kestrel.client;
+
+import io.kestrel.client.publish.FenceRequest;
+import io.kestrel.client.publish.LivenessProber;
+import io.kestrel.client.publish.NodeSession;
+import io.kestrel.client.publish.Outbox;
+import io.kestrel.client.publish.UplinkLimit;
+import io.kestrel.log.StreamId;
+import io.kestrel.transport.Answer;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Pipe;
+import io.kestrel.transport.Rejection;
+import io.kestrel.transport.Request;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.VersionRange;
+import io.kestrel.transport.Wire;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * One socket's worth of publishing: it finds the leader, and resends whatever is unanswered when the leader changes.
+ * Nothing happens except in {@link #poll}, and one thread at a time may use it and its publishers.
+ *
+ * <pre>{@code
+ * Connection connection = new Connection(host, network, cluster, key, Connection.Options.DEFAULTS);
+ * Publisher orders = connection.publisher(12, listener);
+ * while (running) {
+ *     offerWhatIsDue(orders);
+ *     if (connection.poll() == 0) {
+ *         network.await(connection.patienceNs());
+ *     }
+ * }
+ * }</pre>
+ */
+public final class Connection implements AutoCloseable {
+    private static final long AGAIN_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long SHARED_MEMORY_POLL_NS = TimeUnit.MICROSECONDS.toNanos(50);
+
+    /**
+     * @param timeoutNs after this, an unanswered message is reported as unknown
+     * @param outboxBytes the most that may be unanswered, however much credit the leader grants; a power of two, at least 128 KiB
+     */
+    public record Options(Via via, long timeoutNs, int outboxBytes) {
+        public static final Options DEFAULTS = new Options(Via.AUTO, TimeUnit.SECONDS.toNanos(5), 4 << 20);
+    }
+
+    private final NanoClock clock;
+    private final Socket socket;
+    private final Wire wire;
+    private final NodeSession[] lines;
+    private final RequestTracker requests;
+    private final UplinkLimit uplink;
+    private final LivenessProber prober = new LivenessProber();
+    private final Socket.Listener receiver = this::onDatagram;
+    private final int maxPayloadBytes;
+    private final boolean hasNodesKeyId;
+
+    private long nowNs;
+    private long dueNs = Long.MIN_VALUE;
+    private long history;
+    /** That of the first leader that has answered. Numbers and positions mean nothing in another stream. */
+    private long streamId = StreamId.UNKNOWN;
+
+    private boolean hasMetOtherStream;
+    private int epoch;
+    private NodeSession leader;
+    /** The pipe on which the leader announced itself; it is worthless once its line has another. */
+    private Pipe leaderPipe;
+    /** A node that has said since that it leads, but with which this client has no pipe; or null. */
+    private NodeSession leaderWithoutPipe;
+
+    private long attempt;
+    private long beginDueNs = Long.MAX_VALUE;
+    private boolean begun;
+    private boolean polling;
+    private boolean closed;
+
+    public Connection(Host host, Network network, Cluster cluster, Key key, Options options) {
+        this.clock = host.clock();
+        this.socket = network.open(0);
+        this.wire = new Wire(cluster.settings().datagramBytes());
+        this.maxPayloadBytes = cluster.settings().geometry().maxPayloadBytes();
+        this.hasNodesKeyId = key.grant().keyId() == 0;
+        this.requests = new RequestTracker(host, key.grant(), options, maxPayloadBytes);
+        this.uplink = new UplinkLimit(options.timeoutNs());
+        this.lines = new NodeSession[cluster.size()];
+        Arrays.setAll(lines, node -> new NodeSession(host, cluster, node, key, options.via(), wire, socket));
+    }
+
+    /** Starts to take over a client ID. Any earlier publisher of it, in any process, is fenced; if a later one has it by then, this one is. */
+    public Publisher publisher(int client, Publisher.Listener listener) {
+        return open(client, false, new FenceRequest(clock.nanoTime(), 0, FenceRequest.ANEW), listener);
+    }
+
+    /**
+     * Starts to share a client ID with twins that publish the same bytes under the same numbers, so that the stream
+     * holds one of each. Twins do not fence each other. The first copy of a number wins, right or wrong: a twin that sends
+     * other bytes is told {@link Failure#CONFLICT}, and is shut out for good.
+     */
+    public Publisher twin(int client, Publisher.Listener listener) {
+        return open(client, true, new FenceRequest(clock.nanoTime(), 0, FenceRequest.ANEW), listener);
+    }
+
+    /** Asks the leader of that epoch to hand over to a node, or to any if it is negative. Needs an admin key. It has no timeout, and no later leader acts on it. */
+    public CompletableFuture<Void> stepDown(int leaderEpoch, int successor) {
+        touch();
+        return requests.command(Request.STEP_DOWN, successor, leaderEpoch);
+    }
+
+    /**
+     * Revokes a key on every node and relay. Needs an admin key. It has no timeout: it is resent until its commit, and may take effect though the connection is closed first. The readers that a relay with that
+     * key already has may believe it for 17 s and four election timeouts more, which {@code kestrel key revoke} waits out.
+     */
+    public CompletableFuture<Void> revoke(long keyId) {
+        if (keyId == 0) {
+            throw new KestrelException("The nodes' own key cannot be revoked.");
+        }
+        touch();
+        return requests.command(Request.REVOKE, hasNodesKeyId ? Request.FROM_RESERVE : 0, keyId);
+    }
+
+    /** Sends, receives and calls the listeners. Returns 0 if there was nothing to do. If a listener throws, the next poll goes on with the outcome after. */
+    public int poll() {
+        return poll(clock.nanoTime());
+    }
+
+    /** For a thread that polls many connections and has just read the host's clock. */
+    public int poll(long atNs) {
+        if (polling) {
+            throw new IllegalStateException("A listener may offer, but not poll; return from it first.");
+        }
+        polling = true;
+        try {
+            int work = closed ? 0 : cycle(atNs);
+            return requests.credit.endRound(requests.outbox.roomBytes(), atNs) ? work + 1 : work;
+        } catch (Throwable thrown) {
+            // A listener may have broken off a run of answers, and the next would be taken for the rest of it.
+            // One in another language, such as Kotlin, can throw a checked exception.
+            beginAgain(atNs);
+            touch();
+            throw thrown;
+        } finally {
+            polling = false;
+        }
+    }
+
+    private int cycle(long atNs) {
+        nowNs = atNs;
+        int work = socket.receive(receiver);
+        if (work == 0 && atNs < dueNs && !watchesMemory()) {
+            return 0;
+        }
+        for (NodeSession line : lines) {
+            work += readAnswers(line);
+        }
+        if (hasMetOtherStream) {
+            requests.endAll(Failure.OTHER_STREAM);
+        }
+        if (requests.outbox.deadlineNs() <= atNs) {
+            endPublishersIfRevoked();
+        }
+        work += requests.expire(atNs);
+        if (closed) {
+            return work;
+        }
+        requests.attend(atNs);
+        work += sendRequests();
+        long probeDueNs = prober.probeIfOverdue(requests.outbox, lines, leader, atNs);
+        long nextNs = Math.min(Math.min(requests.deadlineNs(atNs), probeDueNs), Math.max(beginDueNs, atNs + 1));
+        for (NodeSession line : lines) {
+            nextNs = Math.min(nextNs, line.poll(atNs));
+        }
+        dueNs = nextNs;
+        socket.flush();
+        return work;
+    }
+
+    /** How long the owner may sleep in {@link Network#await}, if it offers nothing meanwhile. */
+    public long patienceNs() {
+        long atNs = clock.nanoTime();
+        long patienceNs = dueNs <= atNs ? 0 : dueNs - atNs;
+        return watchesMemory() ? Math.min(patienceNs, SHARED_MEMORY_POLL_NS) : patienceNs;
+    }
+
+    /** How the leader is reached at present; {@link Via#AUTO} if none is known. */
+    public Via via() {
+        return leader == null ? Via.AUTO : leader.sharesMemory() ? Via.SHM : Via.UDP;
+    }
+
+    /** What a node has claimed to be wrong with this connection, if any has: a hint for an error message. */
+    public Optional<Rejection> rejection() {
+        return Arrays.stream(lines)
+                .map(line -> line.handshake.rejection())
+                .filter(Objects::nonNull)
+                .min(Comparator.comparing(why -> why != Rejection.REVOKED));
+    }
+
+    /** A clause for an error message, if this connection knows of no leader that it can talk to, and some node speaks another wire version. */
+    public Optional<String> versionMismatch() {
+        boolean hasLeader = leader != null && !leader.handshake.isRunning();
+        for (int node = 0; node < lines.length && !hasLeader; node++) {
+            Optional<VersionRange> theirs = lines[node].handshake.versionProbe().otherVersions();
+            if (theirs.isPresent()) {
+                return Optional.of(theirs.get().describeMismatch("node " + node));
+            }
+        }
+        return Optional.empty();
+    }
+
+    public int maxPayloadBytes() {
+        return maxPayloadBytes;
+    }
+
+    /** Whatever is unanswered is reported as unknown. If a listener throws, so does this, once all has been reported. */
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            try {
+                requests.close();
+            } finally {
+                for (NodeSession line : lines) {
+                    line.close();
+                }
+                socket.flush();
+                socket.close();
+            }
+        }
+    }
+
+    /** Whether the cluster is known to have accepted a loss of messages at some time. */
+    boolean hasSeenLoss() {
+        return history != 0;
+    }
+
+    long history() {
+        return history;
+    }
+
+    /** Null unless this client cannot understand a node, or insists on shared memory and has none with the last node that said it leads. */
+    String whyLeaderIsOutOfReach() {
+        for (NodeSession line : lines) {
+            if (line.refusedAnswer != null && (leader == null || line == leader)) {
+                return line.refusedAnswer;
+            }
+        }
+        String why = leaderWithoutPipe == null ? null : leaderWithoutPipe.whyNoPipe(nowNs);
+        return why == null
+                ? versionMismatch().orElse(null)
+                : "this client insists on shared memory, and has none with the leader, node "
+                        + Arrays.asList(lines).indexOf(leaderWithoutPipe) + " (" + why
+                        + "); allow UDP, or mend that, then retry";
+    }
+
+    Publisher open(int client, boolean twin, FenceRequest opening, Publisher.Listener listener) {
+        touch();
+        return requests.open(this, client, twin, opening, listener);
+    }
+
+    /** Called when a request times out. Only a node can say that the key is revoked, and it does so only once that is committed. */
+    void endPublishersIfRevoked() {
+        if (rejection().orElse(null) == Rejection.REVOKED) {
+            requests.endAll(Failure.REVOKED);
+        }
+    }
+
+    /** Returns the value of the leader's answer to that {@link io.kestrel.transport.HolderQuery}. */
+    CompletableFuture<Long> askHolder(int client, long query) {
+        touch();
+        return requests.ask(Request.ASK_HOLDER, client, query);
+    }
+
+    /** Has the next poll send what that publisher owes. */
+    void attendTo(Publisher publisher) {
+        touch();
+        requests.attendTo(publisher);
+    }
+
+    /** The time of the last poll. */
+    long nowNs() {
+        return nowNs;
+    }
+
+    Outbox outbox() {
+        return requests.outbox;
+    }
+
+    long creditBytes() {
+        return requests.credit.bytes();
+    }
+
+    long overdrawnBytes() {
+        return requests.credit.overdrawnBytes();
+    }
+
+    boolean enqueue(
+            Publisher owner, long seq, int flags, boolean overdraws, DirectBuffer buffer, int offset, int length) {
+        boolean isAdded = requests.add(owner, seq, flags, overdraws, buffer, offset, length);
+        if (isAdded) {
+            touch();
+        }
+        return isAdded;
+    }
+
+    /** No datagram announces an answer that comes through shared memory. */
+    private boolean watchesMemory() {
+        return leader != null && leader.sharesMemory() && !requests.isEmpty();
+    }
+
+    private void touch() {
+        dueNs = Long.MIN_VALUE;
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        int type = wire.open(buffer, offset, length);
+        for (NodeSession line : lines) {
+            if (type == Wire.MALFORMED) {
+                line.handshake.versionProbe().onRefused(buffer, offset, length);
+            } else if (line.handshake.id() == wire.session()) {
+                line.onDatagram(type, nowNs);
+            }
+        }
+    }
+
+    private int readAnswers(NodeSession line) {
+        Pipe pipe = line.answers();
+        int count = pipe == null ? 0 : pipe.readable() / Answer.BYTES;
+        for (int i = 0; i < count && !closed; i++) {
+            Answer kind = Answer.kind(pipe.in(), pipe.consumed());
+            if (kind == Answer.UNKNOWN_MANDATORY) {
+                refuseAnswer(line, Answer.code(pipe.in(), pipe.consumed()));
+            }
+            int answered = Answer.count(pipe.in(), pipe.consumed());
+            long value = Answer.value(pipe.in(), pipe.consumed());
+            pipe.consume(Answer.BYTES);
+            if (kind == Answer.UNKNOWN_OPTIONAL || line.refusedAnswer != null) {
+                continue;
+            }
+            if (kind == Answer.HISTORY) {
+                line.history = value;
+            } else if (kind == Answer.STREAM) {
+                line.streamId = value;
+            } else if (kind == Answer.LEADING) {
+                onLeading(line, (int) value);
+            } else if (pipe == leaderPipe) {
+                onAnswer(kind, answered, value);
+            }
+        }
+        return count;
+    }
+
+    /** An unknown answer may have settled any number of requests, so nothing more of its session is believed. */
+    private void refuseAnswer(NodeSession line, int code) {
+        line.refusedAnswer = "node " + Arrays.asList(lines).indexOf(line) + " sent an answer of kind " + code
+                + ", which this client (" + VersionRange.CURRENT + ") does not know; upgrade the client, then retry";
+        if (line == leader) {
+            leaderPipe = null;
+        }
+    }
+
+    /** Never back to an earlier history or epoch: that leader may not know of this connection's fences. */
+    private void onLeading(NodeSession line, int leaderEpoch) {
+        if (StreamId.differ(line.streamId, streamId)) {
+            hasMetOtherStream = true;
+            return;
+        }
+        int order = line.history != history ? Long.compare(line.history, history) : Integer.compare(leaderEpoch, epoch);
+        if (line.pipe() == null) {
+            leaderWithoutPipe = order >= 0 ? line : leaderWithoutPipe;
+        } else if (order > 0 || (order == 0 && line.pipe() != leaderPipe)) {
+            leaderWithoutPipe = null;
+            if (order > 0) {
+                requests.onNewLeader();
+            }
+            history = line.history;
+            epoch = leaderEpoch;
+            leader = line;
+            leaderPipe = line.pipe();
+            beginAgain(nowNs);
+        }
+    }
+
+    private void onAnswer(Answer kind, int count, long value) {
+        if (kind == Answer.CREDIT) {
+            requests.credit.onGranted(value);
+        } else if (kind == Answer.BEGUN) {
+            begun = value == attempt;
+            streamId = leader.streamId;
+        } else if (begun && kind == Answer.AGAIN) {
+            requests.onLookUp(value);
+            beginAgain(nowNs + AGAIN_NS);
+        } else if (begun) {
+            prober.onAnswer(nowNs);
+            uplink.onAnswer(requests.waitedNs(nowNs));
+            requests.onAnswer(kind, count, value);
+        }
+    }
+
+    private void beginAgain(long atNs) {
+        attempt++;
+        begun = false;
+        beginDueNs = atNs;
+        requests.outbox.resendAll();
+        uplink.restart();
+    }
+
+    private int sendRequests() {
+        if (!requests.outbox.awaitsAnswer() && beginDueNs == Long.MAX_VALUE && leader != null && begun) {
+            prober.waitFrom(nowNs);
+        }
+        if (leader == null || leader.pipe() != leaderPipe || leaderPipe == null) {
+            return 0;
+        }
+        if (beginDueNs != Long.MAX_VALUE) {
+            if (nowNs < beginDueNs) {
+                return 0;
+            }
+            if (leaderPipe.writable() < Request.HEADER_BYTES) {
+                beginDueNs = nowNs + AGAIN_NS;
+                return 0;
+            }
+            Request.putHeader(leaderPipe.out(), leaderPipe.written(), Request.BEGIN, epoch, attempt, 0, 0);
+            leaderPipe.write(Request.HEADER_BYTES);
+            beginDueNs = Long.MAX_VALUE;
+            prober.waitFrom(nowNs);
+        }
+        int count = requests.sendInto(leaderPipe);
+        int inPipeBytes = leaderPipe.out().capacity() - leaderPipe.writable();
+        uplink.poll(leaderPipe.written() - inPipeBytes, inPipeBytes + requests.outbox.unsentBytes(), nowNs);
+        requests.credit.limitTo(uplink.bytes());
+        return count;
+    }
+}

@@ -1,0 +1,105 @@
+package io.kestrel.client;
+
+import io.kestrel.transport.Open;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Publishes as one client ID. Any number of threads may use it; messages are sequenced in the order of the calls.
+ *
+ * <pre>{@code
+ * Gateway orders = kestrel.gateway(12);
+ * switch (orders.publish(order)) {
+ *     case Outcome.Sequenced done -> confirm(done.position());
+ *     case Outcome.Refused no -> reject(no.reason());
+ *     case Outcome.Unknown maybe when orders.hasEnded() -> stop(maybe.reason());
+ *     case Outcome.Unknown maybe -> retryLater(maybe.seq(), order); // with orders.publish(seq, order)
+ * }
+ * }</pre>
+ *
+ * <p>Every message has its outcome within the timeout. One that is unknown after it was sent is resent until it is in, or the gateway is fenced or closed, so it
+ * keeps its number and later messages follow it. One that could not be sent is refused, or is unknown if the caller chose
+ * its number, as another process may have sent the same. A message has 1 byte to 64 KiB; any other is refused and takes no number.
+ * If a message fails before the gateway has opened, and the opening may have fenced the client ID's holder all the same, the reason says so.
+ *
+ * <p>A gateway that {@linkplain #hasEnded has ended} puts nothing more in the stream. While it can reach the cluster, a retry still
+ * finds out what became of a message: it is sequenced if the stream has it, and refused if other bytes have its number. If the
+ * number is free, the message is refused if this gateway chose the number, and otherwise stays unknown, as a successor may be sending it.
+ */
+public final class Gateway {
+    /** A {@link #resumeCode} is drawn at random, and has so many bits. */
+    public static final int RESUME_CODE_BITS = Open.RESUME_CODE_BITS;
+
+    private final GatewayWorker gatewayWorker;
+    private final GatewayState dispatch;
+
+    Gateway(GatewayWorker gatewayWorker, GatewayState dispatch) {
+        this.gatewayWorker = gatewayWorker;
+        this.dispatch = dispatch;
+    }
+
+    public int client() {
+        return dispatch.client;
+    }
+
+    /**
+     * The highest number known to be in the stream, an earlier process's included; 0 for a new client. A restarted
+     * gateway resumes after it. The first call waits for the cluster.
+     *
+     * @throws KestrelException if the cluster does not confirm this gateway within the timeout. It has then displaced nobody, unless
+     *     that is an {@link UnsettledOpeningException}.
+     */
+    public long lastSequenced() {
+        gatewayWorker.awaitOpen(dispatch);
+        return dispatch.lastSequenced();
+    }
+
+    /** Whether this gateway has learned that it can never publish again. If so, stop retrying. It is true before any outcome says so. */
+    public boolean hasEnded() {
+        return endedBy().isPresent();
+    }
+
+    /**
+     * Why it has ended: {@link Failure#FENCED}, {@link Failure#SHUT_OUT}, {@link Failure#LOST}, {@link Failure#REVOKED},
+     * {@link Failure#OPEN_AGAIN}, or {@link Failure#CLOSED} if its client was closed or has failed.
+     */
+    public Optional<Failure> endedBy() {
+        return gatewayWorker.endOf(dispatch);
+    }
+
+    /** What to give {@link Kestrel#resume}. It waits and throws as {@link #lastSequenced} does. */
+    public int resumeCode() {
+        gatewayWorker.awaitOpen(dispatch);
+        return dispatch.resumeCode();
+    }
+
+    /** Publishes under the next number, and waits for the outcome. */
+    public Outcome publish(byte[] bytes) {
+        gatewayWorker.requireMayBlock();
+        return publishAsync(bytes).join();
+    }
+
+    /** Publishes under a number from 1 upward, and waits. A number that is in the stream gets its first position. */
+    public Outcome publish(long seq, byte[] bytes) {
+        gatewayWorker.requireMayBlock();
+        return publishAsync(seq, bytes).join();
+    }
+
+    /**
+     * Copies the message, and waits only if too much is unanswered already. A client's gateways then take turns, by bytes,
+     * and a message whose turn comes too late for an answer may be refused. Once nothing has been answered for a whole timeout,
+     * messages that would have to wait fail at once. The future never fails. It is completed on the connection's
+     * thread, or by {@link Kestrel#close}, so what depends on it must not block.
+     */
+    public CompletableFuture<Outcome> publishAsync(byte[] bytes) {
+        return gatewayWorker.submit(dispatch, Outcome.NO_SEQ, bytes);
+    }
+
+    /** As {@link #publishAsync(byte[])}, under a number from 1 upward. */
+    public CompletableFuture<Outcome> publishAsync(long seq, byte[] bytes) {
+        if (seq < 1) {
+            throw new IllegalArgumentException("Sequence numbers start at 1.");
+        }
+        return gatewayWorker.submit(dispatch, seq, bytes);
+    }
+}

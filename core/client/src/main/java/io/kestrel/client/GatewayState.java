@@ -1,0 +1,304 @@
+package io.kestrel.client;
+
+import io.kestrel.client.publish.FenceRequest;
+import io.kestrel.transport.Open;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A {@link Gateway}'s state on the {@link GatewayWorker}'s thread: it offers parcels, and words their outcomes. */
+final class GatewayState implements Publisher.Listener {
+    final int client;
+
+    /** The parcels that could not be sent at once, in order. */
+    final Queue<PendingMessage> backlog = new ArrayDeque<>();
+    /** Those of them whose callers were held, and some that have left since. */
+    final Queue<PendingMessage> held = new ArrayDeque<>();
+    /** The weight of the parcels that callers have posted, and that have been neither sent nor turned away. */
+    final AtomicLong waitingBytes = new AtomicLong();
+
+    private final boolean twin;
+    private final FenceRequest opening;
+    private final Set<GatewayState> overdue;
+    /** The callers that wait for the opening. Each is told what stands in its way, or null. */
+    private final List<CompletableFuture<String>> awaitingOpen = new ArrayList<>();
+
+    private final Queue<PendingMessage> unanswered = new ArrayDeque<>();
+    /** Not reported until all behind them are answered: if one of those stays unknown, it needs their numbers filled. */
+    private final Queue<PendingMessage> turnedDown = new ArrayDeque<>();
+
+    private final UnsafeBuffer view = new UnsafeBuffer();
+
+    /** By number, the unknown messages that this gateway numbered itself, so that no other process has them on their way. */
+    private final NavigableMap<Long, byte[]> ownUnknown = new TreeMap<>();
+
+    private final UnsentMessages unsent = new UnsentMessages();
+
+    private volatile Publisher publisher;
+    private long wantedUntilNs = Long.MIN_VALUE;
+    private volatile boolean hasOpened;
+    private volatile long lastSequenced;
+    private volatile int resumeCode;
+
+    /** It adds itself to {@code overdue} when it needs {@link #pollOverdue}. */
+    GatewayState(int client, boolean twin, FenceRequest opening, Set<GatewayState> overdue) {
+        this.client = client;
+        this.twin = twin;
+        this.opening = opening;
+        this.overdue = overdue;
+    }
+
+    boolean hasOpened() {
+        return hasOpened;
+    }
+
+    Optional<Failure> endedBy() {
+        return Optional.ofNullable(publisher).flatMap(Publisher::endedBy);
+    }
+
+    boolean mayFence() {
+        return opening.mayFence();
+    }
+
+    boolean isNotResumed() {
+        return opening.isNotResumed;
+    }
+
+    long lastSequenced() {
+        return lastSequenced;
+    }
+
+    int resumeCode() {
+        return resumeCode;
+    }
+
+    /**
+     * Somebody waits for the client ID until then. After that it is no longer asked for: a gateway whose owner has been told
+     * that it failed must not fence another later.
+     */
+    void openUntil(long deadlineNs) {
+        wantedUntilNs = Math.max(wantedUntilNs, deadlineNs);
+        if (publisher != null && !hasOpened) {
+            publisher.openUntil(wantedUntilNs);
+        }
+    }
+
+    void tellWhenOpen(CompletableFuture<String> obstacle) {
+        awaitingOpen.removeIf(CompletableFuture::isDone);
+        awaitingOpen.add(obstacle);
+    }
+
+    /** Asks for the client ID if it has not yet, and returns whether the cluster has answered. */
+    boolean pollOpening(Connection connection) {
+        if (publisher == null && connection.outbox().hasRoomForControl()) {
+            publisher = connection.open(client, twin, opening, this);
+            publisher.openUntil(wantedUntilNs);
+        }
+        if (publisher == null || publisher.state() == Publisher.State.OPENING) {
+            return false;
+        }
+        lastSequenced = publisher.lastSequenced();
+        resumeCode = Open.resumeCode(publisher.token);
+        hasOpened = opening.obstacle == null;
+        endOpening(opening.obstacle);
+        return true;
+    }
+
+    void endOpening(String obstacle) {
+        awaitingOpen.forEach(caller -> caller.complete(obstacle));
+        awaitingOpen.clear();
+    }
+
+    /** Takes note of late answers, and returns whether none is still to come. */
+    boolean pollOverdue(long nowNs) {
+        lastSequenced = publisher.lastSequenced();
+        reportTurnedDown();
+        publisher.resends.update(publisher, nowNs);
+        return publisher.resends.isEmpty() && !publisher.awaitsAnswer();
+    }
+
+    /** Whether nothing but the connection's credit and room keeps it from taking that parcel. */
+    boolean isReadyFor(PendingMessage pendingMessage) {
+        return publisher != null
+                && publisher.isReady()
+                && (!publisher.resends.isNext(publisher) || isRetry(pendingMessage));
+    }
+
+    boolean lacksRoomFor(PendingMessage pendingMessage, long nowNs) {
+        return publisher != null && publisher.resends.isPaused(nowNs) && !isRetry(pendingMessage);
+    }
+
+    /** Lets held callers go on before the backlog runs dry, as the gateway would lose its turn while they woke. */
+    void releaseCallersIfUnder(int roomBytes) {
+        while (!held.isEmpty() && (!held.element().holdsCaller() || waitingBytes.get() <= roomBytes)) {
+            held.remove().releaseCaller();
+        }
+    }
+
+    /** Whether later parcels can get in without that one. */
+    boolean maySkip(PendingMessage pendingMessage) {
+        return pendingMessage.seq == Outcome.NO_SEQ || pendingMessage.seq < publisher.nextSeq();
+    }
+
+    /** It must be ready. Returns false if the parcel was pushed back; otherwise that is now sent, or has its outcome. */
+    boolean offer(PendingMessage pendingMessage, boolean overdraws) {
+        if (twin && !sendUnsentBefore(pendingMessage, overdraws)) {
+            return false;
+        }
+        Publisher.Offer offer = send(pendingMessage, overdraws);
+        switch (offer) {
+            case ACCEPTED, BACK_PRESSURED -> {}
+            case ENDED -> failUnsent(pendingMessage, endReasonOr(opening.obstacle));
+            case OPENING, SKIPS_AHEAD -> throw new IllegalStateException("a parcel's offer was answered with " + offer);
+        }
+        return offer != Publisher.Offer.BACK_PRESSURED;
+    }
+
+    /**
+     * That this copy never left proves nothing if the caller chose its number. Another process may have sent the same,
+     * even if this gateway is open: it would learn of its successor only from an answer. Nor does it prove that the opening had no effect.
+     */
+    void failUnsent(PendingMessage pendingMessage, String reason) {
+        long seq = pendingMessage.seq;
+        String told = endReasonOr(reason)
+                + (!hasOpened && mayFence() ? "; whoever had the client ID may have been fenced" : "");
+        pendingMessage.settle(seq == Outcome.NO_SEQ ? new Outcome.Refused(seq, told) : new Outcome.Unknown(seq, told));
+    }
+
+    /** As {@link #failUnsent}, on the dispatcher's thread, for a gateway that may yet send later messages. */
+    void turnAway(PendingMessage pendingMessage, String reason) {
+        if (twin && pendingMessage.seq != Outcome.NO_SEQ) {
+            unsent.add(pendingMessage.seq, pendingMessage.bytes);
+        }
+        failUnsent(pendingMessage, reason);
+    }
+
+    /** Reports a parcel that was sent as unknown, and sees to it that it gets in, if no other has been promised its number. */
+    void giveUp(PendingMessage pendingMessage, String reason) {
+        if (twin || !pendingMessage.isAhead) {
+            publisher.keep(pendingMessage.seq, pendingMessage.bytes);
+        }
+        overdue.add(this);
+        if (pendingMessage.wasRefused() && !publisher.resends.needs(pendingMessage.seq, pendingMessage.bytes)) {
+            pendingMessage.settle(new Outcome.Refused(pendingMessage.seq, pendingMessage.failure.reason()));
+        } else {
+            settleAsUnknown(pendingMessage, reason);
+        }
+    }
+
+    @Override
+    public void onSequenced(long seq, long position, boolean duplicate) {
+        lastSequenced = publisher.lastSequenced();
+        if (!ownUnknown.isEmpty()) {
+            ownUnknown.headMap(seq, true).clear();
+        }
+        unanswered.remove().settle(new Outcome.Sequenced(seq, position, duplicate));
+        reportTurnedDown();
+    }
+
+    @Override
+    public void onFailed(long seq, Failure failure) {
+        lastSequenced = publisher.lastSequenced();
+        PendingMessage pendingMessage = unanswered.remove();
+        boolean skipsAhead = failure == Failure.SKIPS_AHEAD || (failure == Failure.AFTER_GAP && pendingMessage.isAhead);
+        boolean lacksRoom = failure == Failure.FULL || failure == Failure.AFTER_GAP || failure == Failure.UNSETTLED;
+        if (lacksRoom && !skipsAhead) {
+            pendingMessage.failure = failure;
+            turnedDown.add(pendingMessage);
+        } else if (failure != Failure.TIMED_OUT) {
+            // One that has timed out is past its own deadline too, and the dispatcher reports it with what it knows of
+            // the cause.
+            String reason = skipsAhead ? publisher.whySkipsAhead(lastSequenced) : failure.reason();
+            if (failure.isRefusal() || isOwnAndAbsent(pendingMessage, failure)) {
+                pendingMessage.settle(new Outcome.Refused(seq, endReasonOr(reason)));
+            } else {
+                settleAsUnknown(pendingMessage, reason);
+            }
+        }
+        if (!publisher.resends.isEmpty()) {
+            overdue.add(this);
+        }
+        reportTurnedDown();
+    }
+
+    /** Once the gateway has ended, that is the reason for every failure, as any other would advise a retry. */
+    private String endReasonOr(String reason) {
+        return endedBy()
+                .map(end -> Objects.requireNonNullElse(opening.obstacle, end.reason()))
+                .orElse(reason);
+    }
+
+    private void settleAsUnknown(PendingMessage pendingMessage, String reason) {
+        if (pendingMessage.wasUnnumbered) {
+            ownUnknown.put(pendingMessage.seq, pendingMessage.bytes);
+        }
+        pendingMessage.settle(new Outcome.Unknown(pendingMessage.seq, endReasonOr(reason)));
+    }
+
+    /** Whether the parcel retries a message that only this gateway sent, and whose number was still free after the gateway's end. */
+    private boolean isOwnAndAbsent(PendingMessage pendingMessage, Failure failure) {
+        return (failure == Failure.FENCED || failure == Failure.INTERRUPTED)
+                && pendingMessage.seq > publisher.lastSeqAtDenial
+                && !twin
+                && Arrays.equals(ownUnknown.get(pendingMessage.seq), pendingMessage.bytes);
+    }
+
+    private boolean isRetry(PendingMessage pendingMessage) {
+        return pendingMessage.seq != Outcome.NO_SEQ && publisher.isInStream(pendingMessage.seq);
+    }
+
+    /** Returns false if one of them was pushed back. Nobody waits for their outcomes. */
+    private boolean sendUnsentBefore(PendingMessage later, boolean overdraws) {
+        for (Map.Entry<Long, byte[]> first;
+                publisher.state() == Publisher.State.OPEN && (first = unsent.firstBefore(later.seq)) != null; ) {
+            PendingMessage copy = new PendingMessage(this, first.getKey(), first.getValue(), false, later.calledNs);
+            if (send(copy, overdraws) != Publisher.Offer.ACCEPTED) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Publisher.Offer send(PendingMessage pendingMessage, boolean overdraws) {
+        long seq = pendingMessage.seq == Outcome.NO_SEQ ? publisher.nextSeq() : pendingMessage.seq;
+        view.wrap(pendingMessage.bytes);
+        boolean isAhead = seq > publisher.firstUnsent();
+        Publisher.Offer offer = publisher.send(seq, overdraws, view, 0, view.capacity());
+        if (offer == Publisher.Offer.ENDED && pendingMessage.seq != Outcome.NO_SEQ && publisher.mayOnlyCompare()) {
+            offer = publisher.compare(seq, overdraws, view) ? Publisher.Offer.ACCEPTED : Publisher.Offer.BACK_PRESSURED;
+        }
+        if (offer == Publisher.Offer.ACCEPTED) {
+            pendingMessage.seq = seq;
+            pendingMessage.isSent = true;
+            pendingMessage.isAhead = isAhead;
+            unanswered.add(pendingMessage);
+            unsent.remove(seq);
+        }
+        return offer;
+    }
+
+    private void reportTurnedDown() {
+        while (!turnedDown.isEmpty() && !publisher.awaitsAnswer()) {
+            PendingMessage pendingMessage = turnedDown.remove();
+            if (pendingMessage.isSettled()) {
+                continue;
+            }
+            if (pendingMessage.wasRefused() && !publisher.resends.needs(pendingMessage.seq, pendingMessage.bytes)) {
+                pendingMessage.settle(new Outcome.Refused(pendingMessage.seq, pendingMessage.failure.reason()));
+            } else {
+                giveUp(pendingMessage, Failure.UNSETTLED.reason());
+            }
+        }
+    }
+}

@@ -1,0 +1,495 @@
+package io.kestrel.client;
+
+import io.kestrel.client.publish.FenceRequest;
+import io.kestrel.log.os.LentMemory;
+import io.kestrel.transport.HolderQuery;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Rejection;
+import io.kestrel.transport.Worker;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * Carries messages from any thread to the one that owns a {@link Connection}. It keeps the deadlines itself, because a
+ * message's time runs from the caller's call, not from when the connection found room for it. The connection times
+ * it out too, no sooner, so that it can drop a retry that nobody waits for.
+ */
+final class GatewayWorker implements Worker {
+    private static final int OUTBOX_BYTES = 2 << 20;
+    /** The waiting room is this many times the credit, so that callers ride out a short outage. */
+    private static final int CREDITS_PER_ROOM = 3;
+
+    private static final int ROOM_BYTES = 768 << 10;
+    private static final int OFFERS_PER_CYCLE = 1024;
+    private static final String NOT_SENT =
+            "no majority could be reached in time, or the cluster is overloaded; check `kestrel status`, then retry";
+
+    /** A caller's wish that a gateway be open by then. It is told what stands in the way, or null. */
+    private record Wish(GatewayState dispatch, long deadlineNs, CompletableFuture<String> obstacle) {}
+
+    private record Question(int client, long query, CompletableFuture<Long> answer) {
+        void abandon() {
+            answer.completeExceptionally(new KestrelException("This client has ended."));
+        }
+    }
+
+    private final NanoClock clock;
+    private final Network network;
+    private final LentMemory memory;
+    private final Connection connection;
+    private final long timeoutNs;
+    private final Set<Thread> owners;
+
+    private final Queue<Wish> wishes = new ConcurrentLinkedQueue<>();
+    private final Queue<Question> questions = new ConcurrentLinkedQueue<>();
+    private final Set<GatewayState> opening = new LinkedHashSet<>();
+    private final Queue<PendingMessage> arriving = new ConcurrentLinkedQueue<>();
+    /** The gateways that have a backlog, and some whose backlog has just gone. */
+    private final Set<GatewayState> backlogged = new LinkedHashSet<>();
+    /** Until their outcomes, in the order of their deadlines: those that were sent at once, and those that were not. */
+    private final Queue<PendingMessage> prompt = new ArrayDeque<>();
+
+    private final Queue<PendingMessage> delayed = new ArrayDeque<>();
+    /** Those with messages that were reported as unknown, and whose answers therefore come unannounced. */
+    private final Set<GatewayState> overdue = new LinkedHashSet<>();
+
+    /** When the outbox last moved, or was empty. */
+    private long movedNs;
+    /** How far the outbox has been answered, and until when it counts as moving. */
+    private long answeredTo;
+
+    private long drainingUntilNs = Long.MIN_VALUE;
+    /**
+     * A caller is held, and nothing has been answered for a whole timeout. Until the outbox moves, the rest fail at once:
+     * otherwise each message of a long backlog would wait out a timeout of its own.
+     */
+    private boolean jammed;
+
+    /**
+     * How much of one gateway's may wait before its callers are held. It follows the leader's credit, as a long queue
+     * in front of a slow cluster would use up its messages' time.
+     */
+    private volatile int roomBytes = ROOM_BYTES;
+
+    private int sharedRoomBytes = ROOM_BYTES;
+    private int unansweredQuestions;
+    private boolean hasOwner;
+    private volatile Rejection rejection;
+    /** What is known to keep this client from the leader, or null. */
+    private volatile String cause;
+
+    private volatile String ended;
+
+    /** @param owners the threads of all of a client's dispatchers, none of which may wait for any */
+    GatewayWorker(Host host, Cluster cluster, Key key, Kestrel.Options options, Set<Thread> owners) {
+        this.owners = owners;
+        this.clock = host.clock();
+        this.network = host.networks().get();
+        this.timeoutNs = options.timeoutNs();
+
+        this.memory = new LentMemory(host.memory());
+        try {
+            this.connection = new Connection(
+                    host.with(memory),
+                    network,
+                    cluster,
+                    key,
+                    new Connection.Options(options.via(), timeoutNs, OUTBOX_BYTES));
+        } catch (RuntimeException e) {
+            network.close();
+            throw e;
+        }
+        this.movedNs = clock.nanoTime();
+    }
+
+    /** Any thread. */
+    GatewayState open(int client, boolean twin, FenceRequest terms) {
+        GatewayState dispatch = new GatewayState(client, twin, terms, overdue);
+        var _ = wishOpen(dispatch);
+        return dispatch;
+    }
+
+    /** Any thread. */
+    Optional<Failure> endOf(GatewayState dispatch) {
+        return dispatch.endedBy().or(() -> ended == null ? Optional.empty() : Optional.of(Failure.CLOSED));
+    }
+
+    /** Any thread. */
+    void awaitOpen(GatewayState dispatch) {
+        if (dispatch.hasOpened()) {
+            return;
+        }
+        requireMayBlock();
+        String obstacle = wishOpen(dispatch)
+                .completeOnTimeout(NOT_SENT, timeoutNs, TimeUnit.NANOSECONDS)
+                .join();
+        if (obstacle != null) {
+            // What a leader has answered stands, whatever another node has claimed.
+            boolean timedOut = obstacle.equals(NOT_SENT);
+            boolean isRevoked = dispatch.endedBy().orElse(null) == Failure.REVOKED;
+            Rejection claimed = isRevoked ? Rejection.REVOKED : timedOut ? rejection : null;
+            String reason = timedOut ? Objects.requireNonNullElse(cause, obstacle) : obstacle;
+            String message = "Cannot publish as client " + dispatch.client + ": " + reason + ".";
+            if (dispatch.mayFence()) {
+                throw new UnsettledOpeningException(message + " Whoever had the client ID may have been fenced.");
+            }
+            if (dispatch.isNotResumed()) {
+                throw new NotResumedException(message);
+            }
+            throw claimed == null ? new KestrelException(message) : new TurnedAwayException(message, claimed);
+        }
+    }
+
+    /** Any thread. */
+    Holder holder(int client) {
+        requireMayBlock();
+        long askedNs = clock.nanoTime();
+        CompletableFuture<Long> fence = ask(client, HolderQuery.FENCE);
+        CompletableFuture<Long> lastSeq = ask(client, HolderQuery.LAST_SEQ);
+        try {
+            long value = fence.join();
+            return new Holder(
+                    client,
+                    HolderQuery.kind(value),
+                    HolderQuery.generation(value),
+                    HolderQuery.resumeCode(value),
+                    lastSeq.join(),
+                    askedNs);
+        } catch (CompletionException _) {
+            Rejection claimed = rejection;
+            String reason = ended != null ? ended : Objects.requireNonNullElse(cause, NOT_SENT);
+            String message = "Cannot publish as client " + client + ": " + reason + ".";
+            throw claimed == null ? new KestrelException(message) : new TurnedAwayException(message, claimed);
+        }
+    }
+
+    /** Any thread. */
+    CompletableFuture<Outcome> submit(GatewayState dispatch, long seq, byte[] bytes) {
+        if (bytes.length < 1 || bytes.length > connection.maxPayloadBytes()) {
+            String reason = "a message has 1 to " + connection.maxPayloadBytes() + " bytes, not " + bytes.length;
+            return CompletableFuture.completedFuture(new Outcome.Refused(seq, reason));
+        }
+        PendingMessage pendingMessage = post(dispatch, seq, bytes);
+        if (pendingMessage.hold != null && !owners.contains(Thread.currentThread())) {
+            pendingMessage.hold.join();
+        }
+        return pendingMessage.outcome;
+    }
+
+    /** Any thread. It never waits. */
+    PendingMessage post(GatewayState dispatch, long seq, byte[] bytes) {
+        boolean isHeld = dispatch.waitingBytes.addAndGet(PendingMessage.weightBytes(bytes)) > roomBytes;
+        PendingMessage pendingMessage = new PendingMessage(dispatch, seq, bytes.clone(), isHeld, clock.nanoTime());
+        if (!handOver(pendingMessage, arriving)) {
+            abandon(pendingMessage);
+        }
+        return pendingMessage;
+    }
+
+    void requireMayBlock() {
+        if (owners.contains(Thread.currentThread())) {
+            throw new IllegalStateException("this would block the thread that completes the futures");
+        }
+    }
+
+    /**
+     * Once the owner has stopped, or as its last act. Gives everything its outcome, now and from now on. No caller waits for this,
+     * as it may hold a lock that a callback needs.
+     */
+    void end(String reason) {
+        if (ended == null) {
+            ended = reason;
+            prompt.forEach(this::abandon);
+            delayed.forEach(this::abandon);
+            opening.forEach(dispatch -> dispatch.endOpening(reason));
+            for (PendingMessage pendingMessage; (pendingMessage = arriving.poll()) != null; ) {
+                abandon(pendingMessage);
+            }
+            for (Wish wish; (wish = wishes.poll()) != null; ) {
+                wish.obstacle.complete(reason);
+            }
+            questions.forEach(Question::abandon);
+            connection.close();
+            network.close();
+            memory.close();
+        }
+    }
+
+    @Override
+    public String name() {
+        return "kestrel-client";
+    }
+
+    @Override
+    public int doWork() {
+        if (!hasOwner) {
+            hasOwner = true;
+            owners.add(Thread.currentThread());
+        }
+        int work = connection.poll();
+        if (!opening.isEmpty() || unansweredQuestions > 0) {
+            opening.removeIf(dispatch -> dispatch.pollOpening(connection));
+            noteCause();
+        }
+        long nowNs = clock.nanoTime();
+
+        if (connection.outbox().head() > answeredTo) {
+            answeredTo = connection.outbox().head();
+            drainingUntilNs = nowNs + timeoutNs / 2;
+            movedNs = nowNs;
+            jammed = false;
+        } else if (connection.outbox().isEmpty()) {
+            movedNs = nowNs;
+        }
+        work += expire(prompt, nowNs);
+        if (!overdue.isEmpty()) {
+            pollOverdue(nowNs);
+        }
+        work += sendBacklogs(nowNs) + takeWishes() + takeQuestions() + takeArrivals(nowNs) + expire(delayed, nowNs);
+        sizeRoom(nowNs);
+        return work;
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public long patienceNs() {
+        long nowNs = clock.nanoTime();
+        long ownNs = overdue.isEmpty() && backlogged.isEmpty()
+                ? Long.MAX_VALUE
+                : Math.min(ResendQueue.PAUSE_NS, timeoutNs / 16);
+        long patienceNs = Math.min(connection.patienceNs(), ownNs);
+        return Math.clamp(Math.min(timeLeftNs(prompt, nowNs), timeLeftNs(delayed, nowNs)), 0, patienceNs);
+    }
+
+    /**
+     * The leader tries a higher credit now and then, which need not make it any quicker. So the room does not grow while
+     * messages take over an eighth of their time, or those that it let in might run out of the rest.
+     */
+    private void sizeRoom(long nowNs) {
+        // What has overdrawn the credit waits all the same, only in the outbox.
+        long overdrawnBytes = nowNs < drainingUntilNs ? connection.overdrawnBytes() : 0;
+        long wantedBytes = Math.min(
+                CREDITS_PER_ROOM * connection.creditBytes() - overdrawnBytes,
+                connection.outbox().roomBytes() - ROOM_BYTES);
+        boolean isSlow = timeLeftNs(delayed, nowNs) < timeoutNs - timeoutNs / 8;
+        sharedRoomBytes = Math.clamp(wantedBytes, 0, isSlow ? sharedRoomBytes : ROOM_BYTES);
+        roomBytes = jammed ? ROOM_BYTES : sharedRoomBytes / Math.max(1, backlogged.size());
+    }
+
+    private CompletableFuture<String> wishOpen(GatewayState dispatch) {
+        Wish wish = new Wish(dispatch, clock.nanoTime() + timeoutNs, new CompletableFuture<>());
+        if (!handOver(wish, wishes)) {
+            wish.obstacle.complete(ended);
+        }
+        return wish.obstacle;
+    }
+
+    /** Returns false if this has ended, and the item is still the caller's. Otherwise the owner takes it, or {@link #end} does. */
+    private <T> boolean handOver(T item, Queue<T> queue) {
+        if (ended != null) {
+            return false;
+        }
+        queue.add(item);
+        if (ended != null) {
+            return !queue.remove(item);
+        }
+        network.wake();
+        return true;
+    }
+
+    private void abandon(PendingMessage pendingMessage) {
+        if (pendingMessage.isSent) {
+            pendingMessage.settle(new Outcome.Unknown(pendingMessage.seq, ended));
+        } else {
+            pendingMessage.dispatch.failUnsent(pendingMessage, ended);
+        }
+        pendingMessage.releaseCaller();
+    }
+
+    private long timeLeftNs(Queue<PendingMessage> parcels, long nowNs) {
+        return parcels.isEmpty() ? Long.MAX_VALUE : parcels.peek().calledNs + timeoutNs - nowNs;
+    }
+
+    private int expire(Queue<PendingMessage> parcels, long nowNs) {
+        int expired = 0;
+        while (!parcels.isEmpty() && (parcels.peek().isSettled() || timeLeftNs(parcels, nowNs) <= 0)) {
+            PendingMessage pendingMessage = parcels.peek();
+            if (!pendingMessage.isSettled()) {
+                timeOut(pendingMessage);
+                expired++;
+            }
+            parcels.remove();
+        }
+        return expired;
+    }
+
+    private void timeOut(PendingMessage pendingMessage) {
+        if (pendingMessage.isSent) {
+            pendingMessage.dispatch.giveUp(pendingMessage, diagnose(Failure.TIMED_OUT.reason()));
+        } else {
+            jammed |= pendingMessage.hold != null && movedNs <= pendingMessage.calledNs;
+            turnAway(pendingMessage, diagnose(NOT_SENT));
+        }
+    }
+
+    private void pollOverdue(long nowNs) {
+        for (Iterator<GatewayState> each = overdue.iterator(); each.hasNext(); ) {
+            GatewayState dispatch = each.next();
+            if (dispatch.pollOverdue(nowNs)) {
+                each.remove();
+            }
+            while (!dispatch.backlog.isEmpty() && dispatch.lacksRoomFor(dispatch.backlog.element(), nowNs)) {
+                turnAway(dispatch.backlog.element(), Failure.FULL.reason());
+            }
+        }
+    }
+
+    private int takeWishes() {
+        int count = 0;
+        for (Wish wish; (wish = wishes.poll()) != null; count++) {
+            wish.dispatch.tellWhenOpen(wish.obstacle);
+            openUntil(wish.dispatch, wish.deadlineNs);
+        }
+        return count;
+    }
+
+    private CompletableFuture<Long> ask(int client, long query) {
+        Question question = new Question(client, query, new CompletableFuture<>());
+        if (!handOver(question, questions)) {
+            question.abandon();
+        }
+        return question.answer.orTimeout(timeoutNs, TimeUnit.NANOSECONDS);
+    }
+
+    private int takeQuestions() {
+        int count = 0;
+        for (; !questions.isEmpty() && connection.outbox().hasRoomForControl(); count++) {
+            Question question = questions.remove();
+            unansweredQuestions++;
+            var _ = connection.askHolder(question.client, question.query).whenComplete((value, closed) -> {
+                unansweredQuestions--;
+                if (closed == null) {
+                    question.answer.complete(value);
+                } else {
+                    question.abandon();
+                }
+            });
+        }
+        return count;
+    }
+
+    private void openUntil(GatewayState dispatch, long deadlineNs) {
+        dispatch.openUntil(deadlineNs);
+        opening.add(dispatch);
+    }
+
+    private int takeArrivals(long nowNs) {
+        int count = 0;
+        for (; count < OFFERS_PER_CYCLE && !arriving.isEmpty(); count++) {
+            PendingMessage pendingMessage = arriving.element();
+            GatewayState dispatch = pendingMessage.dispatch;
+            boolean jams = jammed || (pendingMessage.hold != null && nowNs - movedNs >= timeoutNs);
+            // A message that fails at once must not leave an opening behind, which would fence after its outcome.
+            if (!dispatch.hasOpened() && !jams) {
+                openUntil(dispatch, pendingMessage.calledNs + timeoutNs);
+            }
+            if (dispatch.backlog.isEmpty() && dispatch.isReadyFor(pendingMessage) && offer(pendingMessage, false)) {
+                prompt.add(arriving.remove());
+            } else {
+                delayed.add(arriving.remove());
+                dispatch.backlog.add(pendingMessage);
+                if (pendingMessage.hold != null) {
+                    dispatch.held.add(pendingMessage);
+                }
+                jammed = jams;
+                backlogged.add(dispatch);
+                if (dispatch.lacksRoomFor(pendingMessage, nowNs)) {
+                    turnAway(pendingMessage, Failure.FULL.reason());
+                } else if (jammed) {
+                    turnAway(pendingMessage, diagnose(NOT_SENT));
+                }
+            }
+        }
+        return count;
+    }
+
+    /** The connection decides whose turn it is, so each gateway simply offers until it is pushed back. */
+    private int sendBacklogs(long nowNs) {
+        if (backlogged.isEmpty()) {
+            return 0;
+        }
+        int count = 0;
+        for (GatewayState dispatch : backlogged) {
+            for (PendingMessage pendingMessage;
+                    (pendingMessage = dispatch.backlog.peek()) != null && dispatch.isReadyFor(pendingMessage);
+                    count++) {
+                long leftNs = pendingMessage.calledNs + timeoutNs - nowNs;
+                boolean isDraining = nowNs < drainingUntilNs;
+                boolean maySkip = isDraining && dispatch.backlog.size() > 1 && dispatch.maySkip(pendingMessage);
+                // A cluster that is only slow must not see refusals, nor is a message refused in an outage whose caller
+                // went on.
+                boolean overdraws = leftNs < timeoutNs / 2 && (isDraining ? !maySkip : !pendingMessage.holdsCaller());
+                if (maySkip && leftNs < timeoutNs / 8) {
+                    // Otherwise every turn would go to a gateway's oldest message, and none would be answered in time.
+                    turnAway(pendingMessage, diagnose(NOT_SENT));
+                } else if (offer(pendingMessage, overdraws)) {
+                    dispatch.backlog.remove();
+                } else {
+                    break;
+                }
+            }
+            dispatch.releaseCallersIfUnder(roomBytes);
+        }
+        backlogged.removeIf(dispatch -> dispatch.backlog.isEmpty());
+        return count;
+    }
+
+    /** Returns false if the parcel must wait. */
+    private boolean offer(PendingMessage pendingMessage, boolean overdraws) {
+        if (!pendingMessage.dispatch.offer(pendingMessage, overdraws)) {
+            return false;
+        }
+        release(pendingMessage);
+        return true;
+    }
+
+    private void turnAway(PendingMessage pendingMessage, String reason) {
+        pendingMessage.dispatch.backlog.remove(pendingMessage);
+        pendingMessage.dispatch.turnAway(pendingMessage, reason);
+        release(pendingMessage);
+    }
+
+    private void release(PendingMessage pendingMessage) {
+        pendingMessage.dispatch.waitingBytes.addAndGet(-pendingMessage.weightBytes);
+        pendingMessage.releaseCaller();
+    }
+
+    private String diagnose(String reason) {
+        connection.endPublishersIfRevoked();
+        noteCause();
+        return Objects.requireNonNullElse(cause, reason);
+    }
+
+    private void noteCause() {
+        String outOfReach = connection.whyLeaderIsOutOfReach();
+        Rejection claimed = outOfReach == null ? connection.rejection().orElse(null) : null;
+        rejection = claimed;
+        cause = claimed == null ? outOfReach : "a node turned this client away, as " + claimed.advice();
+    }
+}

@@ -1,0 +1,288 @@
+package io.kestrel.client;
+
+import io.kestrel.client.os.ClusterFile;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.client.os.KeyFile;
+import io.kestrel.client.publish.FenceRequest;
+import io.kestrel.log.From;
+import io.kestrel.log.StreamId;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.os.WorkerThread;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The plain form of the client, for ordinary threaded code. Its gateways share one connection and one thread.
+ * It finds the leader, resends after a fail-over and resumes subscriptions by itself.
+ *
+ * <pre>{@code
+ * try (Kestrel kestrel = Kestrel.connect(Path.of("cluster.toml"))) {
+ *     Outcome outcome = kestrel.gateway(12).publish("buy 100".getBytes(UTF_8));
+ *     for (Delivery message : kestrel.subscribe(From.START)) {
+ *         System.out.println(message.position() + " " + new String(message.bytes(), UTF_8));
+ *     }
+ * }
+ * }</pre>
+ *
+ * <p>The JVM needs {@code --add-opens java.base/jdk.internal.misc=ALL-UNNAMED}, {@code --add-opens
+ * java.base/java.util.zip=ALL-UNNAMED} and {@code --enable-native-access=ALL-UNNAMED}.
+ */
+public final class Kestrel implements AutoCloseable {
+    /** @param timeout how long a message may wait for its outcome, and a subscription for its starting place */
+    public record Options(Via via, Duration timeout) {
+        public static final Options DEFAULTS = new Options(Via.AUTO, Duration.ofSeconds(5));
+
+        long timeoutNs() {
+            return Math.min(TimeUnit.NANOSECONDS.convert(timeout), Long.MAX_VALUE / 4);
+        }
+    }
+
+    private record Running(GatewayWorker gatewayWorker, WorkerThread thread) {}
+
+    private static final long SECOND_CLOSE_PATIENCE_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Cluster cluster;
+    private final Key key;
+    private final Options options;
+    private final Host host;
+    private final List<Subscription> subscriptions = new ArrayList<>();
+    /** Twins have their own: one that lags has its messages looked up in the archive, which holds up all behind them. */
+    private final Map<Boolean, Running> byTwinship = new HashMap<>();
+
+    private final Set<Thread> owners = ConcurrentHashMap.newKeySet();
+    private final CompletableFuture<Void> allEnded = new CompletableFuture<>();
+    private long ownRelay;
+    private boolean closed;
+
+    private Kestrel(Cluster cluster, Key key, Options options) {
+        this.cluster = cluster;
+        this.key = key;
+        this.options = options;
+        this.host = Hosts.of(cluster);
+    }
+
+    /** Connects with the operator's key, which lies beside the cluster file. */
+    public static Kestrel connect(Path clusterFile) {
+        return connect(clusterFile, clusterFile.resolveSibling(KeyFile.OPERATOR));
+    }
+
+    public static Kestrel connect(Path clusterFile, Path keyFile) {
+        return connect(ClusterFile.read(clusterFile), KeyFile.read(keyFile), Options.DEFAULTS);
+    }
+
+    /** Returns at once: the cluster need not be up yet. */
+    public static Kestrel connect(Cluster cluster, Key key, Options options) {
+        if (key.clusterId() != cluster.id()) {
+            throw new KestrelException("This key is another cluster's; use one that was made for this cluster.");
+        }
+        return new Kestrel(cluster, key, options);
+    }
+
+    /**
+     * Takes over a client ID. Any earlier gateway of it, in any process, is fenced; if a later one has it by then, this one
+     * is. If the cluster cannot do that within the timeout, the gateway tries again only when it is next used. Keep and reuse
+     * the gateway, as each takes about a kilobyte until this client is closed.
+     */
+    public Gateway gateway(int client) {
+        return open(client, false, 0, FenceRequest.ANEW);
+    }
+
+    /**
+     * As {@link #gateway(int)}, for a caller that will go on from that number. If the number skips ahead, nobody is fenced,
+     * and {@link Gateway#lastSequenced} throws.
+     */
+    public Gateway gateway(int client, long firstSeq) {
+        return open(client, false, firstSeq, FenceRequest.ANEW);
+    }
+
+    /**
+     * As {@link #gateway(int, long)}, in the place of the gateway that had that {@link Gateway#resumeCode}, and with the
+     * same code. If any other has taken the client ID since, that one keeps it, and {@link Gateway#lastSequenced} throws.
+     * It also throws, with other words, if the cluster has no record of the ID.
+     */
+    public Gateway resume(int client, long firstSeq, int resumeCode) {
+        if (resumeCode >>> Gateway.RESUME_CODE_BITS != 0) {
+            throw new IllegalArgumentException(resumeCode + " is no gateway's resume code.");
+        }
+        return open(client, false, firstSeq, resumeCode);
+    }
+
+    /**
+     * Asks the leader who has a client ID, and changes nothing. The key must allow publishing as that client.
+     *
+     * @throws KestrelException if no leader answers within the timeout
+     */
+    public Holder holder(int client) {
+        return dispatcherFor(client, false).holder(client);
+    }
+
+    /**
+     * As {@link #gateway(int, long)}, but only from that holder. If the client ID has been opened since, this gateway fences nobody,
+     * and ends as {@link Failure#FENCED}. It counts as having begun when the holder was asked for.
+     */
+    public Gateway takeOver(Holder from, long firstSeq) {
+        return open(from, firstSeq, FenceRequest.ANEW);
+    }
+
+    /**
+     * As {@link #resume(int, long, int)} with that holder's code, on the terms of {@link #takeOver}. If a change of leader leaves it unknown
+     * whether the one opening since was this gateway's, it ends as {@link Failure#OPEN_AGAIN}; ask for the holder again.
+     */
+    public Gateway resume(Holder holder, long firstSeq) {
+        return open(holder, firstSeq, holder.resumeCode());
+    }
+
+    /**
+     * Shares a client ID with twins that publish the same bytes under the same explicit numbers, so that the stream
+     * holds one of each for as long as any twin lives. The first copy of a number wins, right or wrong: a twin that sends other
+     * bytes is refused and {@linkplain Gateway#hasEnded ends}, and nothing that it sent later gets in.
+     * This client's twins share a second connection and thread.
+     */
+    public Gateway twin(int client) {
+        return open(client, true, 0, FenceRequest.ANEW);
+    }
+
+    /**
+     * Only for code that runs inside the relay with that address: later subscriptions go on believing it when no node vouches for
+     * it. Any other program would be misled by whoever holds that relay's key after it is revoked.
+     */
+    public synchronized void trustOwnRelay(long address) {
+        ownRelay = address;
+    }
+
+    /**
+     * Waits until the starting place has been found.
+     *
+     * @throws KestrelException if it is not in the stream, or nothing answers within the timeout
+     */
+    public Subscription subscribe(From from) {
+        return subscribe(from, StreamId.UNKNOWN);
+    }
+
+    /**
+     * As {@link #subscribe(From)}, for a place that was saved together with its {@link Subscription#streamId}.
+     *
+     * @throws KestrelException also if the cluster has been formatted again since then
+     */
+    public Subscription subscribe(From from, long streamId) {
+        Subscription subscription;
+        synchronized (this) {
+            requireOpen();
+            subscriptions.removeIf(Subscription::isClosed);
+            subscription = new Subscription(host, cluster, key, from, streamId, options);
+            subscription.trustRelay(ownRelay);
+            subscriptions.add(subscription);
+        }
+        subscription.locate();
+        return subscription;
+    }
+
+    /**
+     * How many messages the stream has had, counting all that were acknowledged or delivered before this call. {@link
+     * From#number} of one more is then the next to come.
+     *
+     * @throws KestrelException if nothing answers within the timeout
+     */
+    public long messageCount() {
+        long end;
+        long historyStart;
+        try (Subscription live = subscribe(From.LIVE)) {
+            end = live.position();
+            historyStart = live.historyStart();
+        }
+        // Only a batch holds the count, and the last stride starts with one, as does a new history.
+        try (Subscription tail = subscribe(From.position(
+                Math.max(historyStart, cluster.settings().geometry().strideStart(end - 1))))) {
+            return tail.countThrough(end);
+        }
+    }
+
+    /**
+     * Ends every gateway and subscription without waiting for the cluster. Whatever is unanswered is reported as unknown, or as refused if it never had a
+     * number. That has been done when any call of this returns, except a callback's. A call that finds another under way waits for
+     * that for 5 s at most, since a callback may be waiting for the caller, as {@link System#exit} waits for a shutdown hook.
+     */
+    @Override
+    public void close() {
+        if (beginClosing()) {
+            endAll();
+        } else if (!owners.contains(Thread.currentThread())) {
+            allEnded.copy()
+                    .completeOnTimeout(null, SECOND_CLOSE_PATIENCE_NS, TimeUnit.NANOSECONDS)
+                    .join();
+        }
+    }
+
+    /** Returns false if another call has begun it. */
+    private synchronized boolean beginClosing() {
+        if (closed) {
+            return false;
+        }
+        byTwinship.values().forEach(running -> running.gatewayWorker.requireMayBlock());
+        closed = true;
+        return true;
+    }
+
+    private void endAll() {
+        // The futures are now completed on this thread, so it must not be held either.
+        owners.add(Thread.currentThread());
+        try {
+            subscriptions.forEach(Subscription::close);
+            for (Running running : byTwinship.values()) {
+                running.thread.close();
+                running.gatewayWorker.end(Failure.CLOSED.reason());
+            }
+        } finally {
+            owners.remove(Thread.currentThread());
+            allEnded.complete(null);
+        }
+    }
+
+    private Gateway open(int client, boolean twin, long firstSeq, int resumeCode) {
+        return open(client, twin, new FenceRequest(host.clock().nanoTime(), firstSeq, resumeCode));
+    }
+
+    private Gateway open(Holder holder, long firstSeq, int resumeCode) {
+        FenceRequest opening = new FenceRequest(holder.askedNs(), firstSeq, resumeCode);
+        opening.onlyGeneration = holder.generation();
+        return open(holder.client(), false, opening);
+    }
+
+    private synchronized Gateway open(int client, boolean twin, FenceRequest opening) {
+        GatewayWorker gatewayWorker = dispatcherFor(client, twin);
+        return new Gateway(gatewayWorker, gatewayWorker.open(client, twin, opening));
+    }
+
+    private synchronized GatewayWorker dispatcherFor(int client, boolean twin) {
+        requireOpen();
+        RequestTracker.requireMayPublish(key.grant(), client);
+        return byTwinship.computeIfAbsent(twin, _ -> start()).gatewayWorker;
+    }
+
+    private Running start() {
+        GatewayWorker started = new GatewayWorker(host, cluster, key, options, owners);
+        Consumer<Throwable> onFailure = e -> started.end("the client failed (" + e + "); connect again");
+        try {
+            return new Running(started, WorkerThread.start(started, 0, onFailure));
+        } catch (OutOfMemoryError noThread) {
+            onFailure.accept(noThread);
+            throw noThread;
+        }
+    }
+
+    private void requireOpen() {
+        if (closed) {
+            throw new IllegalStateException("this client is closed");
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.kestrel.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/** A message on its way from a {@link Gateway}'s caller to its outcome. */
+final class PendingMessage {
+    private static final int OVERHEAD_BYTES = 64;
+
+    final GatewayState dispatch;
+    final long calledNs;
+    /** The caller left the number to the gateway. */
+    final boolean wasUnnumbered;
+    /** How much of the {@link GatewayWorker}'s waiting room it takes, which is no less than it will of the outbox. */
+    final int weightBytes;
+    /** Null if there was room for it. Otherwise its caller waits for this, until it has left the waiting room. */
+    final CompletableFuture<Void> hold;
+
+    final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    /** {@link Outcome#NO_SEQ} until it is sent, unless the caller chose one. */
+    long seq;
+    /** Null once it has its outcome. */
+    byte[] bytes;
+
+    boolean isSent;
+    /** It was sent though its gateway had not sent the number before. */
+    boolean isAhead;
+    /** How the leader turned it down, while that waits to be reported. */
+    Failure failure;
+
+    PendingMessage(GatewayState dispatch, long seq, byte[] bytes, boolean isHeld, long calledNs) {
+        this.dispatch = dispatch;
+        this.seq = seq;
+        this.wasUnnumbered = seq == Outcome.NO_SEQ;
+        this.bytes = bytes;
+        this.weightBytes = weightBytes(bytes);
+        this.hold = isHeld ? new CompletableFuture<>() : null;
+        this.calledNs = calledNs;
+    }
+
+    static int weightBytes(byte[] bytes) {
+        return bytes.length + OVERHEAD_BYTES;
+    }
+
+    /** Its future is the caller's, who may have cancelled it. */
+    boolean isSettled() {
+        return bytes == null;
+    }
+
+    boolean wasRefused() {
+        return failure != null && failure.isRefusal();
+    }
+
+    void settle(Outcome result) {
+        bytes = null;
+        outcome.complete(result);
+    }
+
+    boolean holdsCaller() {
+        return hold != null && !hold.isDone();
+    }
+
+    void releaseCaller() {
+        if (hold != null) {
+            hold.complete(null);
+        }
+    }
+}

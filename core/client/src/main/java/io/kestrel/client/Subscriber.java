@@ -1,0 +1,675 @@
+package io.kestrel.client;
+
+import io.kestrel.client.feed.LocalStream;
+import io.kestrel.client.feed.SharedReplayReader;
+import io.kestrel.client.feed.Upstream;
+import io.kestrel.client.status.StatusClient;
+import io.kestrel.client.subscribe.ContinuityCheck;
+import io.kestrel.client.subscribe.FeedChoice;
+import io.kestrel.client.subscribe.StalenessTracker;
+import io.kestrel.client.subscribe.StartLocator;
+import io.kestrel.log.Chain;
+import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
+import io.kestrel.log.Marker;
+import io.kestrel.log.Place;
+import io.kestrel.log.Ring;
+import io.kestrel.log.StreamId;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Rejection;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Reads the stream, with no gap, repeat or reordering: from shared memory when a node or relay on this host has what
+ * comes next, and otherwise over UDP, from memory or from the archive. It never slows a publisher.
+ *
+ * <pre>{@code
+ * Subscriber subscriber = new Subscriber(host, network, cluster, key, From.START, Subscriber.Options.DEFAULTS);
+ * while (running) {
+ *     if (subscriber.poll(message -> handle(message.position(), message.bytes())) == 0) {
+ *         network.await(subscriber.patienceNs());
+ *     }
+ * }
+ * }</pre>
+ */
+public final class Subscriber implements AutoCloseable {
+    private static final int POLL_BYTES = 256 << 10;
+    /** A poll begins no further batch after this long, so that a slow handler stays in touch with its source. */
+    private static final long POLL_NS = TimeUnit.SECONDS.toNanos(1);
+    /** A node that is not current but still moves is given this long, as all its readers would otherwise cross the network for a hiccup. */
+    private static final long TRAILING_NS = TimeUnit.MILLISECONDS.toNanos(700);
+
+    /** A reader that comes back after such a gap must be able to change its source at once, or it would take a poll for each step. */
+    private static final long LONG_GAP_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Several times what a live start takes. The source on this host may be cut off, and current for seconds yet. */
+    private static final long CONFIRMATION_PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long RETURN_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long NOT_RETURNING = Long.MIN_VALUE;
+
+    /** A reader of shared memory asks for a pass for so long at a time, and rests in between, as it may be able to reach no node. */
+    private static final long PASS_TRY_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long PASS_REST_NS = TimeUnit.SECONDS.toNanos(30);
+    /** A longer gap between polls is the caller's own, and does not count as asking. */
+    private static final long PASS_STEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
+    private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** Called from within {@link #poll}. It may close the subscriber, after which it is called no more, but not poll. */
+    @FunctionalInterface
+    public interface Handler {
+        void onMessage(Message message);
+
+        /**
+         * The subscriber was live, and its next message has been committed for longer than {@code behind_after}, or has
+         * left memory and will come from the archive. This comes before that message, and nothing is skipped.
+         * {@link Subscriber#lagBytes} and {@link Subscriber#lagNs} say how far behind it is.
+         */
+        default void onFellBehind(long position) {}
+
+        /** After falling behind, the subscriber has read all there is, or is within half of {@code behind_after}. */
+        default void onCaughtUp(long position) {}
+    }
+
+    /**
+     * @param feeds where to read, such as {@link Cluster#feedAddress}, in order of preference; if empty, anywhere in
+     *     the cluster. Relays have no archive, so if only relays are named, the nodes stand in for them whenever they
+     *     cannot serve.
+     * @param needsFirstFeed the others then supply only what is too old for the first, and only while it answers and is current
+     */
+    public record Options(Via via, List<Long> feeds, boolean needsFirstFeed) {
+        public static final Options DEFAULTS = new Options(Via.AUTO, List.of());
+
+        public Options(Via via, List<Long> feeds) {
+            this(via, feeds, false);
+        }
+    }
+
+    private final NanoClock clock;
+    private final NanoClock tick;
+    private final long createdNs;
+    private final long standstillNs;
+    private final From from;
+    private final Via via;
+    private final Supplier<Upstream> upstreams;
+    private final StartLocator locator;
+    private final LocalStream local;
+    private final Ring ring;
+    private final Chain chain;
+    private final StalenessTracker backlog;
+    private final Cursor cursor;
+    private final ContinuityCheck streamCheck = new ContinuityCheck();
+
+    private Upstream upstream;
+    private boolean located;
+    private volatile long streamId = StreamId.UNKNOWN;
+    /** Its history has changed, and no batch of the new one has been joined to what it had read. */
+    private boolean isUnjoined;
+
+    /** It has read a batch, so its place is fixed. */
+    private boolean hasBegun;
+
+    /** As {@link Upstream#pass}, of the upstreams that have been closed. */
+    private long pass;
+
+    private long trustedRelay;
+    private long reportDueNs = Long.MIN_VALUE;
+    private long passAskedForNs;
+    private long passDueNs = Long.MIN_VALUE;
+    private long polledNs;
+    private long pollTickNs;
+    private long returnedNs = NOT_RETURNING;
+    private boolean polling;
+    private long busyNs;
+
+    public Subscriber(Host host, Network network, Cluster cluster, Key key, From from, Options options) {
+        if (!key.grant().maySubscribe()) {
+            throw new KestrelException("This key may not subscribe; make one that may with `kestrel key add`.");
+        }
+        FeedChoice feeds = FeedChoice.of(cluster, options.feeds(), host.random());
+        this.clock = host.clock();
+        this.tick = host.ticks().get();
+        Geometry geometry = cluster.settings().geometry();
+        this.standstillNs = 4 * cluster.settings().backgroundTickNs();
+        this.from = from;
+        this.createdNs = clock.nanoTime();
+        this.polledNs = createdNs;
+        this.busyNs = createdNs;
+        this.via = options.via();
+        this.upstreams = () -> new Upstream(
+                host,
+                network,
+                cluster.settings(),
+                key.asClient(),
+                feeds.asked(),
+                feeds.wantsRelay(),
+                options.needsFirstFeed(),
+                via == Via.UDP ? null : new SharedReplayReader(host, geometry));
+        this.locator = new StartLocator(from, () -> new StatusClient(host, network, cluster, key));
+        this.local = new LocalStream(host, via == Via.UDP ? List.of() : feeds.mapped(), geometry, standstillNs);
+        this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
+        this.chain = new Chain(geometry);
+        this.backlog =
+                new StalenessTracker(host.bootClock(), tick, cluster.settings().behindAfterNs());
+        this.cursor = new Cursor(chain.batch(), from, backlog, clock);
+    }
+
+    /**
+     * Delivers a bounded number of messages, and returns 0 if there was nothing to do. If the handler throws, the next
+     * poll goes on with the message after.
+     *
+     * @throws KestrelException if the starting place is not in the stream, or the next position is no longer kept or was lost, or
+     *     if the cluster serves another stream than the one that this has read
+     */
+    public int poll(Handler handler) {
+        if (polling) {
+            throw new IllegalStateException("A handler may not poll its own subscriber; return from it first.");
+        }
+        polling = true;
+        try {
+            return cursor.isClosed() ? 0 : cycle(handler, clock.nanoTime());
+        } finally {
+            polling = false;
+            // The source may have changed, and the lag may be asked for before the next poll.
+            if (located && !cursor.isClosed() && !isAdrift()) {
+                backlog.readFrom(local.terms() != null ? local.terms().commitTimes() : upstream.commitTimes());
+            }
+        }
+    }
+
+    private int cycle(Handler handler, long nowNs) {
+        backlog.onPoll();
+        pollTickNs = tick.nanoTime();
+        if (upstream != null) {
+            upstream.requireSameStrides();
+            if (upstream.otherStream() != StreamId.UNKNOWN) {
+                turnToStream(upstream.otherStream());
+            }
+        }
+        int work;
+        if (!cursor.isInBatch() && followHistory(nowNs)) {
+            work = 1;
+        } else if (!located) {
+            work = locate(nowNs);
+        } else if (cursor.isInBatch()) {
+            cursor.deliver(handler);
+            work = 1;
+        } else if (isAdrift()) {
+            leaveMemory(nowNs);
+            work = 1;
+        } else {
+            work = local.terms() != null ? pollMemory(handler, nowNs) : pollUpstream(handler, nowNs);
+        }
+        busyNs = work > 0 ? nowNs : busyNs;
+        return isReturning(nowNs) ? Math.max(1, work) : work;
+    }
+
+    /**
+     * A caller that polls now and then, until there is nothing to do, would take one step of a handshake each time, and its
+     * cookie would never be fresh. So after a long gap there is something to do until it has what a source says is waiting.
+     */
+    private boolean isReturning(long nowNs) {
+        returnedNs = nowNs - polledNs > LONG_GAP_NS ? nowNs : returnedNs;
+        polledNs = nowNs;
+        if (returnedNs != NOT_RETURNING
+                && (upstream == null
+                        || cursor.isClosed()
+                        || nowNs - returnedNs > RETURN_NS
+                        || (located && upstream.endAskedNs() >= returnedNs && chain.position() >= upstream.commit()))) {
+            returnedNs = NOT_RETURNING;
+        }
+        return returnedNs != NOT_RETURNING;
+    }
+
+    /** Whether the starting place has been found, so that {@link #position} means something. */
+    public boolean isLocated() {
+        return located && (hasBegun || from.kind() != From.Kind.START);
+    }
+
+    /** Every message before this has been delivered. A new subscriber can resume here. */
+    public long position() {
+        return cursor.position();
+    }
+
+    /**
+     * How many bytes of the stream are known to be committed beyond {@link #position}. Over UDP that is as of the
+     * last poll, and may be too low just after a pause. For the thread that polls, which may ask from its handler.
+     */
+    public long lagBytes() {
+        return mayHaveMessageWaiting() ? backlog.bytes(cursor.offset()) : 0;
+    }
+
+    /**
+     * For how long the bytes at {@link #position} have been committed, or 0 if nothing is known to be waiting. The answer
+     * is never too high, except that what a new leader inherits counts from its append, and what has no known age counts as stale. It may be low by an eighth for each hop, and a node knows only
+     * of the last eight minutes. For the thread that polls, which may ask from its
+     * handler; it takes up to a microsecond.
+     */
+    public long lagNs() {
+        return mayHaveMessageWaiting() ? backlog.ageNs(cursor.offset()) : 0;
+    }
+
+    /** A marker follows the last commit, and a reader that has every message does not lag for want of that. */
+    private boolean mayHaveMessageWaiting() {
+        boolean isAtBatchStart = !cursor.isInBatch() && cursor.offset() == chain.position();
+        return located && !(isAtBatchStart && backlog.bytes(cursor.offset()) <= Marker.BATCH_BYTES);
+    }
+
+    /** Whether it has been level, and has not fallen behind since. */
+    boolean isLive() {
+        return cursor.isLive();
+    }
+
+    /** What {@link #backlog} calls that position. */
+    long offsetOf(long position) {
+        return cursor.history().offsetOf(position);
+    }
+
+    /** Before the first poll: as {@link Kestrel#trustOwnRelay}. */
+    void trustRelay(long address) {
+        trustedRelay = address;
+    }
+
+    StalenessTracker backlog() {
+        return backlog;
+    }
+
+    /** Once it has read a batch: the {@link Message#number} of the last message before {@link #position}. */
+    long lastNumber() {
+        return cursor.lastNumber();
+    }
+
+    /** The position at which the latest history that it knows of starts; 0 unless a loss has been accepted. */
+    long historyStart() {
+        return cursor.history().id();
+    }
+
+    /** How the stream is being read at present. */
+    public Via via() {
+        return located && local.terms() != null ? Via.SHM : Via.UDP;
+    }
+
+    /** What a source has claimed to be wrong with this subscriber, if any has: a hint for an error message. */
+    public Optional<Rejection> rejection() {
+        return upstream == null ? Optional.empty() : upstream.rejection();
+    }
+
+    /** A sentence for an error message, if no source serves this subscriber and one speaks another wire version. */
+    public Optional<String> versionMismatch() {
+        return Optional.ofNullable(upstream)
+                .filter(_ -> !hasSource())
+                .flatMap(Upstream::versionMismatch)
+                .map(why -> "Cannot read the stream: " + why + ".");
+    }
+
+    /** A sentence for an error message, if it has not started only because it insists on shared memory. */
+    public Optional<String> whyNoSharedMemory() {
+        return located || via != Via.SHM || from.kind() != From.Kind.LIVE
+                ? Optional.empty()
+                : Optional.of(
+                        "This subscriber insists on shared memory, and no node or relay on this host shares a current"
+                                + " stream with this user; check `kestrel status` and the shared_memory folder, or allow UDP.");
+    }
+
+    /** Whether a node or relay is serving it, however quiet the stream. If none is, {@link #rejection} may say why. */
+    public boolean hasSource() {
+        return local.terms() != null || (upstream != null && upstream.isServed());
+    }
+
+    /** How long the owner may sleep in {@link Network#await}. Nothing wakes a reader of shared memory, so it naps. */
+    public long patienceNs() {
+        long nowNs = clock.nanoTime();
+        if (local.terms() != null) {
+            return Math.clamp((nowNs - busyNs) / 8, MIN_NAP_NS, MAX_NAP_NS);
+        }
+        long dueNs = upstream == null ? Long.MAX_VALUE : upstream.dueNs();
+        return dueNs <= nowNs ? 0 : Math.min(dueNs, nowNs + MAX_SLEEP_NS) - nowNs;
+    }
+
+    @Override
+    public void close() {
+        if (!cursor.isClosed()) {
+            cursor.close();
+            backlog.leaveSource(cursor.offset());
+            locator.close();
+            local.close();
+            if (upstream != null) {
+                upstream.close();
+            }
+        }
+    }
+
+    /** The {@link StreamId} that this subscriber's positions belong to, once it is located. Save it with them. */
+    public long streamId() {
+        return streamId;
+    }
+
+    /**
+     * Reads only the stream with that ID, and fails if the cluster serves another. Call it before the first poll, with the ID that
+     * was saved with the starting position. Otherwise the subscriber keeps to the first stream that it finds.
+     */
+    public void keepToStream(long id) {
+        streamId = id == StreamId.UNKNOWN ? streamId : id;
+        local.keepToStream(streamId);
+        if (upstream != null) {
+            upstream.keepToStream(streamId);
+        }
+    }
+
+    /** A subscriber that has no position yet may have learned the earlier stream's history from a relay, and forgets that. */
+    private void turnToStream(long id) {
+        if (located || streamId != StreamId.UNKNOWN) {
+            throw ContinuityCheck.otherStream(streamId, id);
+        }
+        cursor.forgetHistory();
+        locator.enter(cursor.history());
+        local.keepTo(cursor.history().id());
+        upstream.keepToStream(id);
+        upstream.keepTo(cursor.history().id());
+    }
+
+    /** Returns whether a source has turned out to be of another history, so that reading had to begin again. */
+    private boolean followHistory(long nowNs) {
+        if (located && local.terms() != null && !local.isOfOwnHistory()) {
+            enter(local.laterHistory(nowNs));
+            leaveMemory(nowNs);
+            return true;
+        }
+        boolean isLater = upstream != null && enter(upstream.latestHistory());
+        if (isLater && located && local.terms() == null) {
+            upstream.follow(ring, chain.position(), nowNs);
+        }
+        return isLater;
+    }
+
+    /** Returns false, and does nothing, unless that history is a later one. It may be null. */
+    private boolean enter(History later) {
+        if (later == null || later.id() <= cursor.history().id()) {
+            return false;
+        }
+        if (!cursor.enter(later)) {
+            throw StartLocator.lost("This subscriber's position " + position(), From.position(position()), later);
+        }
+        isUnjoined = located;
+        backlog.onNewHistory();
+        locator.enter(later);
+        local.keepTo(later.id());
+        if (upstream != null) {
+            upstream.keepTo(later.id());
+        }
+        return true;
+    }
+
+    private int locate(long nowNs) {
+        if (from.kind() == From.Kind.LIVE && (local.terms() != null || local.tryAttach(-1, false, nowNs))) {
+            return locateInMemory(nowNs);
+        }
+        if (from.kind() == From.Kind.LIVE && via == Via.SHM) {
+            return 0;
+        }
+        Place place = locator.poll(upstream(), nowNs);
+        if (place == null) {
+            return 0;
+        }
+        keepToStream(upstream.activeStream());
+        start(place);
+        upstream.follow(ring, place.batch(), nowNs);
+        return 1;
+    }
+
+    /** Waits for a confirmation that is later than this subscriber, as a feed does for one that asks it. */
+    private int locateInMemory(long nowNs) {
+        enter(local.laterHistory(nowNs));
+        TermBuffers terms = local.terms();
+        long confirmedNs = terms.confirmedNs();
+        long end = terms.confirmedEnd();
+        boolean isByAnotherClock = confirmedNs > clock.nanoTime();
+        boolean isOverdue = confirmedNs <= createdNs && nowNs - createdNs > CONFIRMATION_PATIENCE_NS;
+        if (isByAnotherClock || isOverdue || !terms.isCurrent(nowNs) || !local.isOfOwnHistory()) {
+            local.closeForAWhile(nowNs);
+            return 1;
+        }
+        if (confirmedNs <= createdNs) {
+            return 0;
+        }
+        keepToStream(terms.streamId());
+        start(Place.at(end));
+        stopUpstream();
+        return 1;
+    }
+
+    private void start(Place place) {
+        locator.close();
+        located = true;
+        cursor.startAt(place.position());
+        chain.startAt(place.batch());
+    }
+
+    private int pollMemory(Handler handler, long nowNs) {
+        if (cursor.isBehind()) {
+            reportPosition(nowNs);
+        } else if (upstream != null && upstream.reportsPosition()) {
+            stopUpstream();
+        } else if (pass == 0 && nowNs >= passDueNs) {
+            askForPass(nowNs);
+        }
+        TermBuffers terms = local.terms();
+        long start = chain.position();
+        long commit = terms.commit();
+        long endAskedNs = cursor.isLive() || terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE;
+        boolean standsStill = commit <= start && nowNs - busyNs >= standstillNs;
+        if (!terms.hasLapped(start) && local.untendedNs(nowNs) > (standsStill ? 0 : TRAILING_NS)) {
+            // Its writer is dead, cut off or trailing, and another source may be current.
+            leaveMemory(nowNs);
+            return 0;
+        }
+        if (commit <= start) {
+            if (terms.hasLapped(start)) {
+                // A relay that starts again further on has nothing to publish until the stream moves.
+                leaveMemory(nowNs);
+                cursor.fallBehind(handler);
+            } else {
+                long confirmedNs = terms.confirmedNs();
+                if (terms.confirmedEnd() < start && streamCheck.endsBefore(start, confirmedNs, nowNs)) {
+                    throw ContinuityCheck.failure(position());
+                }
+                cursor.noteProgress(handler, commit, endAskedNs);
+            }
+            return 0;
+        }
+        while (chain.position() < commit && mayGoOnFrom(start)) {
+            if (!copyAndDeliver(handler, commit)) {
+                boolean lapped = terms.hasLapped(chain.position());
+                if (!lapped) {
+                    local.distrust(chain.position());
+                }
+                leaveMemory(nowNs);
+                if (lapped) {
+                    cursor.fallBehind(handler);
+                }
+                return 1;
+            }
+        }
+        cursor.noteProgress(handler, commit, endAskedNs);
+        return 1;
+    }
+
+    private boolean mayGoOnFrom(long pollStart) {
+        return !cursor.isClosed()
+                && chain.position() - pollStart < POLL_BYTES
+                && tick.nanoTime() - pollTickNs < POLL_NS;
+    }
+
+    /** A node cannot see who reads its shared memory, so a reader that is behind there says so over UDP, for the operator's gauge. */
+    private void reportPosition(long nowNs) {
+        if (nowNs < reportDueNs) {
+            return;
+        }
+        try {
+            upstream().setReadPosition(chain.position());
+        } catch (KestrelException noSocket) {
+            reportDueNs = nowNs + PASS_REST_NS;
+            return;
+        }
+        upstream.poll(0, nowNs);
+    }
+
+    /** A reader that has only ever used shared memory would be new to every node, should its own die with the majority. */
+    private void askForPass(long nowNs) {
+        if (upstream == null) {
+            try {
+                upstream().seek(From.LIVE, nowNs);
+            } catch (KestrelException noSocket) {
+                passDueNs = nowNs + PASS_REST_NS;
+                return;
+            }
+        }
+        upstream.poll(0, nowNs);
+        passAskedForNs += Math.min(nowNs - polledNs, PASS_STEP_NS);
+        if (upstream.pass() != 0 || passAskedForNs >= PASS_TRY_NS) {
+            stopUpstream();
+            passAskedForNs = 0;
+            passDueNs = nowNs + PASS_REST_NS;
+        }
+    }
+
+    /** Returns false if the next batch could not be copied whole and sound. */
+    private boolean copyAndDeliver(Handler handler, long commit) {
+        long start = chain.position();
+        long soundEnd = local.copyNext(chain, commit);
+        if (soundEnd < 0) {
+            return false;
+        }
+        isUnjoined = false;
+        hasBegun = true;
+        cursor.beginBatch(handler);
+        UnsafeBuffer copy = local.copy;
+        while (!cursor.isClosed() && chain.position() < soundEnd) {
+            chain.passVerified(copy, (int) (chain.position() - start));
+            cursor.beginBatch(handler);
+        }
+        return true;
+    }
+
+    /** Whether it has left shared memory and could not open a socket. */
+    private boolean isAdrift() {
+        return local.terms() == null && upstream == null;
+    }
+
+    private void leaveMemory(long nowNs) {
+        backlog.leaveSource(cursor.offset());
+        local.close();
+        if (!local.tryAttach(chain.position(), false, nowNs)) {
+            upstream().follow(ring, chain.position(), nowNs);
+        }
+    }
+
+    private int pollUpstream(Handler handler, long nowNs) {
+        boolean isDesperate = nowNs - busyNs >= standstillNs && !upstream.isServed();
+        if (via != Via.UDP && local.tryAttach(chain.position(), isDesperate, nowNs)) {
+            stopUpstream();
+            return 1;
+        }
+        long start = chain.position();
+        upstream.setReadPosition(start);
+        int work = upstream.poll(start + ring.capacity(), nowNs);
+        while (chain.position() < upstream.received() && mayGoOnFrom(start)) {
+            long at = chain.position();
+            if (cursor.isLive() && upstream.cameFromArchive(at)) {
+                cursor.fallBehind(handler);
+                return 1;
+            }
+            Chain.Link link = chain.extend(ring.buffer(), ring.offset(at), upstream.received() - at);
+            if (link == Chain.Link.BROKEN && isUnjoined) {
+                // It has read from a cluster that ran on old copies, before that found itself behind its cold tier.
+                throw StartLocator.lost(
+                        "This subscriber's position " + position(), From.position(position()), cursor.history());
+            } else if (link != Chain.Link.JOINED && upstream.isBroken(link, at)) {
+                upstream.distrust(at, nowNs);
+                if (streamCheck.neverJoins(at, nowNs)) {
+                    throw ContinuityCheck.failure(position());
+                }
+            }
+            if (link != Chain.Link.JOINED) {
+                break;
+            }
+            isUnjoined = false;
+            hasBegun = true;
+            cursor.beginBatch(handler);
+            work++;
+        }
+        if (!cursor.isClosed() && upstream.isCurrent() && !upstream.cameFromArchive(chain.position() - 1)) {
+            cursor.noteProgress(handler, upstream.commit(), upstream.endAskedNs());
+        }
+        if (!cursor.isClosed() && work == 0 && cursor.isLive() && upstream.isOutOfReach()) {
+            cursor.fallBehind(handler);
+            return 1;
+        }
+        if (!isLocated() && upstream.goneBefore() >= 0) {
+            // The start of the stream has moved on since it was found.
+            located = false;
+            locator.enter(cursor.history());
+            return 1;
+        }
+        if (!cursor.isClosed() && work == 0 && upstream.expiredBefore() >= 0) {
+            throw StartLocator.expired(cursor.history().positionOf(upstream.expiredBefore()));
+        }
+        if (!cursor.isClosed() && work == 0 && upstream.isMissing()) {
+            throw StartLocator.missing("The stream after position " + position());
+        }
+        if (!cursor.isClosed() && work == 0 && isServedAnotherStream(nowNs)) {
+            throw ContinuityCheck.failure(position());
+        }
+        return work;
+    }
+
+    private boolean isServedAnotherStream(long nowNs) {
+        long at = chain.position();
+        boolean hearsStrangers = cursor.history().id() != 0 && !upstream.isCurrent() && upstream.hearsOfOtherHistory();
+        return streamCheck.hearsOnlyStrangers(at, hearsStrangers, nowNs)
+                || (upstream.commit() < at
+                        && upstream.isCurrent()
+                        && streamCheck.endsBefore(at, upstream.confirmedNs(), nowNs));
+    }
+
+    private Upstream upstream() {
+        if (upstream == null) {
+            try {
+                upstream = upstreams.get();
+            } catch (UncheckedIOException e) {
+                throw new KestrelException(
+                        "This subscriber has no socket (" + e.getCause().getMessage()
+                                + "); mend that, and it goes on when it is next polled.",
+                        e);
+            }
+            upstream.keepTo(cursor.history().id());
+            upstream.keepToStream(streamId);
+            upstream.showPass(pass);
+            upstream.trustRelay(trustedRelay);
+        }
+        return upstream;
+    }
+
+    /** Closed rather than stopped: a socket that nobody reads would keep its thread awake. */
+    private void stopUpstream() {
+        if (upstream != null) {
+            pass = upstream.pass();
+            upstream.close();
+            upstream = null;
+        }
+    }
+}

@@ -1,0 +1,270 @@
+package io.kestrel.client.feed;
+
+import io.kestrel.transport.CausalClock;
+import io.kestrel.transport.Feeds;
+import io.kestrel.transport.Handshake;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.RemoteClock;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.OfferDecoder;
+import java.util.concurrent.TimeUnit;
+
+/** What an {@link Upstream} knows of one node's or relay's feed. */
+final class FeedSource {
+    /** From worst to best. */
+    enum Fitness {
+        SILENT,
+        /** It no longer has what is needed, or cannot read it. */
+        LACKING,
+        /** It has lost touch with the leader, and has nothing more to give. */
+        STALE,
+        /** It has more, but has lately supplied none of it. */
+        STALLED,
+        /** It has lost touch with the leader, but has more; or it is too slow for a catch-up. */
+        USEFUL,
+        LEADER,
+        /** It has lately left this reader behind. */
+        CROWDED_FOLLOWER,
+        FOLLOWER,
+        /** Better than a node, whose link the publishers depend on, and which the whole tree would not fit on. */
+        TRAILING_RELAY,
+        RELAY
+    }
+
+    private static final long SHUN_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private static final long MAX_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long FIRST_AVOIDED_NS = TimeUnit.SECONDS.toNanos(8);
+    private static final long MAX_AVOIDED_NS = TimeUnit.MINUTES.toNanos(2);
+
+    final long address;
+    final Handshake handshake;
+    final RelayTicket ticket;
+    final RemoteClock clock = new RemoteClock();
+    final int[] relays = new int[Feeds.MAX_HOPS];
+
+    Session session;
+    long heardNs;
+    long serial;
+    long oldest;
+    long commit;
+
+    /** Only what is before this may be called expired; negative if the source cannot tell. */
+    long expiredEnd = -1;
+
+    /** As its session was told. */
+    int segmentBytes;
+
+    /** When the question was sent that its last offer answered. */
+    long offerAskedNs = Long.MIN_VALUE;
+
+    int flags;
+
+    /** When its last offer was sent, by this host's clock. */
+    long offeredNs;
+
+    /** What was left of its lease then. */
+    long currentForNs;
+
+    /** All that the cluster had committed before this time, by this host's clock, is before {@link #commit}. */
+    long confirmedNs = Long.MIN_VALUE;
+
+    /** The reader is a relay, and this source takes the stream from it. */
+    boolean isDownstream;
+    /** Its last offer was of another history than the reader's. */
+    long streamId;
+    /** Or of another stream. */
+    boolean isOfOtherHistory;
+    /** The position that it last failed to read. */
+    long stuckAt = -1;
+    /** Until then, that is taken to be because its cold tier has lost it. */
+    long missingUntilNs = Long.MIN_VALUE;
+
+    long crowdedUntilNs = Long.MIN_VALUE;
+
+    /** What it supplied in a second, when that was too little to gain on the stream; negative unless it has been found so. */
+    long slowBytesPerSecond = -1;
+
+    long foundSlowNs;
+
+    /** It could not answer the present search, and is not asked again until the others have failed too. */
+    boolean hasDeclined;
+
+    /** Its last answer to the present search was that the place is missing. */
+    boolean missesPlace;
+
+    private final CausalClock exchanges = new CausalClock();
+
+    /** Since when an answer has been owed; {@link Long#MAX_VALUE} if none is. */
+    private long askedSinceNs = Long.MAX_VALUE;
+
+    /** The least that its last offer can have taken, which leaves out any wait for this reader. */
+    private long roundTripNs;
+
+    private long stalledUntilNs = Long.MIN_VALUE;
+    private long avoidedNs = FIRST_AVOIDED_NS;
+    private long askedNs;
+    private long shunnedUntilNs = Long.MIN_VALUE;
+
+    FeedSource(long address, long sessionId, Key key, Wire wire, Socket socket) {
+        this.address = address;
+        this.handshake = new Handshake(sessionId, key, key.read(), address, wire, socket);
+        this.ticket = new RelayTicket(key, handshake, address, wire, socket);
+    }
+
+    /** Ends the session with a relay for which no node has vouched lately. */
+    void checkTicket(long nowNs) {
+        if (ticket.expire(nowNs)) {
+            session = null;
+        }
+    }
+
+    /** Shakes hands if need be. Returns true if it can be asked and has not been for that long; the caller then must. */
+    boolean beginAsking(long gapNs, long nowNs) {
+        checkTicket(nowNs);
+        ticket.renewIfDue(nowNs);
+        boolean isForgotten = nowNs - askedNs > Feeds.SESSION_TIMEOUT_NS;
+        if (session == null || isForgotten || isSilentFor(2 * SourceSelector.SILENCE_NS, nowNs)) {
+            handshake.start(nowNs);
+            handshake.poll(false, nowNs);
+        }
+        if (session == null || nowNs - askedNs < gapNs) {
+            return false;
+        }
+        askedNs = nowNs;
+        askedSinceNs = Math.min(askedSinceNs, nowNs);
+        return true;
+    }
+
+    void askSoon(long nowNs) {
+        askedNs = nowNs - SourceSelector.GAP_NS;
+    }
+
+    void onSession(Session opened, int itsSegmentBytes, long nowNs) {
+        session = opened;
+        segmentBytes = itsSegmentBytes;
+        serial = 0;
+        exchanges.forget();
+        onAnswer();
+        askSoon(nowNs);
+    }
+
+    /** It owes no answer any more. */
+    void onAnswer() {
+        askedSinceNs = Long.MAX_VALUE;
+    }
+
+    void onStuck(long position, long nowNs) {
+        shun(nowNs);
+        stuckAt = position;
+        missingUntilNs = has(Feeds.MISSING) ? nowNs + Feeds.MISSING_LASTS_NS : Long.MIN_VALUE;
+    }
+
+    /** Each return to a source that is still stalled costs the reader its patience, so it backs off exponentially. */
+    void onStalled(long nowNs) {
+        stalledUntilNs = nowNs + avoidedNs;
+        avoidedNs = Math.min(MAX_AVOIDED_NS, 2 * avoidedNs);
+    }
+
+    void onProgress() {
+        stalledUntilNs = Long.MIN_VALUE;
+    }
+
+    void shun(long nowNs) {
+        shunnedUntilNs = nowNs + SHUN_NS;
+    }
+
+    boolean isShunned(long nowNs) {
+        return nowNs < shunnedUntilNs;
+    }
+
+    void onOffer(OfferDecoder offer, long socketEmptyNs, long nowNs, long bootNs) {
+        serial = offer.serial();
+        heardNs = nowNs;
+        askedSinceNs = Long.MAX_VALUE;
+        handshake.abandon();
+        oldest = offer.oldest();
+        commit = offer.commit();
+        expiredEnd = (long) offer.expiredSegments() * segmentBytes;
+        flags = offer.flags();
+        offerAskedNs = offer.echoNs();
+        roundTripNs = Math.clamp(socketEmptyNs - offerAskedNs, 0, MAX_ROUND_TRIP_NS);
+        // The two boot clocks keep their offset when either host sleeps.
+        long sleptNs = bootNs - nowNs;
+        clock.onAnswer(offer.echoNs() + sleptNs, offer.bootTimeNs(), bootNs);
+        offeredNs = clock.toLocalNs(offer.bootTimeNs()) - sleptNs;
+        currentForNs = TimeUnit.MILLISECONDS.toNanos(offer.currentForMs());
+        exchanges.onAnswer(offer.echoNs(), offer.timeNs());
+        confirmedNs = offer.confirmedAgoMs() < 0
+                ? Long.MIN_VALUE
+                : exchanges.localNsBefore(offer.timeNs() - TimeUnit.MILLISECONDS.toNanos(offer.confirmedAgoMs()));
+    }
+
+    /** Tells it to forget this reader. */
+    void leave(Wire wire, Socket socket) {
+        if (session != null) {
+            session.sayBye(wire, socket);
+            session = null;
+        }
+        askedSinceNs = Long.MAX_VALUE;
+    }
+
+    /** A distant source is given time to answer, whatever the duration. */
+    private boolean isSilentFor(long durationNs, long nowNs) {
+        return askedSinceNs != Long.MAX_VALUE && nowNs - askedSinceNs >= Math.max(durationNs, 2 * roundTripNs);
+    }
+
+    /** Until an offer has come in this session, the times in its datagrams cannot be understood. */
+    boolean hasOffered() {
+        return serial != 0;
+    }
+
+    /** Whether it has begun to answer, and has yet to say what it has. */
+    boolean isGreeting() {
+        return handshake.isChallenged() || (session != null && !hasOffered());
+    }
+
+    boolean comesThrough(int relay) {
+        for (int hop = 0; hop < relays.length; hop++) {
+            if (relays[hop] == relay) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean holds(long position) {
+        return oldest <= position && position < commit;
+    }
+
+    boolean has(int flag) {
+        return (flags & flag) != 0;
+    }
+
+    /** {@code needed} is negative if it is not known yet. */
+    Fitness fitness(long needed, boolean isActive, long silenceNs, long nowNs) {
+        if (session == null || !hasOffered() || isOfOtherHistory || isDownstream || isSilentFor(silenceNs, nowNs)) {
+            return Fitness.SILENT;
+        }
+        if ((needed >= 0 && needed < oldest) || hasDeclined || isShunned(nowNs)) {
+            return Fitness.LACKING;
+        }
+        if (nowNs < stalledUntilNs && commit > needed) {
+            return Fitness.STALLED;
+        }
+        if (!has(Feeds.CURRENT)) {
+            if (has(Feeds.RELAY) && has(Feeds.MOVING) && needed >= 0 && (isActive || commit > needed)) {
+                return Fitness.TRAILING_RELAY;
+            }
+            return commit > Math.max(needed, 0) ? Fitness.USEFUL : Fitness.STALE;
+        }
+        if (slowBytesPerSecond >= 0) {
+            return Fitness.USEFUL;
+        }
+        Fitness asFollower = nowNs < crowdedUntilNs ? Fitness.CROWDED_FOLLOWER : Fitness.FOLLOWER;
+        return has(Feeds.RELAY) ? Fitness.RELAY : has(Feeds.LEADING) ? Fitness.LEADER : asFollower;
+    }
+}

@@ -1,0 +1,185 @@
+package io.kestrel.client.feed;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.log.Chain;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
+import io.kestrel.log.Memory;
+import io.kestrel.log.StreamId;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Host;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The term buffers of whichever node or relay on this host is current or has what comes next, mapped read-only. */
+public final class LocalStream implements AutoCloseable {
+    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** The writer may have a longer election timeout in its cluster file than the reader. */
+    private static final long LEASE_SLACK_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Small enough to stay in the nearest cache while it is verified and handled. */
+    private static final int COPY_BYTES = 16 << 10;
+
+    /** What {@link #copyNext} last took. An array, because the JDK checksums one in place. */
+    public final UnsafeBuffer copy = new UnsafeBuffer(new byte[COPY_BYTES]);
+
+    private final Host host;
+    private final Geometry geometry;
+    private final List<Long> feeds;
+    private final int marginBytes;
+    private final long longestLeaseNs;
+
+    private Memory.Region region;
+    private TermBuffers terms;
+    /** The ID of the reader's history. */
+    private long history;
+
+    private long streamId = StreamId.UNKNOWN;
+
+    private long retryDueNs = Long.MIN_VALUE;
+    private long damagedAt = -1;
+    private long tendedNs;
+
+    public LocalStream(Host host, List<Long> feeds, Geometry geometry, long leaseNs) {
+        this.host = host;
+        this.longestLeaseNs = leaseNs + LEASE_SLACK_NS;
+        this.geometry = geometry;
+        this.feeds = List.copyOf(feeds);
+        this.marginBytes = 2 * geometry.segmentBytes();
+    }
+
+    /** Null if there is no such region, or it cannot be mapped just now, as for want of descriptors. A reader can do without it. */
+    static Memory.Region tryOpen(Memory memory, String name) {
+        try {
+            return memory.open(name, false);
+        } catch (UncheckedIOException e) {
+            return null;
+        }
+    }
+
+    /** Null unless attached. */
+    public TermBuffers terms() {
+        return terms;
+    }
+
+    /** Buffers of an earlier history are not attached to, and nothing is copied from those of any other. */
+    public void keepTo(long historyId) {
+        history = historyId;
+    }
+
+    /** Buffers of another stream are not attached to, and nothing is copied from them. */
+    public void keepToStream(long id) {
+        streamId = id;
+    }
+
+    /** That of the buffers, if it is later than the reader's and has a leader; otherwise null. */
+    public History laterHistory(long nowNs) {
+        History theirs = terms.history();
+        return theirs != null && theirs.id() > history && isOfOwnStream() && terms.isCurrent(nowNs) ? theirs : null;
+    }
+
+    public boolean isOfOwnHistory() {
+        return terms.historyId() == history && isOfOwnStream();
+    }
+
+    private boolean isOfOwnStream() {
+        return !StreamId.differ(terms.streamId(), streamId);
+    }
+
+    /**
+     * Looks, now and then, for buffers that hold the position (any, if negative) and are not about to lose it. Unless the reader
+     * is desperate, they must be {@linkplain #isTended tended}.
+     */
+    public boolean tryAttach(long position, boolean isDesperate, long nowNs) {
+        if (nowNs < retryDueNs) {
+            return false;
+        }
+        retryDueNs = nowNs + RETRY_NS;
+        for (long feed : feeds) {
+            region = tryOpen(host.memory(), Cluster.streamName(host.current(feed)));
+            terms = region == null ? null : TermBuffers.attach(region.buffer());
+            boolean serves =
+                    terms != null && (position < 0 ? terms.isCurrent(nowNs) : canServe(position, isDesperate, nowNs));
+            // A lease from another clock, as in a time namespace, would outlast its writer.
+            if (serves && !isTended(nowNs + longestLeaseNs) && (isOfOwnHistory() || laterHistory(nowNs) != null)) {
+                retryDueNs = Long.MIN_VALUE;
+                tendedNs = nowNs;
+                return true;
+            }
+            close();
+        }
+        return false;
+    }
+
+    /**
+     * Copies from the chain's position, and moves the chain past the first batch. Returns the end of the sound batches
+     * in {@link #copy}, or -1 if the first could not be copied whole and sound.
+     */
+    public long copyNext(Chain chain, long commit) {
+        long start = chain.position();
+        long available = Math.min(commit, geometry.strideEnd(start)) - start;
+        int copied = 0;
+        Chain.Link link = Chain.Link.INCOMPLETE;
+        while (link == Chain.Link.INCOMPLETE && copied < available) {
+            int bytes = (int) Math.min(available - copied, Math.max(COPY_BYTES, copied));
+            if (copied + bytes > copy.capacity()) {
+                copy.wrap(Arrays.copyOf(copy.byteArray(), 2 * copied));
+            }
+            boolean intact = terms.copy(start + copied, copy, copied, bytes);
+            copied += bytes;
+            link = intact && isOfOwnHistory() ? chain.extendWithCopy(copy, 0, copied) : Chain.Link.BROKEN;
+        }
+        if (link != Chain.Link.JOINED) {
+            return -1;
+        }
+        int first = chain.batch().length();
+        return chain.position() + chain.verifyCopies(copy, first, copied - first);
+    }
+
+    /** What it holds there does not verify, so the reader must get past that elsewhere, however long it takes. */
+    public void distrust(long position) {
+        damagedAt = position;
+    }
+
+    /**
+     * Whether its writer is doing all that a reader could do for itself. If each reader on the host of a relay that
+     * trails fetched a copy of its own, they would fill the very link that it is waiting on.
+     */
+    boolean isTended(long nowNs) {
+        return terms.isCurrent(nowNs) || terms.isServed(nowNs);
+    }
+
+    /** For how long it has not been seen to be {@linkplain #isTended tended}. */
+    public long untendedNs(long nowNs) {
+        tendedNs = isTended(nowNs) ? nowNs : tendedNs;
+        return nowNs - tendedNs;
+    }
+
+    /** Leaves the reader time to ask over UDP before it looks here again. */
+    public void closeForAWhile(long nowNs) {
+        close();
+        retryDueNs = nowNs + RETRY_NS;
+    }
+
+    @Override
+    public void close() {
+        if (region != null) {
+            region.close();
+        }
+        region = null;
+        terms = null;
+    }
+
+    private boolean canServe(long position, boolean isDesperate, long nowNs) {
+        long aheadBytes = terms.commit() - position;
+        boolean soonHasIt = terms.isServed(nowNs) && -aheadBytes <= marginBytes;
+        return ((aheadBytes > 0 && isDesperate) || terms.isCurrent(nowNs) || soonHasIt)
+                && position >= terms.floor()
+                && position > damagedAt
+                && aheadBytes <= terms.ring().capacity() - marginBytes;
+    }
+}

@@ -1,0 +1,107 @@
+package io.kestrel.client.feed;
+
+import io.kestrel.transport.ReceiveWindow;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.DemandEncoder;
+import java.util.concurrent.TimeUnit;
+
+/** What an {@link Upstream} tells its sources of its progress, its room and its gaps, and when. */
+final class StatusSender {
+    private static final long MIN_STATUS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final int STATUS_BYTES = 64 << 10;
+    private static final long AWAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Wire wire;
+    private final Socket socket;
+    private final ReceiveWindow receiveWindow;
+    private final SharedReplayReader replayReader;
+    private final DemandEncoder demand = new DemandEncoder();
+
+    /** The ID of the history that is asked for. */
+    long history;
+
+    /** How far the reader has handled the stream, or negative if its source is not to be told. */
+    long readPosition = -1;
+
+    private long toldReceived;
+    private long toldLimit;
+    private long toldNs;
+    private long lookedNs;
+    private boolean wasAway;
+    private boolean isDrained;
+
+    /** {@code replayReader} may be null. */
+    StatusSender(Wire wire, Socket socket, ReceiveWindow receiveWindow, SharedReplayReader replayReader) {
+        this.wire = wire;
+        this.socket = socket;
+        this.receiveWindow = receiveWindow;
+        this.replayReader = replayReader;
+    }
+
+    void onNewFlow() {
+        toldLimit = -1;
+    }
+
+    /**
+     * The reader has looked at its socket. A node must not take the time that it spent on other work for a queue on the link.
+     *
+     * @param awakeNs a clock that stands still while the reader sleeps, as a datagram would wake it
+     */
+    void onLook(boolean wasEmpty, long awakeNs) {
+        wasAway |= awakeNs - lookedNs > AWAY_NS;
+        wasAway &= !wasEmpty || receiveWindow.received() != toldReceived;
+        lookedNs = awakeNs;
+        isDrained = wasEmpty;
+    }
+
+    /** Tells the active source of progress and gaps when it is time, and returns when that is next. */
+    long report(FeedSource active, int flow, long limit, long spreadNs, long nowNs) {
+        long news = Math.max(receiveWindow.received() - toldReceived, limit - toldLimit);
+        // A node times the answers of those that trail, and would take a late one for a queue on its link.
+        boolean trails = active.commit - receiveWindow.received() >= STATUS_BYTES;
+        long statusDueNs = news > 0 ? toldNs + MIN_STATUS_GAP_NS + (trails ? 0 : 2 * spreadNs) : NEVER;
+        if (news >= STATUS_BYTES || toldLimit < 0 || nowNs >= Math.min(statusDueNs, receiveWindow.nakDueNs())) {
+            send(active, flow, limit, false, nowNs);
+            statusDueNs = NEVER;
+        }
+        return Math.min(statusDueNs, receiveWindow.nakDueNs());
+    }
+
+    /** Asks for the stream up to that limit. */
+    void send(FeedSource active, int flow, long limit, boolean wantsOffer, long nowNs) {
+        begin(active, flow, wantsOffer, nowNs)
+                .received(receiveWindow.received())
+                .reportsPosition(Wire.flag(readPosition >= 0))
+                .window((int) Math.max(0, limit - receiveWindow.received()))
+                .borrows(Wire.flag(replayReader != null && replayReader.borrowsFrom(active, nowNs)));
+        receiveWindow.writeGaps(wire, nowNs);
+        toldReceived = receiveWindow.received();
+        toldLimit = limit;
+        toldNs = nowNs;
+        wasAway &= !isDrained;
+        active.session.send(wire, socket);
+    }
+
+    /** Asks only what the source has to offer. */
+    void sendWithoutFlow(FeedSource source, boolean isActive, int flow, long nowNs) {
+        begin(source, flow, true, nowNs)
+                .reportsPosition(Wire.flag(isActive && readPosition >= 0))
+                .received(-1)
+                .window(0)
+                .borrows(Wire.flag(false));
+        source.session.send(wire, socket);
+    }
+
+    private DemandEncoder begin(FeedSource source, int flow, boolean wantsOffer, long nowNs) {
+        return wire.begin(demand)
+                .session(source.session.id())
+                .flow(flow)
+                .history(history)
+                .readPosition(readPosition)
+                .wantsOffer(Wire.flag(wantsOffer))
+                .wasAway(Wire.flag(wasAway))
+                .timeNs(nowNs);
+    }
+}

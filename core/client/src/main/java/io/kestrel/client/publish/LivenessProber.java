@@ -1,0 +1,40 @@
+package io.kestrel.client.publish;
+
+import java.util.concurrent.TimeUnit;
+
+/** When a {@link io.kestrel.client.Connection} has waited longer than usual for an answer, and whom it then asks for a sign of life. */
+public final class LivenessProber {
+    private static final long MIN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MAX_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private long waitingSinceNs;
+    private long usualWaitNs;
+
+    public void waitFrom(long nowNs) {
+        waitingSinceNs = nowNs;
+    }
+
+    public void onAnswer(long nowNs) {
+        usualWaitNs += (Math.min(nowNs - waitingSinceNs, MAX_GAP_NS) - usualWaitNs) / 8;
+        waitingSinceNs = nowNs;
+    }
+
+    /** First the leader, for a lost datagram; soon all the nodes, for a new leader whose call was lost. Returns when to call again. */
+    public long probeIfOverdue(Outbox outbox, NodeSession[] lines, NodeSession leader, long nowNs) {
+        if (outbox.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long waitedNs = nowNs - waitingSinceNs;
+        long firstGapNs = MIN_GAP_NS + 2 * usualWaitNs;
+        if (waitedNs < firstGapNs && waitedNs >= 0 && outbox.awaitsAnswer()) {
+            return waitingSinceNs + firstGapNs;
+        }
+        long gapNs = Math.max(firstGapNs, Math.min(waitedNs / 4, MAX_GAP_NS));
+        for (NodeSession line : lines) {
+            if (line == leader || leader == null || waitedNs >= 8 * firstGapNs) {
+                line.probe(gapNs, nowNs);
+            }
+        }
+        return nowNs + gapNs;
+    }
+}

@@ -1,0 +1,250 @@
+package io.kestrel.client.publish;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Via;
+import io.kestrel.log.Memory;
+import io.kestrel.log.Ring;
+import io.kestrel.transport.Answer;
+import io.kestrel.transport.Handshake;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.MemoryPipe;
+import io.kestrel.transport.Pipe;
+import io.kestrel.transport.Secret;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.UdpPipe;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.PieceDecoder;
+import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A connection's session with one node, kept open whoever leads, so that a fail-over needs no handshake. Requests and
+ * answers go through shared memory if both ends can map it; signs of life always go over UDP.
+ */
+public final class NodeSession {
+    private static final long KEEP_ALIVE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MAX_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final int MIN_WINDOW_BYTES = 1 << 10;
+    private static final int MAX_WINDOW_BYTES = 256 << 20;
+    /** How long the Hello waits for its offer of shared memory to arrive, and how often it looks. */
+    private static final long ARRIVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long ARRIVAL_LOOK_NS = TimeUnit.MICROSECONDS.toNanos(200);
+    private static final long OFFER_GAP_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+
+    public final Handshake handshake;
+
+    /** The ID of the history in which the node leads, if it has said so in this session. */
+    public long history;
+    /** The stream in which the node leads, if it has said so. */
+    public long streamId;
+    /** Null unless the node has sent, in this session, a mandatory answer that this client does not know. Then it says which. */
+    public String refusedAnswer;
+
+    private final Host host;
+    private final Memory memory;
+    private final Wire wire;
+    private final Socket socket;
+    private final Via via;
+    private final Secret proof;
+    private final Ring out;
+    private final Ring in;
+
+    private Session session;
+    private UdpPipe udp;
+    private Pipe pipe;
+    private Memory.Region region;
+    private Memory.Offer offered;
+    private long offeredNs;
+    /** Why the last offer could not be made, or null. */
+    private String offerFailure;
+    /** For {@link Via#SHM}, when to offer again after an offer has failed, or has not been taken up. */
+    private long offerAgainNs = NOT_WAITING;
+    /** For {@link Via#SHM}, when to look for an inbox again, after none was found. */
+    private long lookAgainNs = NOT_WAITING;
+
+    private int offeredAttempt;
+    private int offeredWindowBytes;
+    private long probedNs;
+    private long silentSinceNs = NOT_WAITING;
+
+    public NodeSession(Host host, Cluster cluster, int node, Key key, Via via, Wire wire, Socket socket) {
+        this.host = host;
+        this.memory = host.memory();
+        this.wire = wire;
+        this.socket = socket;
+        this.via = via;
+        this.proof = key.write();
+        int windowBytes = cluster.settings().sessionWindowBytes();
+        this.out = new Ring(memory.allocate(windowBytes));
+        this.in = new Ring(memory.allocate(Answer.ringBytes(windowBytes)));
+        this.handshake =
+                new Handshake(host.random().nextLong(), key, key.write(), cluster.laneAddress(node, 0), wire, socket);
+        handshake.start(host.clock().nanoTime());
+    }
+
+    /** Null until there is a session. A new session has a new pipe. */
+    public Pipe pipe() {
+        return pipe;
+    }
+
+    /** Where the node's answers come. If that is not the {@link #pipe}, it only shows whether the node leads. */
+    public Pipe answers() {
+        return pipe != null || session == null ? pipe : udp;
+    }
+
+    /** Null unless the node is in touch, and only the want of shared memory keeps this client from it. */
+    public String whyNoPipe(long nowNs) {
+        if (session == null
+                || pipe != null
+                || (silentSinceNs != NOT_WAITING && nowNs - silentSinceNs >= KEEP_ALIVE_NS)) {
+            return null;
+        }
+        if (offerFailure != null) {
+            return offerFailure;
+        }
+        return lookAgainNs == NOT_WAITING
+                ? "it has not taken up this client's offer"
+                : "it is on another host, or its shared_memory folder is not this client's, is missing, or is not shared with this user's group";
+    }
+
+    public boolean sharesMemory() {
+        return region != null;
+    }
+
+    public void onDatagram(int type, long nowNs) {
+        if (Handshake.handles(type)) {
+            Session opened = handshake.onDatagram(type, nowNs);
+            if (opened != null) {
+                adopt(opened, nowNs);
+            }
+        } else if (type == PieceDecoder.TEMPLATE_ID && session != null && wire.bears(session.seal())) {
+            if (udp.onPiece(nowNs)) {
+                silentSinceNs = NOT_WAITING;
+                if (nowNs < offerAgainNs) {
+                    handshake.abandon();
+                }
+            }
+        }
+    }
+
+    /** Probes unless it has just done so. The longer the node has been silent, the more rarely. */
+    void probe(long gapNs, long nowNs) {
+        long silenceNs = silentSinceNs == NOT_WAITING ? 0 : nowNs - silentSinceNs;
+        if (session != null && nowNs - probedNs >= Math.max(gapNs, Math.min(MAX_PROBE_GAP_NS, silenceNs))) {
+            udp.probe();
+            probedNs = nowNs;
+            silentSinceNs = Math.min(silentSinceNs, nowNs);
+        }
+    }
+
+    /** Sends what is due, and returns when to call again at the latest. */
+    public long poll(long nowNs) {
+        if (nowNs >= lookAgainNs) {
+            lookAgainNs = nowNs + OFFER_GAP_NS;
+            offerAgainNs = memory.hasInbox(Cluster.inboxName(host.current(session.address()))) ? nowNs : offerAgainNs;
+        }
+        boolean silent = silentSinceNs != NOT_WAITING;
+        if ((silent && nowNs - silentSinceNs >= SILENCE_NS) || nowNs >= offerAgainNs) {
+            handshake.start(nowNs);
+        }
+        long handshakeDueNs = shakeHands(nowNs);
+        if (session == null) {
+            return handshakeDueNs;
+        }
+        long gapNs = silent && nowNs - silentSinceNs < SILENCE_NS ? MAX_PROBE_GAP_NS : KEEP_ALIVE_NS;
+        probe(gapNs, nowNs);
+        if (pipe != null && pipe != udp) {
+            pipe.flush(nowNs);
+        }
+        udp.flush(nowNs);
+        long nextProbeNs = probedNs + (probedNs == nowNs ? MAX_PROBE_GAP_NS : gapNs);
+        return Math.min(Math.min(handshakeDueNs, udp.dueNs()), nextProbeNs);
+    }
+
+    public void close() {
+        if (session != null) {
+            session.sayBye(wire, socket);
+        }
+        withdrawOffer();
+        dropRegion();
+        lookAgainNs = NOT_WAITING;
+        session = null;
+        pipe = null;
+    }
+
+    /** Returns when to call again. */
+    private long shakeHands(long nowNs) {
+        if (nowNs >= handshake.dueNs()) {
+            boolean offers = handshake.isChallenged() && offerRegion(nowNs);
+            if (offers && nowNs - offeredNs < ARRIVAL_NS && !offered.hasArrived()) {
+                return nowNs + ARRIVAL_LOOK_NS;
+            }
+            handshake.poll(offers, nowNs);
+        }
+        return handshake.dueNs();
+    }
+
+    private void adopt(Session opened, long nowNs) {
+        dropRegion();
+        session = opened;
+        history = 0;
+        refusedAnswer = null;
+        udp = new UdpPipe(opened, wire, socket, out, in, true);
+        pipe = via == Via.SHM ? null : udp;
+        if (handshake.sharesMemory() && offered != null && offeredAttempt == opened.attempt()) {
+            region = offered;
+            offered = null;
+            pipe = MemoryPipe.asking(region.buffer(), offeredWindowBytes);
+        }
+        offerAgainNs = pipe == null && (offered != null || offerFailure != null) ? nowNs + OFFER_GAP_NS : NOT_WAITING;
+        lookAgainNs = pipe == null && offerAgainNs == NOT_WAITING ? nowNs + OFFER_GAP_NS : NOT_WAITING;
+        withdrawOffer();
+        silentSinceNs = NOT_WAITING;
+        probedNs = nowNs;
+    }
+
+    /** A node is on this host if its lane's inbox is. Whatever keeps memory from being shared leaves UDP. */
+    private boolean offerRegion(long nowNs) {
+        if (via != Via.UDP && offeredAttempt != handshake.attempt()) {
+            withdrawOffer();
+            offeredAttempt = handshake.attempt();
+            offeredNs = nowNs;
+            offerFailure = null;
+            offeredWindowBytes = handshake.windowBytes();
+            if (Integer.bitCount(offeredWindowBytes) != 1
+                    || offeredWindowBytes < MIN_WINDOW_BYTES
+                    || offeredWindowBytes > MAX_WINDOW_BYTES) {
+                return false;
+            }
+            try {
+                offered = memory.offer(
+                        Cluster.inboxName(host.current(handshake.target())),
+                        Session.regionName(proof, handshake.id(), offeredAttempt),
+                        MemoryPipe.regionBytes(offeredWindowBytes, Answer.ringBytes(offeredWindowBytes)));
+            } catch (UncheckedIOException e) {
+                offerFailure = e.getMessage();
+                return false;
+            }
+        }
+        return offered != null;
+    }
+
+    private void withdrawOffer() {
+        if (offered != null) {
+            offered.close();
+            offered = null;
+        }
+    }
+
+    private void dropRegion() {
+        if (region != null) {
+            region.close();
+            region = null;
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package io.kestrel.client.status;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.log.Counter;
+import io.kestrel.log.DiskState;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.VersionProbe;
+import io.kestrel.transport.VersionRange;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.InquiryEncoder;
+import io.kestrel.transport.wire.StateDecoder;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+
+/** Asks every node for its state, again and again until closed. Only answers to this survey's own inquiry count. */
+public final class StatusClient implements AutoCloseable {
+    /** How long the owner may sleep between polls. */
+    public static final long PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final NanoClock clock;
+    private final Cluster cluster;
+    private final Key key;
+    private final PacketMac seal;
+    private final Socket socket;
+    private final Wire wire;
+    private final long nonce;
+    private final StateDecoder decoder = new StateDecoder();
+    private final NodeState[] states;
+    private final VersionProbe[] probes;
+
+    private long dueNs = Long.MIN_VALUE;
+    private NodeState confirmed;
+    private long stampNs = Long.MIN_VALUE;
+    private long stampedEnd = -1;
+
+    public StatusClient(Host host, Network network, Cluster cluster, Key key) {
+        this.clock = host.clock();
+        this.cluster = cluster;
+        this.key = key;
+        this.seal = new PacketMac(key.write());
+        this.socket = network.open(0);
+        this.wire = new Wire(cluster.settings().datagramBytes());
+        this.nonce = host.random().nextLong();
+        this.states = new NodeState[cluster.size()];
+        this.probes = new VersionProbe[cluster.size()];
+        Arrays.setAll(probes, node -> new VersionProbe(cluster.laneAddress(node, 0), nonce + node, socket));
+    }
+
+    public int poll() {
+        int work = socket.receive(this::onDatagram);
+        long nowNs = clock.nanoTime();
+        if (nowNs >= dueNs) {
+            dueNs = nowNs + PATIENCE_NS;
+            Grant grant = key.grant();
+            wire.begin(new InquiryEncoder())
+                    .clusterId(key.clusterId())
+                    .nonce(nonce)
+                    .stampNs(stampNs)
+                    .keyId(grant.keyId())
+                    .role(grant.role().ordinal())
+                    .firstClient(grant.firstClient())
+                    .lastClient(grant.lastClient());
+            int answerBytes = StateDecoder.BLOCK_LENGTH + Counter.values().length * Long.BYTES;
+            int padding = Math.clamp(answerBytes - InquiryEncoder.BLOCK_LENGTH, 0, wire.room());
+            wire.out().setMemory(wire.extend(padding), padding, (byte) 0);
+            cluster.nodes().forEach(node -> wire.send(socket, node, seal));
+            for (VersionProbe probe : probes) {
+                probe.onRequest(wire, nowNs);
+            }
+            socket.flush();
+        }
+        return work;
+    }
+
+    /** From the next poll on, also asks for the {@link #stampedEnd} of that time, in nanoseconds since 1970. */
+    public void askWhereTimeEnds(long timeNs) {
+        stampNs = timeNs;
+    }
+
+    /** Every message that is, or will ever be, stamped before the time that was asked about is before this position. */
+    public OptionalLong stampedEnd() {
+        return stampedEnd < 0 ? OptionalLong.empty() : OptionalLong.of(stampedEnd);
+    }
+
+    /** The node's latest answer. */
+    public Optional<NodeState> state(int node) {
+        return Optional.ofNullable(states[node]);
+    }
+
+    /** The wire versions that a node speaks, if it has not answered because this program speaks none of them. */
+    public Optional<VersionRange> otherVersions(int node) {
+        return probes[node].otherVersions();
+    }
+
+    /** The answer of a leader that a majority confirmed after this survey began. */
+    public Optional<NodeState> confirmedLeader() {
+        return Optional.ofNullable(confirmed);
+    }
+
+    @Override
+    public void close() {
+        socket.close();
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        int type = wire.open(buffer, offset, length);
+        if (type == Wire.MALFORMED) {
+            for (VersionProbe probe : probes) {
+                probe.onRefused(buffer, offset, length);
+            }
+        }
+        if (type != StateDecoder.TEMPLATE_ID || !wire.read(decoder) || decoder.nonce() != nonce || !wire.bears(seal)) {
+            return;
+        }
+        boolean knownRole = decoder.role() >= 0 && decoder.role() < NodeState.Role.values().length;
+        if (!knownRole || decoder.node() < 0 || decoder.node() >= states.length) {
+            return;
+        }
+        Map<Counter, Long> counters = new EnumMap<>(Counter.class);
+        for (Counter counter : Counter.values()) {
+            if (wire.restBytes() >= Long.BYTES) {
+                counters.put(counter, wire.in().getLong(wire.restOffset()));
+                wire.skip(Long.BYTES);
+            }
+        }
+        NodeState state = new NodeState(
+                decoder.node(),
+                NodeState.Role.values()[decoder.role()],
+                decoder.epoch(),
+                decoder.leader(),
+                decoder.commit(),
+                decoder.durable(),
+                decoder.oldest(),
+                decoder.behindBytes(),
+                decoder.catchUpNs(),
+                decoder.confirmed() != 0,
+                DiskState.of(decoder.disk()),
+                decoder.members(),
+                decoder.streamId(),
+                decoder.history(),
+                NodeState.differences(states.length, decoder::differences),
+                counters);
+        states[state.node()] = state;
+        probes[state.node()].onUnderstood();
+        stampedEnd = Math.max(stampedEnd, decoder.stampedEnd());
+        if (state.confirmed() && (confirmed == null || state.epoch() >= confirmed.epoch())) {
+            confirmed = state;
+        }
+    }
+}

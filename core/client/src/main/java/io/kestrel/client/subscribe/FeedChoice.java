@@ -1,0 +1,28 @@
+package io.kestrel.client.subscribe;
+
+import io.kestrel.client.Cluster;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Where one subscriber may read.
+ *
+ * @param asked the feeds to ask over UDP, which always include a node's
+ * @param mapped the feeds whose shared memory to look for
+ */
+public record FeedChoice(List<Long> asked, boolean wantsRelay, List<Long> mapped) {
+    private static final int MAX_RELAYS = 3;
+
+    /** {@code named} is as in {@link io.kestrel.client.Subscriber.Options#feeds}. */
+    public static FeedChoice of(Cluster cluster, List<Long> named, RandomGenerator random) {
+        List<Long> ofNodes = cluster.feeds(0, random);
+        List<Long> asked = new ArrayList<>(named.isEmpty() ? cluster.feeds(MAX_RELAYS, random) : named);
+        boolean wantsRelay = !ofNodes.containsAll(asked);
+        if (Collections.disjoint(asked, ofNodes)) {
+            asked.addAll(ofNodes);
+        }
+        return new FeedChoice(asked, wantsRelay, named.isEmpty() ? cluster.feeds(Integer.MAX_VALUE, random) : named);
+    }
+}

@@ -1,0 +1,143 @@
+package io.kestrel.client.subscribe;
+
+import io.kestrel.log.CommitTimes;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * How much is waiting for a reader and for how long, and whether that makes it behind or level. It is behind when its
+ * next message has waited for {@code behind_after}, and level again only within half of that, so it does not flap.
+ * Ages go by this host's boot clock, which counts sleep and cannot be set. Positions are the log's own
+ * offsets, which are the clients' positions until a loss has been accepted.
+ */
+public final class StalenessTracker {
+    private static final int LOOKUPS_PER_LIMIT = 8;
+
+    private final NanoClock bootClock;
+    private final NanoClock tick;
+    private final long limitNs;
+    private final CommitTimes.Sample sample = new CommitTimes.Sample();
+    /** What an earlier source knew, for as long as there is no other. */
+    private final CommitTimes remembered;
+
+    private CommitTimes times;
+    private long lookupDueNs = Long.MIN_VALUE;
+    private CommitTimes lookedUpIn;
+    private long lookedUpGeneration;
+
+    private long checkedTick = Long.MIN_VALUE;
+    private boolean maySamplesHaveChanged;
+
+    private long lastPosition = -1;
+    private long movedNs;
+
+    /** @param tick as {@link io.kestrel.transport.Host#ticks} */
+    public StalenessTracker(NanoClock bootClock, NanoClock tick, long limitNs) {
+        this(bootClock, tick, limitNs, new CommitTimes());
+    }
+
+    private StalenessTracker(NanoClock bootClock, NanoClock tick, long limitNs, CommitTimes remembered) {
+        this.bootClock = bootClock;
+        this.tick = tick;
+        this.limitNs = limitNs;
+        this.remembered = remembered;
+        this.times = remembered;
+    }
+
+    /** For a reader further down, which takes the same messages later. It knows what this one remembers. */
+    public StalenessTracker downstream() {
+        return new StalenessTracker(bootClock, tick, limitNs, remembered);
+    }
+
+    /** The reader takes its bytes from the owner of these times. */
+    public void readFrom(CommitTimes source) {
+        maySamplesHaveChanged |= times != source;
+        times = source;
+    }
+
+    /** The source may have learned that its messages are older than it said. */
+    public void onPoll() {
+        maySamplesHaveChanged = true;
+    }
+
+    /** The reader is about to close its source, whose memory must not be touched after that. */
+    public void leaveSource(long position) {
+        if (times.find(position, sample)) {
+            remembered.record(sample.end, sample.timeNs);
+        }
+        remembered.record(times.end(), times.newestNs());
+        times = remembered;
+    }
+
+    /** What was known of another history's offsets means nothing in this one. */
+    public void onNewHistory() {
+        remembered.clear();
+    }
+
+    /** The times of the present source. */
+    public CommitTimes times() {
+        return times;
+    }
+
+    public long bytes(long position) {
+        return Math.max(0, Math.max(times.end(), remembered.end()) - position);
+    }
+
+    /** For how long the bytes at that position have been committed, or 0 if they are not known to be. */
+    public long ageNs(long position) {
+        return ageNs(position, bootClock.nanoTime());
+    }
+
+    /**
+     * For each message of a live reader, in order: whether it has waited too long. Reading the boot clock costs about as much as
+     * handing a message over, so it is read only after the kernel's tick has changed.
+     */
+    public boolean isStale(long position) {
+        long presentTick = tick.nanoTime();
+        boolean hasOtherSamples =
+                maySamplesHaveChanged && (times != lookedUpIn || times.generation() != lookedUpGeneration);
+        maySamplesHaveChanged = false;
+        if (presentTick == checkedTick && !hasOtherSamples) {
+            return false;
+        }
+        boolean isStale = isStaleAt(position, bootClock.nanoTime());
+        checkedTick = isStale ? Long.MIN_VALUE : presentTick;
+        return isStale;
+    }
+
+    private boolean isStaleAt(long position, long nowNs) {
+        if (nowNs < lookupDueNs && times == lookedUpIn && times.generation() == lookedUpGeneration) {
+            return false;
+        }
+        lookedUpIn = times;
+        lookedUpGeneration = times.generation();
+        // By the same samples, later messages are no older than this one, so none can be stale before this one would
+        // be.
+        long leftNs = limitNs - ageNs(position, nowNs);
+        lookupDueNs = nowNs + Math.min(leftNs, limitNs / LOOKUPS_PER_LIMIT);
+        return leftNs < 0;
+    }
+
+    /**
+     * Whether a reader that has got that far is level: what it read last was recent, or there is nothing more. A source
+     * can show the second only if it was asked, at {@code endAskedNs}, not long before the reader's last progress. Both times are by the host's monotonic clock.
+     */
+    public boolean isLevel(long position, long endAskedNs, long nowNs) {
+        movedNs = position != lastPosition ? nowNs : movedNs;
+        lastPosition = position;
+        return (position >= times.end() && endAskedNs > movedNs - limitNs / 2) || isRecent(position - 1);
+    }
+
+    /** Whether a message has waited so little that the reader which takes it is level. */
+    public boolean isRecent(long position) {
+        // A new source may at first know only that all was committed by now.
+        return times.find(position, sample) && ageNs(position) < limitNs / 2;
+    }
+
+    private long ageNs(long position, long nowNs) {
+        return Math.max(ageNs(times, position, nowNs), ageNs(remembered, position, nowNs));
+    }
+
+    private long ageNs(CommitTimes known, long position, long nowNs) {
+        return known.find(position, sample) ? Math.max(0, nowNs - sample.timeNs) : 0;
+    }
+}

@@ -1,0 +1,148 @@
+package io.kestrel.consensus;
+
+/** One client ID's line in the table: who holds it, its last number, and where its recent messages are. */
+public final class ClientRecord {
+    /** The position of a message that is no longer remembered. */
+    public static final long FORGOTTEN = -1;
+
+    /** When a holder began of which the log has no time. */
+    public static final long LONG_AGO = Long.MIN_VALUE;
+
+    static final int FIRST_RECENT = 16;
+
+    final int id;
+    int generation;
+    long token;
+    /** The ID of the history in which its holder opened. */
+    long history;
+
+    long beganNs;
+    /** As {@link Holder#opener}. */
+    long opener;
+    /** The position of the revocation that has freed it, if one has. */
+    long freedAt;
+
+    long lastSeq;
+    /** Holds the positions of the numbers from {@code firstRecent} to {@code lastSeq}. */
+    long[] recent = new long[FIRST_RECENT];
+
+    long firstRecent = 1;
+
+    /** Beside {@code recent}, the generation of the twin whose copy each message is, or 0. Null until a twin has published. */
+    int[] recentTwins;
+
+    /** The twin whose copies the log now takes, and the epoch and segment in which it said so; 0 for none. */
+    long twin;
+
+    int twinEpoch;
+    long twinSegment;
+
+    /** Of the ID, generation, token, history and last number. A bit that flips in one of those would double a message, or refuse one. */
+    private long parity;
+
+    ClientRecord(int id) {
+        this.id = id;
+        onChanged();
+    }
+
+    /** After any of the fields that {@link #parity} covers has been set. */
+    void onChanged() {
+        parity = computeParity();
+    }
+
+    /** Before the line is used, so that a node whose memory has changed stops, and writes that into no checkpoint. */
+    ClientRecord requireIntact() {
+        if (parity != computeParity()) {
+            throw ReplicatedState.changedInMemory("The line of client " + id);
+        }
+        return this;
+    }
+
+    private long computeParity() {
+        return ((long) id << Integer.SIZE) ^ generation ^ token ^ history ^ lastSeq;
+    }
+
+    /** How many fences it has had. */
+    public int generation() {
+        return generation;
+    }
+
+    public long token() {
+        return token;
+    }
+
+    /**
+     * Whether a publisher with that token holds the ID in that history. A single publisher's token is random and negative. A
+     * twin's is positive, and ends in the generation of its fence. Twins hold the ID under the first one's token, so those that
+     * were fenced before stay so.
+     */
+    public boolean isHeldBy(long publisher, long presentHistory) {
+        boolean isLaterTwin = token > 0 && publisher > token && publisher - token <= generation - (int) token;
+        return (publisher == token || isLaterTwin) && !isEndedByLoss(presentHistory);
+    }
+
+    /** Whether the cluster has accepted a loss since its last holder opened. */
+    public boolean isEndedByLoss(long presentHistory) {
+        return history != presentHistory || token == 0;
+    }
+
+    /** A reading of the log's clock before which the newest holder did not begin to open, or {@link #LONG_AGO}. */
+    public long beganNs() {
+        return beganNs;
+    }
+
+    public long lastSeq() {
+        return lastSeq;
+    }
+
+    public long positionOf(long seq) {
+        return seq >= firstRecent && seq <= lastSeq ? recent[slot(seq)] : FORGOTTEN;
+    }
+
+    /** For a number whose position is remembered: the generation of the twin whose copy it is, or 0. */
+    public long twinOf(long seq) {
+        return recentTwins == null ? 0 : recentTwins[slot(seq)];
+    }
+
+    Holder holder() {
+        return new Holder(token, beganNs, opener, history);
+    }
+
+    void setHolder(int newGeneration, Holder holder) {
+        generation = newGeneration;
+        token = holder.token();
+        beganNs = holder.beganNs();
+        opener = holder.opener();
+        history = holder.history();
+        twin = 0;
+        onChanged();
+    }
+
+    void remember(long seq, long position) {
+        recent[slot(seq)] = position;
+        if (recentTwins != null) {
+            recentTwins[slot(seq)] = (int) twin;
+        }
+    }
+
+    boolean isRecentFull() {
+        return lastSeq - firstRecent + 1 == recent.length;
+    }
+
+    void growRecent() {
+        long[] larger = new long[recent.length * 8];
+        int[] moreTwins = recentTwins == null ? null : new int[larger.length];
+        for (long seq = firstRecent; seq <= lastSeq; seq++) {
+            larger[(int) seq & larger.length - 1] = positionOf(seq);
+            if (moreTwins != null) {
+                moreTwins[(int) seq & larger.length - 1] = recentTwins[slot(seq)];
+            }
+        }
+        recent = larger;
+        recentTwins = moreTwins;
+    }
+
+    private int slot(long seq) {
+        return (int) seq & recent.length - 1;
+    }
+}

@@ -1,0 +1,291 @@
+package io.kestrel.consensus;
+
+import io.kestrel.log.Appender;
+import io.kestrel.log.Batch;
+import io.kestrel.log.Frame;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Section;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Who holds each client ID, and its last number. Numbers are dense and a fence names the holder before it, so a truncated
+ * batch holds what is needed to undo it.
+ */
+public final class ClientTable implements LogState {
+    /** A client's line in a checkpoint: ID, generation, token and last number. */
+    static final int LINE_BYTES = 24;
+
+    /** In a revocation's client field. A revocation with 0 there frees nothing. */
+    static final int FREES_IDS = 1;
+
+    private static final int GENERATION = 4;
+    private static final int TOKEN = 8;
+    private static final int LAST_SEQ = 16;
+
+    /** The top bit of a line's generation: the client has had no message, and its opener stands in the last number's place. */
+    private static final int UNUSED = Integer.MIN_VALUE;
+
+    /** One part in this many of the table is kept for keys with few client IDs. */
+    private static final int RESERVE_DIVISOR = 8;
+
+    private static final int MAX_RECENT = 8192;
+    private static final long MAX_RECENT_IN_ALL = 6 << 20;
+
+    private final Geometry geometry;
+    private final CheckpointLimits limits;
+    private final LoggedTime time;
+    private final Int2ObjectHashMap<ClientRecord> byId = new Int2ObjectHashMap<>();
+    private final List<ClientRecord> clients = new ArrayList<>();
+    /** Taken out of the table by revocations that a new leader might yet cut from the log. */
+    private final List<ClientRecord> freed = new ArrayList<>();
+
+    private ClientRecord lastFound;
+    private long recentInAll;
+
+    ClientTable(Geometry geometry, CheckpointLimits limits, LoggedTime time) {
+        this.geometry = geometry;
+        this.limits = limits;
+        this.time = time;
+    }
+
+    /** Null for an ID that has never been opened. */
+    public ClientRecord get(int id) {
+        if (lastFound == null || lastFound.id != id) {
+            lastFound = byId.get(id);
+        }
+        return lastFound == null ? null : lastFound.requireIntact();
+    }
+
+    /** No ID that has had a message can ever be freed, so a key with a wide range must leave a reserve for the others. */
+    public boolean hasRoom(boolean mayUseReserve) {
+        int parts = mayUseReserve ? RESERVE_DIVISOR : RESERVE_DIVISOR - 1;
+        return clients.size() < limits.clients() * parts / RESERVE_DIVISOR;
+    }
+
+    /** Whether a revocation that is not yet committed has freed that ID. Until then it must not be opened again. */
+    public boolean isBeingFreed(int id) {
+        for (int i = 0; i < freed.size(); i++) {
+            if (freed.get(i).id == id) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The leader calls this for each message as it appends it, because each request depends on those before. */
+    public void onMessage(ClientRecord client, long seq, long position) {
+        if (client == null || seq != client.lastSeq + 1) {
+            throw new IllegalStateException("the message at position " + position + " is out of its client's order");
+        }
+        if (client.isRecentFull()) {
+            if (client.recent.length < MAX_RECENT && recentInAll < MAX_RECENT_IN_ALL) {
+                client.growRecent();
+                recentInAll += client.recent.length;
+            } else {
+                client.firstRecent++;
+            }
+        }
+        client.remember(seq, position);
+        client.lastSeq = seq;
+        client.onChanged();
+    }
+
+    /**
+     * Before a twin's message: says whose copies follow, unless that has just been said. Each epoch says it afresh, so a
+     * truncated tail leaves nothing to undo; and the message's own segment does, for whoever reads from its checkpoint.
+     */
+    public void appendTwin(Appender appender, ClientRecord client, long token, int epoch, int payloadBytes) {
+        appender.reserve(Frame.bytes(payloadBytes));
+        if (client.twin != token
+                || client.twinEpoch != epoch
+                || client.twinSegment != geometry.segmentStart(appender.position())) {
+            appender.reserve(Frame.bytes(0) + Frame.bytes(payloadBytes));
+            onTwin(client, token, epoch, appender.claim(Frame.TWIN, client.id, token, 0));
+        }
+    }
+
+    /** @param history the ID of the leader's history, the only one in which the new holder counts */
+    public ClientRecord appendFence(Appender appender, int id, long token, long beganNs, long keyId, long history) {
+        ClientRecord old = get(id);
+        int generation = old == null ? 1 : old.generation + 1;
+        Holder holder = new Holder(token, beganNs, old == null || old.opener == keyId ? keyId : 0, history);
+        int payload = appender.payloadOffset(appender.claim(Frame.FENCE, id, generation, ReplicatedState.FENCE_BYTES));
+        holder.write(appender.buffer(), payload);
+        (old == null ? Holder.NOBODY : old.holder()).write(appender.buffer(), payload + Holder.BYTES);
+        appender.buffer().putLong(payload + Holder.FENCE_READING, time.lastNs());
+        return setHolder(id, generation, holder);
+    }
+
+    /** A fence for the same publisher, which stays exactly as old as it was. */
+    public void appendResumption(Appender appender, ClientRecord client, long token, long keyId) {
+        appendFence(appender, client.id, token, client.beganNs, keyId, client.history);
+    }
+
+    int size() {
+        return clients.size();
+    }
+
+    ClientRecord at(int index) {
+        return clients.get(index);
+    }
+
+    long latestHistory() {
+        long latest = 0;
+        for (int i = 0; i < clients.size(); i++) {
+            latest = Math.max(latest, clients.get(i).history);
+        }
+        return latest;
+    }
+
+    boolean isCrowded() {
+        return clients.size() >= limits.crowdedClients();
+    }
+
+    ClientRecord setHolder(int id, int generation, Holder holder) {
+        ClientRecord client = get(id) == null ? add(new ClientRecord(id)) : get(id);
+        client.setHolder(generation, holder);
+        return client;
+    }
+
+    /** Frees the IDs that only that key has opened, if they have had no message, so that no number is forgotten. */
+    void freeIds(long keyId, long position) {
+        for (int i = 0; i < clients.size(); i++) {
+            ClientRecord client = clients.get(i);
+            if (client.lastSeq == 0 && (client.opener == keyId || client.opener == Holder.ANY_KEY)) {
+                client.freedAt = position;
+                freed.add(client);
+                remove(i--);
+            }
+        }
+    }
+
+    void undoMessage(Batch message) {
+        ClientRecord client = get(message.client());
+        if (client != null) {
+            client.lastSeq = Math.min(client.lastSeq, message.seq() - 1);
+            client.onChanged();
+            client.firstRecent = Math.min(client.firstRecent, client.lastSeq + 1);
+        }
+    }
+
+    @Override
+    public Section section() {
+        return Section.CLIENTS;
+    }
+
+    @Override
+    public void apply(Batch record) {
+        if (record.type() == Frame.FENCE) {
+            setHolder(record.client(), (int) record.seq(), Holder.after(record));
+        } else if (record.type() == Frame.TWIN) {
+            onTwin(get(record.client()), record.seq(), record.epoch(), record.position());
+        } else if (record.type() == Frame.REVOCATION && record.client() == FREES_IDS) {
+            freeIds(record.seq(), record.framePosition());
+        }
+    }
+
+    @Override
+    public void truncate(long position) {
+        while (!freed.isEmpty() && freed.getLast().freedAt >= position) {
+            add(freed.removeLast());
+        }
+    }
+
+    @Override
+    public void undo(Batch record) {
+        ClientRecord client = record.type() == Frame.FENCE ? get(record.client()) : null;
+        if (client != null && record.seq() <= client.generation) {
+            client.setHolder((int) record.seq() - 1, Holder.before(record));
+            if (client.generation == 0) {
+                remove(clients.lastIndexOf(client));
+            }
+        }
+    }
+
+    @Override
+    public void onCommit(long commit) {
+        if (!freed.isEmpty() && freed.getFirst().freedAt < commit) {
+            freed.removeIf(client -> client.freedAt < commit);
+        }
+    }
+
+    @Override
+    public void clear() {
+        byId.clear();
+        clients.clear();
+        freed.clear();
+        lastFound = null;
+        recentInAll = 0;
+    }
+
+    @Override
+    public int sectionBytes() {
+        return clients.size() * LINE_BYTES;
+    }
+
+    @Override
+    public void writeSection(MutableDirectBuffer buffer, int offset) {
+        long history = latestHistory();
+        for (int i = 0, at = offset; i < clients.size(); i++, at += LINE_BYTES) {
+            ClientRecord client = clients.get(i).requireIntact();
+            buffer.putInt(at, client.id);
+            buffer.putInt(at + GENERATION, client.generation | (client.lastSeq == 0 ? UNUSED : 0));
+            buffer.putLong(at + TOKEN, client.isEndedByLoss(history) ? 0 : client.token);
+            buffer.putLong(at + LAST_SEQ, client.lastSeq == 0 ? client.opener : client.lastSeq);
+        }
+    }
+
+    @Override
+    public void readSection(DirectBuffer buffer, int offset, int bytes) {
+        for (int at = offset; at < offset + bytes; at += LINE_BYTES) {
+            ClientRecord client = add(new ClientRecord(buffer.getInt(at)));
+            client.lastSeq = lastSeqOf(buffer, at);
+            client.firstRecent = client.lastSeq + 1;
+            long opener = client.lastSeq == 0 ? buffer.getLong(at + LAST_SEQ) : 0;
+            client.setHolder(
+                    buffer.getInt(at + GENERATION) & ~UNUSED,
+                    new Holder(buffer.getLong(at + TOKEN), ClientRecord.LONG_AGO, opener, 0));
+        }
+    }
+
+    /** A client's last number by the section with that body. */
+    static long lastSeqIn(DirectBuffer buffer, int offset, int bytes, int id) {
+        for (int at = offset; at < offset + bytes; at += LINE_BYTES) {
+            if (buffer.getInt(at) == id) {
+                return lastSeqOf(buffer, at);
+            }
+        }
+        return 0;
+    }
+
+    private static long lastSeqOf(DirectBuffer buffer, int line) {
+        return (buffer.getInt(line + GENERATION) & UNUSED) != 0 ? 0 : buffer.getLong(line + LAST_SEQ);
+    }
+
+    private ClientRecord add(ClientRecord client) {
+        byId.put(client.id, client);
+        clients.add(client);
+        return client;
+    }
+
+    /** The last client takes its place. */
+    private void remove(int index) {
+        ClientRecord client = clients.set(index, clients.getLast());
+        clients.removeLast();
+        byId.remove(client.id);
+        lastFound = null;
+    }
+
+    private void onTwin(ClientRecord client, long token, int epoch, long position) {
+        client.twinSegment = geometry.segmentStart(position);
+        client.twin = token;
+        client.twinEpoch = epoch;
+        if (client.recentTwins == null) {
+            client.recentTwins = new int[client.recent.length];
+        }
+    }
+}

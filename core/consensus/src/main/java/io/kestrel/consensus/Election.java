@@ -1,0 +1,523 @@
+package io.kestrel.consensus;
+
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.log.DiskState;
+import java.util.random.RandomGenerator;
+
+/**
+ * Raft's elections, with a trial round first, for nodes whose disks may have forgotten. {@link Tally} says
+ * which votes are enough.
+ *
+ * <p>A vote leaves, and a candidate leads, only once {@link #onSaved} has said that the ballot is on disk.
+ */
+public final class Election {
+    /** What the election needs of its node. */
+    public interface Member {
+        LogEnd logEnd();
+
+        boolean hasCommitted();
+
+        /** A position beyond the log's end that is known to be committed, so that no shorter log may lead; or 0. */
+        long missingCommit();
+
+        /** Starts to make the state durable; {@link #onSaved} follows when it, and no later one, is outstanding. */
+        void save(HardState state);
+
+        void send(int to, VoteRequest voteRequest);
+
+        void send(int to, Vote vote);
+
+        /** The node no longer leads, or follows, whomever it did. */
+        void onLeaderless();
+
+        /** Another host has been admitted as this node, so it is no longer in good standing. */
+        void onSuperseded();
+
+        /** {@code everyone} holds each voter's incarnation if the election was unanimous, and is null otherwise. */
+        void onElected(long[] everyone);
+    }
+
+    /** The part that a node plays. */
+    public enum Phase {
+        FOLLOWER,
+        TRIAL,
+        CANDIDATE,
+        LEADER
+    }
+
+    private final int id;
+    private final Membership members;
+
+    private final long timeoutNs;
+    private final ElectionTimer timer;
+    private final Member member;
+    private final Counters counters;
+    private final Tally tally;
+
+    private final RandomGenerator random;
+
+    private long incarnation;
+    private HardState state;
+    private boolean saved = true;
+    private boolean standing;
+    private Vouching vouching;
+    private boolean abstains;
+    private boolean retired;
+    /** It stood in this epoch, and has neither won it nor heard of a winner. */
+    private boolean mayStillWin;
+
+    private int askedEveryoneIn;
+    private boolean hadMajorityInStanding;
+    private Phase phase = Phase.FOLLOWER;
+    private int leader = Ballot.NOBODY;
+    private long leaderHeardNs;
+    private boolean isLeaderFailing;
+    private long canvassDueNs;
+    private VoteRequest voteOwed;
+
+    /** What a node knows when it starts. */
+    public record Start(
+            int id, Membership members, long incarnation, HardState state, boolean standing, Vouching vouching) {}
+
+    public Election(Start start, long timeoutNs, RandomGenerator random, Member member, Counters counters, long nowNs) {
+        this.id = start.id;
+        this.members = start.members;
+        this.incarnation = start.incarnation;
+        this.state = start.state;
+        this.random = random;
+        this.standing = start.standing;
+        this.vouching = start.vouching;
+        this.timeoutNs = timeoutNs;
+        this.timer = new ElectionTimer(id, members.size(), timeoutNs, random);
+        this.member = member;
+        this.counters = counters;
+        this.tally = new Tally(id, members);
+        timer.waitForLeader(nowNs);
+    }
+
+    public int epoch() {
+        return state.ballot().epoch();
+    }
+
+    /** The latest state, which is on disk only if {@link #isSaved}. */
+    public HardState state() {
+        return state;
+    }
+
+    public boolean isSaved() {
+        return saved;
+    }
+
+    /** Whether this node leads, or has just heard from a leader. */
+    public boolean hasLiveLeader(long nowNs) {
+        long toleratedNs = timeoutNs * 3 / 4 + timer.leniencyNs(nowNs);
+        return phase == Phase.LEADER || (leader != Ballot.NOBODY && nowNs - leaderHeardNs < toleratedNs);
+    }
+
+    public Phase phase() {
+        return phase;
+    }
+
+    /** The leader of this epoch, if it is known. */
+    public int leader() {
+        return leader;
+    }
+
+    /** For a leader: whether a majority in good standing was among its voters, even if it needed every vote. */
+    public boolean hadMajorityInStanding() {
+        return hadMajorityInStanding;
+    }
+
+    public long incarnation() {
+        return incarnation;
+    }
+
+    /**
+     * The node has been admitted, and has caught up. The mark against its disk is cleared first, so this returns false,
+     * and must be called again, until that is saved.
+     */
+    public boolean gainStandingOnceSaved() {
+        markDisk(DiskState.INTACT);
+        standing |= saved;
+        return standing;
+    }
+
+    /** The admission by which the node has just gained its standing was provisional. */
+    public void onProvisionalAdmission() {
+        vouching = Vouching.UNCONFIRMED;
+    }
+
+    /** While it abstains, the node neither stands nor votes, so that no election is unanimous. */
+    public void abstain(boolean doesAbstain) {
+        abstains = doesAbstain;
+    }
+
+    /** For a leader: numbers a new admission of that node, and returns the number. */
+    public long admit(int node) {
+        save(state.with(state.admissions().withNext(node, epoch())));
+        return state.admissions().of(node);
+    }
+
+    /** Gives up its standing and its leader, and goes on as a new incarnation with that state. */
+    public void startOver(HardState next, long nowNs) {
+        incarnation = random.nextLong() | 1;
+        standing = false;
+        vouching = Vouching.NONE;
+        voteOwed = null;
+        resign(nowNs);
+        save(next);
+    }
+
+    /** The node is about to stop, so it should not win again. */
+    public void retire() {
+        retired = true;
+    }
+
+    /** When {@link #tick} next has something to do. */
+    public long dueNs() {
+        return switch (phase) {
+            case LEADER -> Long.MAX_VALUE;
+            case FOLLOWER -> timer.deadlineNs();
+            case TRIAL, CANDIDATE -> Math.min(timer.deadlineNs(), canvassDueNs);
+        };
+    }
+
+    public void tick(long nowNs) {
+        if (phase != Phase.LEADER && nowNs >= timer.deadlineNs()) {
+            if (saved && mayStand()) {
+                begin(Phase.TRIAL, nowNs);
+            } else {
+                timer.postpone(nowNs);
+            }
+        }
+        if ((phase == Phase.TRIAL || phase == Phase.CANDIDATE) && nowNs >= canvassDueNs) {
+            voteRequest(nowNs);
+        }
+    }
+
+    /**
+     * This node was not running for that long, which says nothing about the others: the leader may have been held up
+     * with it, or its heartbeats may be waiting to be read.
+     */
+    public void onStall(long stallNs, long nowNs) {
+        timer.onStall(stallNs, nowNs);
+        leaderHeardNs += stallNs;
+    }
+
+    /** Any message shows its sender's epoch. */
+    public void onEpoch(int epoch, long nowNs) {
+        if (epoch > epoch()) {
+            enter(Ballot.blank(epoch));
+            if (phase != Phase.FOLLOWER) {
+                phase = Phase.FOLLOWER;
+                timer.waitForLeader(nowNs);
+            }
+        }
+    }
+
+    /** The leader of this epoch has shown that it is alive. */
+    public void onLeader(int sender, long nowNs) {
+        if (phase == Phase.LEADER || (leader != Ballot.NOBODY && leader != sender)) {
+            throw new IllegalStateException("epoch " + epoch() + " has two leaders: " + leader + " and " + sender);
+        }
+        phase = Phase.FOLLOWER;
+        leader = sender;
+        mayStillWin = false;
+        leaderHeardNs = nowNs;
+        isLeaderFailing = false;
+        timer.onLeader(sender);
+        timer.onEstablished();
+        timer.waitForLeader(nowNs);
+    }
+
+    /** The leader that this node follows is alive, but does not serve. So it holds back no trial, of this node or another. */
+    public void onFailingLeader(long nowNs) {
+        leaderHeardNs = nowNs;
+        isLeaderFailing = true;
+    }
+
+    /**
+     * Takes in what the leader's heartbeat says, after {@link #onLeader}. A node without standing may have forgotten its
+     * vote in this epoch, so it casts no other. A founder that first meets a leader after a commit has missed its turn.
+     */
+    public void onHeartbeat(CrashVector admissions, long commit, long nowNs) {
+        Ballot closed = new Ballot(epoch(), leader, 0);
+        if (!standing && !closed.equals(state.ballot())) {
+            voteOwed = null;
+            save(state.with(closed));
+        }
+        if (state.disk() == DiskState.FORMATTED || state.disk() == DiskState.RESTORED) {
+            markDisk(state.disk() == DiskState.FORMATTED && commit == 0 ? DiskState.INTACT : DiskState.LOST);
+        }
+        learn(admissions, nowNs);
+    }
+
+    public Vouching vouching() {
+        return vouching;
+    }
+
+    /**
+     * Before {@link #onHeartbeat}: the leader has heard from this incarnation, so if the node was vouched for, the number
+     * that the leader has for it is its own.
+     *
+     * @param isConfirmed enough of the other nodes have saved that number
+     */
+    public void onOwnNumber(CrashVector admissions, boolean isConfirmed) {
+        if (vouching != Vouching.NONE) {
+            if (admissions.of(id) > state.admissions().of(id)) {
+                save(state.with(state.admissions().merge(admissions)));
+            }
+            vouching = isConfirmed ? Vouching.NONE : Vouching.UNCONFIRMED;
+        }
+    }
+
+    /** By the leader's own clock, that much time lay between its last two heartbeats to arrive. */
+    public void onHeartbeatGap(long gapNs, long nowNs) {
+        if (gapNs > timeoutNs / 2) {
+            timer.onNearMiss(nowNs);
+        }
+    }
+
+    public void onCanvass(VoteRequest voteRequest, long nowNs) {
+        boolean upToDate = takesPart()
+                && !voteRequest.log().isBehind(member.logEnd())
+                && voteRequest.log().position() >= member.missingCommit();
+        if (voteRequest.round() == VoteRequest.Round.TRIAL) {
+            onTrial(voteRequest, upToDate, nowNs);
+            return;
+        }
+        Ballot wanted = new Ballot(voteRequest.epoch(), voteRequest.candidate(), voteRequest.incarnation());
+        if (upToDate && voteRequest.epoch() > epoch()) {
+            // The epoch and the vote take one write.
+            enter(wanted);
+            phase = Phase.FOLLOWER;
+            timer.waitForLeader(nowNs);
+        }
+        onEpoch(voteRequest.epoch(), nowNs);
+        if (!upToDate || voteRequest.epoch() != epoch() || leader != Ballot.NOBODY || !wanted.covers(state.ballot())) {
+            answer(voteRequest, false);
+            return;
+        }
+        if (!wanted.equals(state.ballot())) {
+            save(state.with(wanted));
+            phase = Phase.FOLLOWER;
+            timer.waitForLeader(nowNs);
+        }
+        if (saved) {
+            answer(voteRequest, true);
+        } else {
+            voteOwed = voteRequest;
+        }
+    }
+
+    public void onVote(Vote vote, long nowNs) {
+        onEpoch(vote.epoch(), nowNs);
+        if (phase != Phase.LEADER) {
+            learn(vote.admissions(), nowNs);
+        }
+        boolean isLate = phase == Phase.TRIAL
+                && mayStillWin
+                && vote.round() == VoteRequest.Round.VOTE
+                && vote.askedEpoch() == epoch();
+        if (isLate && vote.granted() && vote.candidateIncarnation() == incarnation && mayStand()) {
+            // The voter's disk is slow. Another epoch would only cost it another write, so this one is taken up again.
+            startRound(Phase.CANDIDATE, nowNs);
+            if (askedEveryoneIn == epoch()) {
+                tally.insistOnEveryone();
+            }
+        }
+        boolean current = (phase == Phase.TRIAL || phase == Phase.CANDIDATE)
+                && vote.round() == round()
+                && vote.askedEpoch() == askedEpoch()
+                && vote.candidateIncarnation() == incarnation;
+        if (current && vote.granted()) {
+            tally.add(vote);
+            advanceIfWon(nowNs);
+        }
+    }
+
+    /** The leader has asked this node to succeed it, so there is no need for a trial. */
+    public void onTakeOver(long nowNs) {
+        if (standing && saved && mayStand()) {
+            begin(Phase.CANDIDATE, nowNs);
+        }
+    }
+
+    /** The state last handed to {@link Member#save} is on disk. The time that this took counts against nobody. */
+    public void onSaved(long nowNs) {
+        saved = true;
+        if (voteOwed != null) {
+            answer(voteOwed, true);
+            voteOwed = null;
+            timer.waitForLeader(nowNs);
+        } else if (phase == Phase.CANDIDATE) {
+            timer.waitForVotes(nowNs);
+            advanceIfWon(nowNs);
+        }
+    }
+
+    /** The leader stands again and waits for every vote, so that all nodes gain good standing without a commit. */
+    public void askEveryone(long nowNs) {
+        begin(Phase.CANDIDATE, nowNs);
+        askedEveryoneIn = epoch();
+        tally.insistOnEveryone();
+    }
+
+    /** How long things may take at present. */
+    public long patienceNs() {
+        return timer.patienceNs();
+    }
+
+    /** The leader has been confirmed by a majority. */
+    public void onEstablished() {
+        timer.onEstablished();
+    }
+
+    /** The leader has lost touch with its majority. */
+    public void resign(long nowNs) {
+        phase = Phase.FOLLOWER;
+        leader = Ballot.NOBODY;
+        mayStillWin = false;
+        member.onLeaderless();
+        timer.waitForLeader(nowNs);
+    }
+
+    private void onTrial(VoteRequest voteRequest, boolean upToDate, long nowNs) {
+        boolean leaderLives = phase == Phase.LEADER || (hasLiveLeader(nowNs) && !isLeaderFailing);
+        answer(voteRequest, saved && upToDate && !leaderLives && voteRequest.epoch() > epoch());
+        if (phase == Phase.FOLLOWER && !leaderLives && leader != Ballot.NOBODY) {
+            timer.onRival(upToDate, nowNs);
+        }
+    }
+
+    private void learn(CrashVector heard, long nowNs) {
+        if (state.admissions().covers(heard)) {
+            return;
+        }
+        HardState merged = state.with(state.admissions().merge(heard));
+        if (standing
+                && vouching != Vouching.UNNUMBERED
+                && heard.of(id) > state.admissions().of(id)) {
+            member.onSuperseded();
+            // A number that a later leader did not know of was never completed, and says nothing against this disk.
+            boolean mayBeCompleted = heard.epochOf(id) >= member.logEnd().epoch();
+            startOver(mayBeCompleted ? merged.with(DiskState.LOST) : merged, nowNs);
+        } else {
+            save(merged);
+        }
+    }
+
+    private void markDisk(DiskState disk) {
+        if (disk != state.disk()) {
+            save(state.with(disk));
+        }
+    }
+
+    private boolean takesPart() {
+        return !abstains && state.disk() != DiskState.RESTORED;
+    }
+
+    /** A history goes on only from the log with which it was started, which its other founders may not have yet. */
+    private boolean mayStand() {
+        LogEnd log = member.logEnd();
+        return !retired
+                && takesPart()
+                && member.missingCommit() == 0
+                && (state.disk() != DiskState.LOST || !log.equals(LogEnd.EMPTY))
+                && !log.isBehind(LogEnd.founding(state.history()));
+    }
+
+    private void begin(Phase next, long nowNs) {
+        if (next == Phase.CANDIDATE) {
+            counters.increment(Counter.ELECTIONS_STARTED);
+            enter(new Ballot(epoch() + 1, id, incarnation));
+            mayStillWin = true;
+        }
+        startRound(next, nowNs);
+    }
+
+    private void startRound(Phase next, long nowNs) {
+        phase = next;
+        tally.clear();
+        timer.waitForVotes(nowNs);
+        voteRequest(nowNs);
+    }
+
+    private void voteRequest(long nowNs) {
+        canvassDueNs = nowNs + timeoutNs / 8;
+        VoteRequest voteRequest = new VoteRequest(id, incarnation, askedEpoch(), member.logEnd(), round());
+        for (int node = 0; node < members.size(); node++) {
+            if (node != id && !tally.has(node)) {
+                member.send(node, voteRequest);
+            }
+        }
+    }
+
+    private VoteRequest.Round round() {
+        if (phase == Phase.TRIAL) {
+            return VoteRequest.Round.TRIAL;
+        }
+        return tally.isConfirming() ? VoteRequest.Round.CONFIRMATION : VoteRequest.Round.VOTE;
+    }
+
+    private int askedEpoch() {
+        return phase == Phase.TRIAL ? epoch() + 1 : epoch();
+    }
+
+    private void advanceIfWon(long nowNs) {
+        boolean byMajority = tally.hasMajority(standing, state.admissions());
+        boolean unanimous = tally.isUnanimous(state.disk(), member.hasCommitted());
+        if (!byMajority && !unanimous) {
+            return;
+        }
+        if (phase == Phase.TRIAL) {
+            begin(Phase.CANDIDATE, nowNs);
+        } else if (!byMajority && !tally.isConfirming()) {
+            tally.beginConfirming();
+            timer.waitForVotes(nowNs);
+            voteRequest(nowNs);
+        } else if (saved && (byMajority || tally.isConfirmed())) {
+            phase = Phase.LEADER;
+            leader = id;
+            mayStillWin = false;
+            hadMajorityInStanding = tally.isVouchedFor(standing, state.admissions());
+            timer.onLeader(id);
+            counters.increment(Counter.ELECTIONS_WON);
+            counters.add(Counter.UNANIMOUS_ELECTIONS, byMajority ? 0 : 1);
+            markDisk(state.disk() == DiskState.FORMATTED ? DiskState.INTACT : state.disk());
+            member.onElected(unanimous ? tally.incarnations() : null);
+        }
+    }
+
+    private void enter(Ballot next) {
+        timer.onNewEpoch();
+        mayStillWin = false;
+        leader = Ballot.NOBODY;
+        voteOwed = null;
+        member.onLeaderless();
+        save(state.with(next));
+    }
+
+    private void save(HardState next) {
+        state = next;
+        saved = false;
+        member.save(next);
+    }
+
+    private void answer(VoteRequest voteRequest, boolean granted) {
+        member.send(
+                voteRequest.candidate(),
+                new Vote(
+                        id,
+                        incarnation,
+                        epoch(),
+                        standing,
+                        voteRequest.incarnation(),
+                        voteRequest.epoch(),
+                        voteRequest.round(),
+                        granted,
+                        state.admissions(),
+                        state.disk()));
+    }
+}

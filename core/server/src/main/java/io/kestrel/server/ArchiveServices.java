@@ -1,0 +1,262 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.DiskWriter;
+import io.kestrel.archive.HashAhead;
+import io.kestrel.archive.ReadGate;
+import io.kestrel.archive.Retention;
+import io.kestrel.archive.SegmentDigester;
+import io.kestrel.archive.SegmentStart;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.ColdTier;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.Tiers;
+import io.kestrel.consensus.LogClock;
+import io.kestrel.log.Memory;
+import io.kestrel.server.disk.ReadClass;
+import io.kestrel.server.integrity.DigestQuorum;
+import io.kestrel.server.integrity.DigestWorker;
+import io.kestrel.server.replay.ColdReaderPool;
+import io.kestrel.server.replica.ColdTierCheck;
+import io.kestrel.server.replica.NodeStorage;
+import io.kestrel.server.retention.ClusterExpiryRule;
+import io.kestrel.server.retention.PeerArchives;
+import io.kestrel.server.runtime.BackgroundWorker;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.runtime.Resources;
+import io.kestrel.server.tiering.CatchUpSkip;
+import io.kestrel.server.tiering.ColdAccess;
+import io.kestrel.server.tiering.ColdExpiry;
+import io.kestrel.server.tiering.ColdScrub;
+import io.kestrel.server.tiering.RecyclingCheck;
+import io.kestrel.server.tiering.RepairFromCold;
+import io.kestrel.server.tiering.ScrubSchedule;
+import io.kestrel.server.tiering.SetAsideRelease;
+import io.kestrel.server.tiering.StoreScrubber;
+import io.kestrel.server.tiering.StoreSurvey;
+import io.kestrel.server.tiering.StoredRevocations;
+import io.kestrel.server.tiering.TieringContext;
+import io.kestrel.server.tiering.UploadAhead;
+import io.kestrel.server.tiering.UploadLease;
+import io.kestrel.server.tiering.UploadSpeedProbe;
+import io.kestrel.server.tiering.UploadWindow;
+import io.kestrel.server.tiering.Uploader;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** Puts together what looks after full segments: the seals on every node, and the cold tier if there is one. */
+final class ArchiveServices implements Retention.Custody {
+    final SegmentDigester digester;
+    final ClusterExpiryRule expiryRule;
+    final ColdTierCheck coldTierCheck;
+    /** Null without a cold tier. */
+    final ColdReaderPool coldReaders;
+
+    private final NodeContext node;
+    private final Resources resources;
+    private final NodeStorage storage;
+    private final PeerArchives peers;
+    private final BooleanSupplier leads;
+    private final Store store;
+    private final ColdTier tier;
+    private final CatchUpSkip headStart;
+    private final ColdScrub scrub;
+    private final ScrubSchedule schedule;
+    private final ColdAccess access;
+    private final Network notaryNetwork;
+
+    ArchiveServices(
+            NodeContext node,
+            Resources resources,
+            NodeStorage storage,
+            PeerArchives peers,
+            LogClock clock,
+            BooleanSupplier leads) {
+        this.expiryRule = new ClusterExpiryRule(
+                node, clock, peers, storage.segments, storage.replicatedState::streamId, storage::history);
+        this.node = node;
+        this.resources = resources;
+        this.storage = storage;
+        this.peers = peers;
+        this.leads = leads;
+        this.store = storage.store;
+        this.coldTierCheck = new ColdTierCheck(node, storage);
+        this.headStart = new CatchUpSkip(node.geometry().segmentBytes());
+        this.schedule = new ScrubSchedule(node, storage.segments.smallFiles());
+        this.scrub = new ColdScrub(node, peers, schedule.damage());
+        this.notaryNetwork = resources.network();
+        ReadGate gate = storage.scheduler.gate(ReadClass.RECLAIM, notaryNetwork);
+        StreamReader reader = storage.ownReader(gate);
+        this.digester = new SegmentDigester(
+                storage.segments, reader, node.host().memory(), node.counters(), notaryNetwork::giveWay);
+        this.access = new ColdAccess(
+                node, storage.segments, storage.replicatedState::streamId, this::askPeersForSeal, schedule::want);
+        this.tier = store == null
+                ? null
+                : new ColdTier(node.geometry(), node.counters(), node.host().clock());
+        this.coldReaders = store == null ? null : new ColdReaderPool(tier, this::expiredEnd);
+    }
+
+    List<Worker> workers(DiskWriter writer, Retention retention) {
+        DigestQuorum agreement = new DigestQuorum(digester, node.id(), node.members(), leads, writer::durable);
+        UploadWindow window = new UploadWindow(
+                node.settings().cold().streams(), node.settings().backgroundTickNs());
+        UploadLease lease = new UploadLease(node, peers, retention::isShort, window::isUploading);
+        DigestWorker.Parts parts = new DigestWorker.Parts(
+                storage, writer, digester, agreement, peers, expiryRule, lease, leads, tier, scrub);
+        List<Worker> workers = new ArrayList<>(List.of(new DigestWorker(node, notaryNetwork, parts)));
+        Memory memory = node.host().memory();
+        workers.add(chore(
+                "hash-ahead",
+                network -> new HashAhead(
+                                digester,
+                                storage.terms,
+                                storage::knownCommit,
+                                node.geometry(),
+                                memory,
+                                network::giveWay)::advance));
+        if (store != null) {
+            workers.add(chore("disk-cold-check", _ -> coldTierCheck::advance));
+            storage.guard.onRunning();
+            workers.add(chore("disk-cold-roll", _ -> this::reviewRollCall));
+            List<StoredRevocations> revocations = store.copies().stream()
+                    .map(copy -> new StoredRevocations(
+                            node, copy, storage.guard::identity, storage.replicatedState.revokedKeys()))
+                    .toList();
+            if (storage.mode.acceptsLoss()) {
+                revocations.forEach(StoredRevocations::read);
+            }
+            for (int i = 0; i < revocations.size(); i++) {
+                StoredRevocations ofOneStore = revocations.get(i);
+                workers.add(chore("disk-cold-keys" + (i == 0 ? "" : "-" + i), _ -> ofOneStore::advance));
+            }
+            TieringContext tiering = new TieringContext(
+                    storage::reclaimReader,
+                    storage.terms,
+                    storage.segments,
+                    digester,
+                    parts::agreedEnd,
+                    retention,
+                    expiryRule,
+                    store,
+                    storage.guard,
+                    tier,
+                    peers,
+                    lease,
+                    headStart,
+                    scrub,
+                    schedule,
+                    access);
+            for (int i = 0; store.copies().size() > 1 && i < store.copies().size(); i++) {
+                int number = i;
+                workers.add(chore(
+                        "disk-cold-ahead-" + i, network -> new UploadAhead(node, network, tiering, number)::advance));
+            }
+            workers.add(chore("disk-cold-damage", _ -> tiering::reviewScrub));
+            workers.add(chore("disk-cold-survey", _ -> new StoreSurvey(node, tiering)::advance));
+            for (int i = 0; i < Math.ceilDiv(node.settings().cold().streams(), 2); i++) {
+                workers.add(
+                        chore("disk-cold-scrub-" + i, network -> new StoreScrubber(node, network, tiering)::advance));
+            }
+            workers.add(chore("disk-cold-trial", network -> new UploadSpeedProbe(node, network, tiering)::advance));
+            workers.add(chore("disk-janitor", network -> {
+                RecyclingCheck check = new RecyclingCheck(node, network, tiering);
+                RepairFromCold repair = new RepairFromCold(node, network, tiering);
+                return () -> Boolean.logicalOr(check.advance(), repair.advance());
+            }));
+            workers.add(chore("disk-cold-expiry", network -> new ColdExpiry(node, network, tiering)::advance));
+            workers.add(chore("disk-cold-aside", network -> new SetAsideRelease(node, network, tiering)::advance));
+            for (int i = 0; i < node.settings().cold().streams(); i++) {
+                workers.add(chore("disk-cold-" + i, this::addColdReader));
+                workers.add(
+                        chore("disk-uploader-" + i, network -> new Uploader(node, network, tiering, window)::advance));
+            }
+        }
+        return workers;
+    }
+
+    /** For any thread: as {@link PeerArchives#expiredEnd}. */
+    long expiredEnd(long oldest) {
+        return peers.expiredEnd(storage.segments.expiry().end(), oldest);
+    }
+
+    private boolean askPeersForSeal(long segment) {
+        digester.doubt(segment);
+        return true;
+    }
+
+    /** The start of the segment after the oldest one in any tier, or null. */
+    SegmentStart secondSegmentStart(Retention retention) {
+        return tier == null ? retention.secondSegmentStart() : tier.secondSegmentStart();
+    }
+
+    private boolean reviewRollCall() {
+        storage.reviewRollCall();
+        return false;
+    }
+
+    private BooleanSupplier addColdReader(Network network) {
+        Memory memory = node.host().memory();
+        Tiers tiers = new Tiers(
+                storage.segments,
+                storage.segments.expiry(),
+                tier,
+                access.newReplayReader(store, network),
+                node.counters());
+        return coldReaders.addThread(network, new StreamReader(storage.terms, tiers, node.geometry()), memory);
+    }
+
+    private BackgroundWorker chore(String name, Function<Network, BooleanSupplier> steps) {
+        Network network = resources.network();
+        return new BackgroundWorker(name, network, node.settings().backgroundTickNs(), steps.apply(network));
+    }
+
+    @Override
+    public long sealedEnd() {
+        return digester.sealedEnd();
+    }
+
+    @Override
+    public long heldEnd() {
+        if (tier == null) {
+            return -1;
+        }
+        int resets = storage.segments.resets();
+        long from = Math.max(tier.heldEnd(resets), storage.segments.oldest());
+        return Math.min(scrub.soundEnd(from), tier.checkedEnd(resets));
+    }
+
+    @Override
+    public long checkedEnd() {
+        return tier == null ? -1 : tier.checkedEnd(storage.segments.resets());
+    }
+
+    @Override
+    public long skippableEnd(long oldest, long wanted) {
+        return headStart.ask(oldest, Math.clamp(checkedEnd(), oldest, wanted), node.nowNs());
+    }
+
+    @Override
+    public long storedEnd() {
+        return tier == null ? -1 : Math.max(tier.storedEnd(), peers.storedEnd());
+    }
+
+    @Override
+    public boolean hearsAllPeers() {
+        return peers.allAnswer();
+    }
+
+    @Override
+    public long peersOldest() {
+        long oldest = peers.oldest();
+        return oldest == Long.MAX_VALUE ? -1 : oldest;
+    }
+
+    @Override
+    public boolean isPeerUploading() {
+        return peers.anyHoldsLease();
+    }
+}

@@ -1,0 +1,409 @@
+package io.kestrel.server;
+
+import io.kestrel.archive.DigestVerifier;
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.DiskWriter;
+import io.kestrel.archive.HintFile;
+import io.kestrel.archive.ReadGate;
+import io.kestrel.archive.Retention;
+import io.kestrel.archive.SegmentPreallocator;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.SmallFiles;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.TailCopy;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Settings;
+import io.kestrel.client.feed.Upstream;
+import io.kestrel.client.status.NodeState;
+import io.kestrel.consensus.HardState;
+import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.consensus.RevokedKeys;
+import io.kestrel.log.Chain;
+import io.kestrel.log.Counters;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
+import io.kestrel.log.Memory;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.server.dedup.LookupBufferPool;
+import io.kestrel.server.dedup.PeerRetryLookup;
+import io.kestrel.server.dedup.RetryLookups;
+import io.kestrel.server.disk.DiskScheduler;
+import io.kestrel.server.disk.ReadClass;
+import io.kestrel.server.feed.Feed;
+import io.kestrel.server.feed.FeedGroup;
+import io.kestrel.server.freshness.CommitDater;
+import io.kestrel.server.ingress.Lane;
+import io.kestrel.server.ingress.SequencerPipe;
+import io.kestrel.server.integrity.Backfill;
+import io.kestrel.server.integrity.Scrubber;
+import io.kestrel.server.integrity.SegmentProver;
+import io.kestrel.server.ownership.StoreClaims;
+import io.kestrel.server.ownership.StoreRecord;
+import io.kestrel.server.peer.PeerChallenges;
+import io.kestrel.server.peer.PeerChannel;
+import io.kestrel.server.replay.ArchiveReader;
+import io.kestrel.server.replica.ClockFile;
+import io.kestrel.server.replica.CommitRecorder;
+import io.kestrel.server.replica.DiskWriterWorker;
+import io.kestrel.server.replica.HardStateFile;
+import io.kestrel.server.replica.NodeStorage;
+import io.kestrel.server.replica.Replica;
+import io.kestrel.server.replica.StartMode;
+import io.kestrel.server.replica.TailCopyWorker;
+import io.kestrel.server.replication.ConsensusWorker;
+import io.kestrel.server.replication.Replicator;
+import io.kestrel.server.retention.ExpiryDelay;
+import io.kestrel.server.retention.PeerArchives;
+import io.kestrel.server.retention.RetentionGrace;
+import io.kestrel.server.retention.SizeLimits;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.runtime.Resources;
+import io.kestrel.server.sequencer.ShutOutReporter;
+import io.kestrel.server.status.NodeStatus;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Secret;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Worker;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * A voting member of a cluster, put together from its workers. The caller runs each on a thread of its own, and stops
+ * the process if any of them throws anything but {@link io.kestrel.server.disaster.ImportNeededException}.
+ */
+public final class Node implements AutoCloseable {
+    private final Counters counters = new Counters();
+    private final List<Worker> workers = new ArrayList<>();
+    private final Resources resources;
+
+    private ConsensusWorker core;
+    private NodeStatus nodeStatus;
+    private Chain chain;
+    private ReplicatedState replicatedState;
+    private CommitDater dater;
+    private RevokedKeys revoked;
+
+    /**
+     * Binds the node's ports and recovers its log. It stays recovering unless the disk can be shown to be current.
+     *
+     * @param store the cold tier, or null if there is none; unless a loss is to be accepted, it is not touched until the workers run
+     */
+    public Node(Host host, Cluster cluster, Key nodeKey, int id, Disk disk, Store store, StartMode mode) {
+        if (nodeKey.grant().role() != Grant.Role.NODE || nodeKey.clusterId() != cluster.id()) {
+            throw new KestrelException("A node needs this cluster's node key; copy it beside the cluster file.");
+        }
+        this.resources = new Resources(host);
+        try {
+            assemble(new NodeContext(host, cluster, nodeKey, id, counters), disk, store, mode);
+        } catch (RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    /** Makes an empty folder a founding member's. */
+    public static void format(Cluster cluster, int id, Disk disk, Memory memory) {
+        requireEmpty(disk);
+        new HardStateFile(cluster, new SmallFiles(disk, memory, cluster.id(), id))
+                .save(HardState.blank(DiskState.FORMATTED));
+    }
+
+    /** As the other {@link #format}, and leaves a probe in the cold tier, unless that is null or has an identity. */
+    public static void format(Cluster cluster, int id, Disk disk, Store store, Host host) {
+        requireEmpty(disk);
+        if (store != null) {
+            new StoreClaims(cluster, store, host).leaveProbes();
+        }
+        format(cluster, id, disk, host.memory());
+        if (store != null) {
+            StoreRecord.expectProbe(new SmallFiles(disk, host.memory(), cluster.id(), id));
+        }
+    }
+
+    public List<Worker> workers() {
+        return List.copyOf(workers);
+    }
+
+    public Counters counters() {
+        return counters;
+    }
+
+    /** For any thread; at most a few milliseconds old. */
+    public NodeState state() {
+        return nodeStatus.state(false);
+    }
+
+    /** For any thread: the node's history, once something has been committed in it; until then null. */
+    public History begunHistory() {
+        return nodeStatus.begunHistory();
+    }
+
+    /** For the core's thread: how far the log goes, synced or not. */
+    public long logEnd() {
+        return chain.position();
+    }
+
+    /** For the core's thread: how far the log is known to be committed. */
+    public long logCommit() {
+        return replicatedState.commit();
+    }
+
+    /** For the core's thread: the end of what has counted as stale because of a gap in the log's clock. */
+    public long unknownAgeEnd() {
+        return dater.gapEnd();
+    }
+
+    /** For any thread: the operator's word that those keys were revoked, whatever the log says. */
+    public void rememberRevoked(long[] keyIds) {
+        revoked.remember(keyIds);
+    }
+
+    /** For any thread: hands over if this node leads, and keeps it from standing again. */
+    public void retire() {
+        core.retire();
+    }
+
+    /** After the workers have stopped. The witness stays behind. */
+    @Override
+    public void close() {
+        resources.close();
+    }
+
+    private static void requireEmpty(Disk disk) {
+        if (disk.list().stream().anyMatch(name -> !name.equals("lost+found"))) {
+            throw new KestrelException("The data folder is not empty; format a new one, or just start the node.");
+        }
+    }
+
+    private void assemble(NodeContext node, Disk disk, Store store, StartMode mode) {
+        Host host = node.host();
+        Settings settings = node.settings();
+        // The ports come first: they keep a second process for this node away from its shared memory.
+        Network coreNetwork = resources.network();
+        PeerChannel peers = new PeerChannel(node, coreNetwork);
+        List<Long> feedAddresses = node.cluster().feedAddresses(node.id());
+        Map<Network, Socket> feedSockets = new LinkedHashMap<>();
+        for (long address : feedAddresses) {
+            Network network = resources.network();
+            feedSockets.put(network, node.open(network, address));
+        }
+
+        if (store != null) {
+            store.paceUploads(bytes -> node.link().acquireForUpload(bytes, node.nowNs()));
+        }
+        NodeStorage storage = new NodeStorage(node, disk, store, mode);
+        peers.enter(storage.history());
+        chain = storage.chain;
+        this.replicatedState = storage.replicatedState;
+        revoked = storage.replicatedState.revokedKeys();
+        resources.add(storage::close);
+        Segments segments = storage.segments;
+        TermBuffers terms = storage.terms;
+        nodeStatus = new NodeStatus(node, segments);
+        PeerArchives archives = new PeerArchives(node);
+        ClockFile clockFile = new ClockFile(node, segments, resources.network());
+        workers.add(clockFile.worker());
+        ArchiveServices archiveServices =
+                new ArchiveServices(node, resources, storage, archives, clockFile.clock, nodeStatus::leads);
+        ArchiveReader archive = new ArchiveReader(
+                host,
+                terms,
+                segments,
+                node.geometry(),
+                storage.scheduler,
+                archiveServices.coldReaders,
+                archiveServices::expiredEnd);
+        for (int i = 0; i < DiskScheduler.MAX_READS; i++) {
+            workers.add(archive.addThread(resources.network()));
+        }
+        Feed.Station station = new Feed.Station(
+                node.key(),
+                List.of(),
+                new FeedGroup(host, settings, feedAddresses),
+                terms,
+                segments,
+                storage.replicatedState,
+                nodeStatus::leads,
+                node.link());
+        Feed[] feeds = feedSockets.entrySet().stream()
+                .map(bound -> new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters))
+                .toArray(Feed[]::new);
+        Arrays.stream(feeds).forEach(feed -> resources.add(feed::close));
+
+        Network writerNetwork = resources.network();
+        Network tailNetwork = resources.network();
+        TailCopy tail = segments.tailCopy(host.memory(), tailNetwork::wake, writerNetwork::wake);
+        resources.add(tail::close);
+        DiskWriter writer = new DiskWriter(
+                segments,
+                terms.ring(),
+                tail,
+                storage.chain.position(),
+                host.memory(),
+                host.clock(),
+                counters,
+                storage.scheduler,
+                coreNetwork::wake);
+        resources.add(writer::close);
+
+        Replica replica = new Replica(
+                clockFile.clock,
+                node.settings().behindAfterNs(),
+                storage,
+                writer,
+                counters,
+                writerNetwork::wake,
+                () -> {
+                    for (Feed feed : feeds) {
+                        feed.onPublished();
+                    }
+                });
+        dater = replica.dater;
+        replica.replicatedState
+                .shutOutTwins()
+                .setCommitListener(new ShutOutReporter(replica, counters, node::nowNs)::onCommitted);
+        LookupBufferPool pool = new LookupBufferPool(node.geometry(), host.memory());
+        PeerRetryLookup peerRetryLookup = new PeerRetryLookup(node, pool, resources.network(), terms, archives);
+        resources.add(peerRetryLookup::close);
+        workers.add(peerRetryLookup);
+        Retention retention = addHousekeeping(node, disk, storage, writer, archiveServices, archives);
+        workers.addAll(archiveServices.workers(writer, retention));
+        SequencerPipe[] sequencerPipes = addLanes(node, coreNetwork, storage.replicatedState);
+        ConsensusWorker.Parts parts = new ConsensusWorker.Parts(
+                replica,
+                sequencerPipes,
+                addReplicators(node, storage, peers.challenges),
+                archive,
+                new RetryLookups(archive, peerRetryLookup, pool, host.memory(), counters),
+                retention,
+                archiveServices,
+                archiveServices.coldTierCheck,
+                nodeStatus);
+        core = new ConsensusWorker(node, coreNetwork, peers, parts, storage, archives, mode);
+        workers.addAll(List.of(new DiskWriterWorker(writer, storage.witness, writerNetwork), core));
+        workers.add(new TailCopyWorker(tail, tailNetwork));
+        workers.add(new CommitRecorder(host.clock(), resources.network(), storage, writer));
+        Collections.addAll(workers, feeds);
+        SegmentProver prover = new SegmentProver(node, resources.network(), storage, archiveServices.digester);
+        resources.add(prover::close);
+        workers.add(prover);
+    }
+
+    private Retention addHousekeeping(
+            NodeContext node,
+            Disk disk,
+            NodeStorage storage,
+            DiskWriter writer,
+            ArchiveServices archiveServices,
+            PeerArchives archives) {
+        Host host = node.host();
+        Settings settings = node.settings();
+        Retention.Policy policy = new Retention.Policy(
+                settings.diskBudgetBytes(),
+                settings.expireBySize() && archiveServices.coldReaders == null,
+                settings.spareSegments());
+        StreamReader reader = storage.ownReader(ReadGate.OPEN);
+        Retention retention = new Retention(
+                storage.segments, policy, archiveServices, reader, host.memory(), archiveServices.expiryRule, counters);
+        HintFile<SizeLimits> sizeLimits = storage.segments.bookmark(SizeLimits.TYPE);
+        // The builds that had no limit without a budget recorded none.
+        if (sizeLimits.get().of(node.id()) == 0 && retention.isOverImpliedLimit(writer.durable(), node.nowNs())) {
+            throw new KestrelException("With expire_by_size and no disk_budget, this build would at once delete the"
+                    + " oldest messages beyond two thirds of the disk, which earlier builds kept; set a disk_budget, or"
+                    + " turn expire_by_size off.");
+        }
+        boolean isFounding = storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0;
+        ExpiryDelay delay = new ExpiryDelay(node, archiveServices.expiryRule);
+        RetentionGrace grace = new RetentionGrace(node, archives, storage.segments, disk, isFounding);
+        retention.review(writer.durable(), node.nowNs());
+        boolean hadLog = chain.timeNs() > 0;
+        long historyAtStart = storage.history().id();
+        Runnable reviewRecords = () -> {
+            if (hadLog && storage.history().id() != historyAtStart) {
+                archives.onLossAccepted();
+            }
+            if (storage.guard != null) {
+                storage.guard.record();
+            }
+            archiveServices.expiryRule.saveOrder();
+            delay.review(() -> archiveServices.secondSegmentStart(retention));
+            grace.review();
+            archives.setAgedEnd(retention.agedEnd());
+            archives.reviewSizeLimits(retention.sizeLimitBytes(), sizeLimits);
+        };
+        reviewRecords.run();
+        SegmentPreallocator spares = new SegmentPreallocator(
+                storage.segments,
+                policy,
+                storage.scheduler::hasTimeToSpare,
+                host.memory(),
+                writer.durable(),
+                node.nowNs());
+        resources.add(spares::close);
+        if (isFounding) {
+            spares.prepareFirst();
+        }
+        Network network = resources.network();
+        DigestVerifier digestVerifier =
+                new DigestVerifier(storage.segments, archiveServices.digester, host.memory(), network::giveWay);
+        Scrubber scrubber = new Scrubber(
+                host,
+                settings.scrubBytesPerSecond(),
+                counters,
+                storage.scheduler.gate(ReadClass.SCRUB, network),
+                () -> node.peerUpstream(network),
+                storage.segments,
+                storage.terms,
+                reader,
+                digestVerifier,
+                writer.durable(),
+                writer::rewriteTail);
+        Backfill backfill = null;
+        if (storage.store == null) {
+            Supplier<Upstream> peers = () -> {
+                Upstream upstream = node.peerUpstream(network);
+                upstream.keepTo(storage.terms.historyId());
+                upstream.keepToStream(storage.terms.streamId());
+                return upstream;
+            };
+            backfill = new Backfill(storage.segments, retention, reader, archives::anyHas, peers, host.memory());
+            resources.add(backfill::close);
+        }
+        workers.add(new Housekeeping(
+                host.clock(), network, writer, retention, reviewRecords, backfill, spares, scrubber, storage.witness));
+        return retention;
+    }
+
+    private Replicator[] addReplicators(NodeContext node, NodeStorage storage, PeerChallenges challenges) {
+        Replicator[] replicators = IntStream.range(0, node.members().size())
+                .filter(peer -> peer != node.id())
+                .mapToObj(peer -> new Replicator(node, peer, storage, challenges, resources.network()))
+                .toArray(Replicator[]::new);
+        Collections.addAll(workers, replicators);
+        return replicators;
+    }
+
+    private SequencerPipe[] addLanes(NodeContext node, Network coreNetwork, ReplicatedState replicatedState) {
+        Secret cookies = Secret.random(node.host().random());
+        SequencerPipe[] sequencerPipes = new SequencerPipe[node.settings().lanes()];
+        for (int index = 0; index < sequencerPipes.length; index++) {
+            sequencerPipes[index] =
+                    new SequencerPipe(index, node.host().memory(), node.settings(), resources.network());
+            Lane lane = new Lane(node, index, sequencerPipes[index], coreNetwork, replicatedState, cookies);
+            resources.add(lane::close);
+            workers.add(lane);
+        }
+        return sequencerPipes;
+    }
+}

@@ -1,0 +1,244 @@
+package io.kestrel.server.audit;
+
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.HistoryStore;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.MirroredStore;
+import io.kestrel.archive.cold.OwnObjectsStore;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoredHistories;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.feed.Upstream;
+import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
+import io.kestrel.server.integrity.ArchiveStatusClient;
+import io.kestrel.server.retention.ArchiveStatus;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Checks that every node of a running cluster and its cold tier hold the same, sealed stream. */
+public final class ClusterAudit implements AutoCloseable {
+    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final long ASK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final Host host;
+    private final Cluster cluster;
+    private final Key key;
+    private final Network network;
+    private final ArchiveStatusClient asker;
+    private final Map<Integer, ArchiveStatus> answers = new TreeMap<>();
+    private final List<Upstream> upstreams = new ArrayList<>();
+    private final List<Network> networks = new ArrayList<>();
+
+    private long asked;
+    /** From here on, what a node recycles during the audit is read through it until it expires, as the cold copy ends here. */
+    private long coldEnd = Long.MAX_VALUE;
+
+    public ClusterAudit(Host host, Cluster cluster, Key key) {
+        if (!key.grant().maySubscribe()) {
+            throw new KestrelException("This key may not read the stream; make one that may with `kestrel key add`.");
+        }
+        this.host = host;
+        this.cluster = cluster;
+        this.key = key.asClient();
+        this.network = newNetwork();
+        this.asker = new ArchiveStatusClient(host, network, cluster, key, account -> {
+            if (account.asked() == asked) {
+                answers.put(account.node(), account);
+            }
+        });
+    }
+
+    /**
+     * @param store null if there is no cold tier
+     * @param kept may be null
+     * @throws Finding if anything is wrong
+     */
+    public Audit.Result verify(Store store, long from, Head kept, Audit.Progress progress) {
+        Geometry geometry = cluster.settings().geometry();
+        List<ArchiveStatus> nodes = accounts(-1);
+        if (store == null && nodes.stream().anyMatch(node -> node.storeGeneration() > 0)) {
+            throw new KestrelException(
+                    "The nodes have a cold tier, which this cluster file lacks; give it their cold_store, so that it is checked too.");
+        }
+        List<Copy> copies = new ArrayList<>();
+        if (store != null) {
+            StoreIdentity identity = StoreIdentity.readFrom(store, host.memory());
+            store.copies().forEach(copy -> requireNotGivenUp(copy, nodes));
+            long onDisks = nodes.stream().mapToLong(ArchiveStatus::oldest).max().orElseThrow();
+            long end = nodes.stream().mapToLong(ArchiveStatus::storedEnd).max().orElseThrow();
+            long latest = nodes.stream().mapToLong(ArchiveStatus::history).max().orElseThrow();
+            StoredHistories histories = new StoredHistories(store, geometry, host.memory());
+            History history = Objects.requireNonNullElseGet(histories.find(latest), () -> historyOf(nodes));
+            long owner = histories.owner(identity, history);
+            ColdReader reader = new ColdReader(viewOf(store, history, owner, nodes), geometry, host.memory());
+            requireLogReaches(reader, Objects.requireNonNullElse(histories.find(owner), history), nodes);
+            coldEnd = Math.max(end, onDisks);
+            List<Store> stores = reader.store().copies();
+            for (Store each : stores) {
+                String name = "the cold tier" + (stores.size() > 1 ? " at " + each.location() : "");
+                copies.add(new ColdCopy(
+                        name,
+                        new ColdReader(each, geometry, host.memory()),
+                        geometry.segmentBytes(),
+                        onDisks,
+                        coldEnd,
+                        this::expiredEnd,
+                        this::hasExpired));
+            }
+        }
+        for (ArchiveStatus node : nodes) {
+            Network own = newNetwork();
+            List<Long> feed = List.of(cluster.feedAddress(node.node()));
+            upstreams.add(new Upstream(host, own, cluster.settings(), key, feed, false));
+            upstreams.getLast().keepTo(node.history());
+            copies.add(new NodeCopy(this, node, host, own, upstreams.getLast(), geometry.strideBytes()));
+        }
+        // The cold copy starts at the record of expiry itself.
+        long owedFrom = store == null ? expiredEnd() : Long.MAX_VALUE;
+        return new Audit(geometry, host.memory(), copies, kept)
+                .run(from, from == 0 ? History.ORIGINAL : historyOf(nodes), owedFrom, progress);
+    }
+
+    @Override
+    public void close() {
+        upstreams.forEach(Upstream::close);
+        networks.forEach(Network::close);
+    }
+
+    /** Whether that node has let go of the stride since the audit began, and need not be waited for. */
+    boolean isExcused(int node, long stride) {
+        long segment = segmentOf(stride);
+        ArchiveStatus account = accounts(segment).get(node);
+        return segment < Math.min(account.oldest(), Math.max(coldEnd, account.expiredEnd()));
+    }
+
+    long segmentOf(long stride) {
+        return cluster.settings().geometry().segmentStart(stride);
+    }
+
+    List<ArchiveStatus> freshAccounts(long segment) {
+        answers.clear();
+        return accounts(segment);
+    }
+
+    /** Every node's, by id. They are asked anew unless the last question was the same. */
+    List<ArchiveStatus> accounts(long segment) {
+        if (segment != asked) {
+            asked = segment;
+            answers.clear();
+        }
+        long startNs = host.clock().nanoTime();
+        for (long askDueNs = startNs; answers.size() < cluster.size(); asker.poll()) {
+            long nowNs = host.clock().nanoTime();
+            if (nowNs - startNs > PATIENCE_NS) {
+                int silent = IntStream.range(0, cluster.size())
+                        .filter(id -> !answers.containsKey(id))
+                        .min()
+                        .orElseThrow();
+                throw new KestrelException("Node " + silent + " does not answer, so it cannot be verified; see `kestrel"
+                        + " status`, or check its folder with `kestrel verify --data`.");
+            }
+            if (nowNs >= askDueNs) {
+                askDueNs = nowNs + ASK_GAP_NS;
+                asker.ask(segment, -1);
+            }
+            network.await(askDueNs - nowNs);
+        }
+        return List.copyOf(answers.values());
+    }
+
+    /** An account has only the history's ID. A feed sends the whole table, once it has a leader. */
+    private History historyOf(List<ArchiveStatus> nodes) {
+        long id = nodes.stream().mapToLong(ArchiveStatus::history).max().orElseThrow();
+        Network own = newNetwork();
+        List<Long> feeds =
+                nodes.stream().map(node -> cluster.feedAddress(node.node())).toList();
+        Upstream upstream = new Upstream(host, own, cluster.settings(), key, feeds, false);
+        upstreams.add(upstream);
+        upstream.seek(From.LIVE, host.clock().nanoTime());
+        for (long startNs = host.clock().nanoTime(); upstream.latestHistory().id() < id; own.await(ASK_GAP_NS)) {
+            long nowNs = host.clock().nanoTime();
+            if (nowNs - startNs > PATIENCE_NS) {
+                throw new KestrelException(
+                        "No node with a leader says where that position is; see `kestrel status`, or leave out --from.");
+            }
+            upstream.poll(0, nowNs);
+        }
+        return upstream.latestHistory();
+    }
+
+    /** It takes both a node's record and an order or this host's clock, as a record is one node's word. */
+    private boolean hasExpired(Index index) {
+        long end = index.imprint().end();
+        boolean looksOld = host.wallClock().nanoTime() - index.endTimeNs()
+                > cluster.settings().retentionNs();
+        return freshAccounts(-1).stream()
+                .anyMatch(node -> node.expiredEnd() >= end
+                        && (looksOld || node.expiryOrder().end() >= end));
+    }
+
+    private long expiredEnd() {
+        return freshAccounts(-1).stream()
+                .mapToLong(ArchiveStatus::expiredEnd)
+                .max()
+                .orElseThrow();
+    }
+
+    /** The store as the nodes see it: without what has expired, but waits for the hand-over to be deleted. */
+    private Store viewOf(Store store, History history, long owner, List<ArchiveStatus> nodes) {
+        Geometry geometry = cluster.settings().geometry();
+        long expiredEnd =
+                nodes.stream().mapToLong(ArchiveStatus::expiredEnd).max().orElseThrow();
+        List<OwnObjectsStore> copies = store.copies().stream()
+                .map(copy -> new OwnObjectsStore(
+                        copy, geometry, host.memory(), () -> history, () -> owner, () -> expiredEnd))
+                .toList();
+        return new HistoryStore(MirroredStore.of(copies), geometry, host.memory(), () -> history);
+    }
+
+    /** This machine's cluster file or mount may still lead to the store that a move has left behind. */
+    private void requireNotGivenUp(Store store, List<ArchiveStatus> nodes) {
+        StoreIdentity identity = StoreIdentity.readFrom(store, host.memory().allocate(StoreIdentity.BYTES));
+        long generation = identity == null ? 0 : identity.generation();
+        long present =
+                nodes.stream().mapToLong(ArchiveStatus::storeGeneration).max().orElseThrow();
+        if (present > Math.max(generation, StoreIdentity.FIRST_GENERATION)) {
+            throw new KestrelException("The cold store " + store.location()
+                    + " lacks the identity of the last `kestrel claim-store`, so it is not the one that the nodes use;"
+                    + " give this cluster file their cold_store, or mount that.");
+        }
+    }
+
+    /** The nodes are asked again after the store, as it may have been given more meanwhile. */
+    private void requireLogReaches(ColdReader reader, History stored, List<ArchiveStatus> nodes) {
+        long commit = nodes.stream().mapToLong(ArchiveStatus::commit).max().orElseThrow();
+        if (nodes.stream().anyMatch(node -> node.history() < stored.id())) {
+            throw new Finding(stored.start(), "the cold tier holds a later history than a node's");
+        }
+        Index next = reader.nextFrom(segmentOf(commit));
+        List<ArchiveStatus> later = next == null ? List.of() : freshAccounts(-1);
+        if (later.stream().anyMatch(ArchiveStatus::leads)
+                && later.stream()
+                        .allMatch(node -> node.commit() < next.imprint().end())) {
+            throw new Finding(
+                    commit, "the cold tier goes on beyond the end of the nodes' logs, so those are old copies");
+        }
+    }
+
+    private Network newNetwork() {
+        networks.add(host.networks().get());
+        return networks.getLast();
+    }
+}

@@ -1,0 +1,101 @@
+package io.kestrel.server.audit;
+
+import io.kestrel.archive.SegmentDigest;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.Index;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One store of the cold tier, read directly. */
+final class ColdCopy implements Copy {
+    private final String name;
+    private final ColdReader reader;
+    private final long firstAtStart;
+    private final long start;
+    private final long end;
+    private final long expiredEnd;
+    private final LongSupplier latestExpiredEnd;
+    private final int segmentBytes;
+    private final Predicate<Index> hasExpired;
+
+    /**
+     * @param onDisks where the nodes' own segments start
+     * @param end how far the nodes believe that it reaches
+     * @param expiredEnd how far any node has recorded that the stream expired
+     * @param hasExpired whether a segment may be deleted by now
+     */
+    ColdCopy(
+            String name,
+            ColdReader reader,
+            int segmentBytes,
+            long onDisks,
+            long end,
+            LongSupplier expiredEnd,
+            Predicate<Index> hasExpired) {
+        this.name = name;
+        this.hasExpired = hasExpired;
+        this.latestExpiredEnd = expiredEnd;
+        this.reader = reader;
+        this.firstAtStart = Math.min(onDisks, reader.first());
+        // After the listing, as an object is deleted only once its expiry is on record.
+        this.expiredEnd = expiredEnd.getAsLong();
+        // What the store lacks beyond the record of expiry is missing, even at its start.
+        this.start = Math.min(firstAtStart, this.expiredEnd);
+        this.end = end;
+        this.segmentBytes = segmentBytes;
+    }
+
+    @Override
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public long start() {
+        return start;
+    }
+
+    @Override
+    public long end() {
+        return end;
+    }
+
+    @Override
+    public SegmentDigest imprint(long segment) {
+        Index index = segment >= start && segment < end ? reader.index(segment) : null;
+        return index == null ? null : index.imprint();
+    }
+
+    @Override
+    public int read(long stride, UnsafeBuffer into) {
+        return reader.read(stride, into) ? into.capacity() : 0;
+    }
+
+    /** Expiry is on record first. Then it deletes a segment's object, and its index a moment later. */
+    @Override
+    public boolean hasLetGo(long segment) {
+        Index index = reader.index(segment);
+        if (index != null && hasExpired.test(index)) {
+            return true;
+        }
+        long first = reader.first();
+        return first > segment
+                && first > firstAtStart
+                && first != Long.MAX_VALUE
+                && segment < latestExpiredEnd.getAsLong();
+    }
+
+    /** One node's word, which a wrong clock or setting can buy, may explain a gap but must not pass it. */
+    @Override
+    public String whyAbsent(long segment) {
+        long gapEnd = segment;
+        while (gapEnd < Math.min(expiredEnd, end) && reader.index(gapEnd) == null) {
+            gapEnd += segmentBytes;
+        }
+        return gapEnd == segment
+                ? Copy.super.whyAbsent(segment)
+                : "a node has recorded that it expired, perhaps before its upload, but that cannot be told from a loss;"
+                        + " `--from " + gapEnd + "` checks what follows the gap";
+    }
+}

@@ -1,0 +1,215 @@
+package io.kestrel.server.disaster;
+
+import io.kestrel.archive.LogBreak;
+import io.kestrel.consensus.CrashVector;
+import io.kestrel.consensus.LogEnd;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
+import io.kestrel.server.peer.PeerChannel;
+import io.kestrel.server.replica.Founding;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.AnnouncementDecoder;
+import io.kestrel.transport.wire.AnnouncementEncoder;
+import io.kestrel.transport.wire.RevocationsDecoder;
+import io.kestrel.transport.wire.RevocationsEncoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Sends and receives {@link Announcement}s. The messages of elections and of replication are under a key that depends on the
+ * history, so nodes of different histories cannot work together. These are how they learn why.
+ */
+final class Announcer {
+    private static final int TICKS_APART_WITH_LEADER = 8;
+    private static final int TICKS_UNTIL_ABSENT = 20;
+
+    /** @param echo the nonce of this node that the sender had heard, which shows that it has heard this node as it is now */
+    private record Heard(Announcement announcement, long sentNs, long echo, long atNs) {}
+
+    private final NodeContext node;
+    private final PeerChannel peers;
+    private final long tickNs;
+    private final Heard[] heard;
+    private final AnnouncementEncoder out = new AnnouncementEncoder();
+    private final AnnouncementDecoder in = new AnnouncementDecoder();
+
+    private long sentNs = Long.MIN_VALUE;
+
+    Announcer(NodeContext node, PeerChannel peers) {
+        this.node = node;
+        this.peers = peers;
+        this.tickNs = node.settings().backgroundTickNs();
+        this.heard = new Heard[node.members().size()];
+    }
+
+    boolean isDue(boolean hasLeader, long nowNs) {
+        return sentNs <= nowNs - (hasLeader ? TICKS_APART_WITH_LEADER : 1) * tickNs;
+    }
+
+    /** How long a peer may be silent and still count as present. */
+    long absentAfterNs() {
+        return TICKS_UNTIL_ABSENT * tickNs;
+    }
+
+    void announceSoon() {
+        sentNs = Long.MIN_VALUE;
+    }
+
+    void announce(Announcement own, long nowNs) {
+        sentNs = nowNs;
+        Wire wire = peers.wire;
+        wire.begin(out)
+                .sender(node.id())
+                .lastEpoch(own.log().epoch())
+                .nonce(own.nonce())
+                .timeNs(nowNs)
+                .logEnd(own.log().position())
+                .commit(own.commit().position())
+                .commitEpoch(own.commit().epoch())
+                .knownEnd(own.knownEnd())
+                .storedEnd(own.stored().position())
+                .storedEpoch(own.stored().epoch())
+                .cutAt(own.cut().position())
+                .statedCommit(own.cut().statedCommit())
+                .hasRemains(Wire.flag(own.cut().hasRemains()))
+                .wallTimeNs(own.wallTimeNs())
+                .disk((byte) own.disk().ordinal())
+                .standing(Wire.flag(own.standing()))
+                .hasLeader(Wire.flag(own.hasLeader()))
+                .acceptsLoss(Wire.flag(own.acceptsLoss()))
+                .owesForkCheck(Wire.flag(own.owesForkCheck()))
+                .highestHistory(own.highestHistory())
+                .fromStore(Wire.flag(own.founding().fromStore()));
+        for (int peer = 0; peer < CrashVector.MAX_NODES; peer++) {
+            out.founders(peer, own.founding().founder(peer));
+        }
+        own.history().write(wire.out(), wire.extend(own.history().bytes()));
+        for (int peer = 0; peer < heard.length; peer++) {
+            out.heard(heard[peer] == null ? 0 : heard[peer].announcement.nonce());
+            sendTo(peer);
+        }
+    }
+
+    private void sendTo(int peer) {
+        if (peer != node.id()) {
+            peers.send(node.cluster().peerAddress(peer), peers.announcementSeal, peers.challenges.of(peer));
+        }
+    }
+
+    /** Tells the peers of keys that are revoked, and that their logs may lack. */
+    void announceRevoked(long[] keyIds) {
+        Wire wire = peers.wire;
+        for (int next = 0; next < keyIds.length; ) {
+            wire.begin(new RevocationsEncoder()).sender(node.id()).epoch(0);
+            int end = Math.min(
+                    keyIds.length,
+                    next
+                            + (wire.roomWithin(wire.agreeOn(Wire.USUAL_DATAGRAM_BYTES)) - Wire.TRAILER_BYTES)
+                                    / Long.BYTES);
+            for (; next < end; next++) {
+                wire.out().putLong(wire.extend(Long.BYTES), keyIds[next]);
+            }
+            for (int peer = 0; peer < heard.length; peer++) {
+                sendTo(peer);
+            }
+        }
+    }
+
+    /** The keys in the open datagram, which is a peer's and fresh. */
+    long[] readRevoked() {
+        Wire wire = peers.wire;
+        long[] keyIds = new long[wire.read(new RevocationsDecoder()) ? wire.restBytes() / Long.BYTES : 0];
+        Arrays.setAll(keyIds, i -> wire.in().getLong(wire.restOffset() + i * Long.BYTES));
+        return keyIds;
+    }
+
+    /** Takes the open datagram, which is a peer's and fresh. Returns false if it is malformed. */
+    boolean onDatagram(long nowNs) {
+        Wire wire = peers.wire;
+        History history = wire.read(in) ? History.read(wire.in(), wire.restOffset(), wire.restBytes()) : null;
+        if (history == null) {
+            return false;
+        }
+        int sender = in.sender();
+        Heard last = heard[sender];
+        if (last == null || last.announcement.nonce() != in.nonce() || in.timeNs() > last.sentNs) {
+            heard[sender] = new Heard(decode(history), in.timeNs(), in.heard(), nowNs);
+        }
+        return true;
+    }
+
+    /** The peers that have lately announced another history than that. */
+    List<Announcement> ofOtherHistories(History own, long nowNs) {
+        return Arrays.stream(heard)
+                .filter(peer ->
+                        isRecent(peer, nowNs) && peer.announcement.history().id() != own.id())
+                .map(Heard::announcement)
+                .toList();
+    }
+
+    /** Whether a peer has lately announced a leader in that history. */
+    boolean hearsOfLeaderIn(History history, long nowNs) {
+        return Arrays.stream(heard)
+                .filter(peer -> isRecent(peer, nowNs))
+                .anyMatch(peer -> peer.announcement.hasLeader()
+                        && peer.announcement.history().id() == history.id());
+    }
+
+    int inStanding(History history, long nowNs) {
+        int bits = 0;
+        for (int id = 0; id < heard.length; id++) {
+            Heard peer = heard[id];
+            if (isRecent(peer, nowNs)
+                    && peer.announcement.standing()
+                    && peer.announcement.history().id() == history.id()) {
+                bits |= 1 << id;
+            }
+        }
+        return bits;
+    }
+
+    /** This node, and the peers of its history that have lately echoed its nonce, by ID. */
+    List<Announcement> present(Announcement own, long nowNs) {
+        List<Announcement> present = new ArrayList<>();
+        for (int id = 0; id < heard.length; id++) {
+            Heard peer = heard[id];
+            if (id == node.id()) {
+                present.add(own);
+            } else if (isRecent(peer, nowNs)
+                    && peer.echo == own.nonce()
+                    && peer.announcement.history().id() == own.history().id()) {
+                present.add(peer.announcement);
+            }
+        }
+        return present;
+    }
+
+    private boolean isRecent(Heard peer, long nowNs) {
+        return peer != null && nowNs - peer.atNs < absentAfterNs();
+    }
+
+    private Announcement decode(History history) {
+        List<Long> founders =
+                IntStream.range(0, heard.length).mapToObj(in::founders).toList();
+        return new Announcement(
+                in.sender(),
+                in.nonce(),
+                new LogEnd(in.lastEpoch(), in.logEnd()),
+                new LogEnd(in.commitEpoch(), in.commit()),
+                in.knownEnd(),
+                new LogBreak(in.cutAt(), in.statedCommit(), false, in.hasRemains() != 0),
+                in.wallTimeNs(),
+                DiskState.of(in.disk()),
+                in.standing() != 0,
+                in.hasLeader() != 0,
+                in.acceptsLoss() != 0,
+                history,
+                new Founding(founders, in.fromStore() != 0),
+                new LogEnd(in.storedEpoch(), in.storedEnd()),
+                in.owesForkCheck() != 0,
+                in.highestHistory());
+    }
+}

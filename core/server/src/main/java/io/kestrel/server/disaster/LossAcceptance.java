@@ -1,0 +1,529 @@
+package io.kestrel.server.disaster;
+
+import io.kestrel.archive.Segments;
+import io.kestrel.client.KestrelException;
+import io.kestrel.consensus.Election;
+import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.RevokedKeys;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
+import io.kestrel.server.peer.PeerChannel;
+import io.kestrel.server.replica.ForkCheck;
+import io.kestrel.server.replica.Founding;
+import io.kestrel.server.replica.NodeStorage;
+import io.kestrel.server.replica.Replica;
+import io.kestrel.server.replica.StartMode;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.wire.RevocationsDecoder;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts a new {@link History} when the operator has accepted a loss, and joins or refuses one that a peer announces.
+ *
+ * <p>The node with the longest log founds it, and names those that are present as its fellow founders. They are in good
+ * standing at once, as none has promised anything in that history yet, and only a log that reaches its start may stand
+ * for election. Later, only an empty disk may join: any other could hold messages that were given up for lost.
+ *
+ * <p>Until it is clear that the cluster cannot go on, the flag changes nothing on the disk. Only then, and only if no
+ * node has as much, is the cold tier's end copied.
+ *
+ * <p>A founder may die before anyone has joined it, so a history binds others only once it has a leader. A node that has a
+ * leader of its own gives way to nobody.
+ */
+public final class LossAcceptance {
+    private static final Logger LOG = LoggerFactory.getLogger(LossAcceptance.class);
+
+    /** An absent node may have the longest copy, and may only be slow to start. */
+    private static final long WAIT_FOR_ABSENT_NS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Ample for a peer or the cold tier to supply a stride. */
+    private static final long WAIT_FOR_REPAIR_NS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final long NOT_YET = Long.MAX_VALUE;
+
+    private final NodeContext node;
+    private final Segments segments;
+    private final Replica replica;
+    private final Election election;
+    private final PeerChannel peers;
+    private final Announcer announcer;
+    private final StartMode mode;
+    private final ForkCheck forkCheck;
+    private final long highestHistory;
+    private final Set<Long> holes;
+    private final BooleanSupplier awaitsRollCall;
+    private final Consumer<String> stop;
+    /** The part of the wait for absent nodes that follows a copy from the cold tier, as the node must then hear its peers anew. */
+    private final long waitAfterImportNs;
+
+    private boolean accepts;
+    /** Whether it tells its peers so, which with nodes absent takes more than a flag that may have been forgotten. */
+    private boolean offersToAccept;
+
+    private boolean hasAskedForHistory;
+    private boolean hasToldOfLaterHistory;
+    private boolean hasToldOfForkChecks;
+    /** Its ballot file was missing or damaged, so nothing says which history its log is of. */
+    private boolean hasLostBallot;
+
+    /** An invitation names this, so it is void once the node has had a leader, under whom its log may have grown. */
+    private long nonce;
+
+    private boolean hasHadLeader = true;
+    /** With the flag, it has joined a history that had not begun, so the flag is not one that was forgotten. */
+    private boolean isCompletingFounding;
+
+    private LogEnd stored;
+    private long splitSinceNs = NOT_YET;
+    private long knownEnd;
+    private long stuckSinceNs = NOT_YET;
+    private long damagedSinceNs = NOT_YET;
+    private Founding founding;
+    private boolean awaitsStanding;
+    private boolean announcedLeader;
+    /** Whether two announcements in a row had a leader. */
+    private boolean hasKeptLeader;
+
+    /** {@code stop} marks the disk as lost, and ends the node with that message. */
+    public LossAcceptance(
+            NodeContext node,
+            NodeStorage storage,
+            Replica replica,
+            Election election,
+            PeerChannel peers,
+            StartMode mode,
+            ForkCheck forkCheck,
+            Consumer<String> stop) {
+        this.node = node;
+        this.segments = storage.segments;
+        this.replica = replica;
+        this.election = election;
+        this.peers = peers;
+        this.announcer = new Announcer(node, peers);
+        this.mode = mode;
+        this.forkCheck = forkCheck;
+        this.highestHistory =
+                Math.max(storage.highestStoredHistory(), mode.lastLoss().id());
+        this.holes = storage.holes();
+        this.awaitsRollCall = storage::awaitsRollCall;
+        this.stop = stop;
+        this.hasLostBallot = storage.identity.found() == null;
+        this.knownEnd = storage.knownEnd();
+        this.stored = storage.stored();
+        this.waitAfterImportNs = Math.min(WAIT_FOR_ABSENT_NS / 2, announcer.absentAfterNs());
+        this.founding = Founding.of(storage.founders.read(), storage.history());
+        if (mode.acceptsLoss()) {
+            LOG.warn(
+                    "Node {} will start a new history if the cluster cannot go on otherwise; looking for its peers",
+                    node.id());
+            setAccepts(true);
+        }
+    }
+
+    /** Takes the open datagram. Returns false if it is malformed. */
+    public boolean onAnnouncement(int type, long nowNs) {
+        if (type == RevocationsDecoder.TEMPLATE_ID) {
+            replica.replicatedState.revokedKeys().remember(announcer.readRevoked());
+            return true;
+        }
+        return announcer.onDatagram(nowNs);
+    }
+
+    /** A leader of this node's history has committed that far. */
+    public void onLeader(long commit) {
+        hasLostBallot = false;
+        hasHadLeader = true;
+        knownEnd = Math.max(knownEnd, commit);
+    }
+
+    /** A bit for each peer that has lately announced that it is in good standing in this history. */
+    public int peersInStanding(long nowNs) {
+        return announcer.inStanding(replica.history(), nowNs);
+    }
+
+    public void poll(long nowNs) {
+        hasHadLeader |= election.phase() == Election.Phase.LEADER;
+        if (!replica.isSettled()) {
+            return;
+        }
+        if (awaitsStanding && election.state().admissions().of(node.id()) == 0 && election.gainStandingOnceSaved()) {
+            replica.gainStanding();
+        }
+        awaitsStanding = false;
+        if (announcer.isDue(election.hasLiveLeader(nowNs), nowNs)) {
+            nonce = hasHadLeader ? node.host().random().nextLong() | 1 : nonce;
+            hasHadLeader = false;
+            Announcement own = announcement(nowNs);
+            hasKeptLeader = announcedLeader && own.hasLeader();
+            announcedLeader = own.hasLeader();
+            announceRevoked(own, nowNs);
+            announcer.announce(own, nowNs);
+            requireUsableCopy(nowNs);
+            Survivors survivors = new Survivors(announcer.present(own, nowNs), node.members());
+            if (own.hasLeader() || !meet(announcer.ofOtherHistories(own.history(), nowNs), survivors, nowNs)) {
+                review(survivors, nowNs);
+            }
+        }
+    }
+
+    /** A log of another history may lack any of them, even one that this node does not know to be committed. */
+    private void announceRevoked(Announcement own, long nowNs) {
+        RevokedKeys revoked = replica.replicatedState.revokedKeys();
+        boolean isOfOne = announcer.ofOtherHistories(own.history(), nowNs).isEmpty();
+        announcer.announceRevoked(isOfOne ? revoked.unlogged() : revoked.all());
+    }
+
+    private Announcement announcement(long nowNs) {
+        return new Announcement(
+                node.id(),
+                nonce,
+                replica.logEnd(),
+                replica.committedEnd(),
+                knownEnd,
+                replica.cut(),
+                node.host().wallClock().nanoTime(),
+                election.state().disk(),
+                replica.hasStanding(),
+                election.hasLiveLeader(nowNs),
+                offersToAccept,
+                election.state().history(),
+                founding,
+                accepts ? stored : LogEnd.EMPTY,
+                forkCheck.isOwed(replica.committedEnd()),
+                highestHistory);
+    }
+
+    /** For a node without a leader. Returns whether it has joined another history, or must stop because of one. */
+    private boolean meet(List<Announcement> others, Survivors survivors, long nowNs) {
+        Announcement invitation = others.stream()
+                .filter(other -> invites(other, survivors))
+                .findFirst()
+                .orElse(null);
+        Announcement foremost = others.stream()
+                .filter(other -> other.hasLeader()
+                        || other.history().id() > replica.history().id())
+                .max(Comparator.comparing(Announcement::hasLeader)
+                        .thenComparingLong(other -> other.history().id())
+                        .thenComparing(other -> other.log().equals(LogEnd.founding(other.history()))))
+                .orElse(null);
+        if (invitation != null) {
+            join(invitation.history(), invitation.founding(), survivors, nowNs);
+            return true;
+        }
+        if (foremost == null || announcer.hearsOfLeaderIn(replica.history(), nowNs)) {
+            splitSinceNs = NOT_YET;
+            return false;
+        }
+        long holders = others.stream()
+                .filter(other -> other.history().equals(foremost.history()) && other.disk() == DiskState.INTACT)
+                .count();
+        boolean isNeedless = foremost.hasLeader() || holders >= node.members().majoritySize();
+        if (holdsNothing() || (isNeedless && (hasLostBallot || hasForgottenItsHistory()))) {
+            join(foremost.history(), Founding.UNSEEN, survivors, nowNs);
+            return true;
+        }
+        // Two disks of the old history may come back and elect each other. That is no reason to give up a later one.
+        boolean isOutdone = foremost.history().id() > replica.history().id()
+                || !replica.history().isBegunBy(replica.commit());
+        if (foremost.hasLeader() && isOutdone) {
+            stop.accept(
+                    "The cluster has gone on without this disk, in a new history or past one that only this node began; keep this folder"
+                            + " aside, as it may hold messages that were lost, and start the node on an empty one.");
+            return true;
+        }
+        return endSplit(foremost, survivors, nowNs);
+    }
+
+    /** A fellow founder that restarts misses its invitation, and neither history may then have a majority. */
+    private boolean endSplit(Announcement other, Survivors survivors, long nowNs) {
+        if (survivors.areAMajority()) {
+            splitSinceNs = NOT_YET;
+            return false;
+        }
+        if (splitSinceNs == NOT_YET) {
+            LOG.warn(
+                    "Node {} is of another history, and neither has a majority; if that lasts, see `kestrel status`",
+                    other.node());
+            splitSinceNs = nowNs;
+        }
+        boolean losesNothing = other.log().equals(LogEnd.founding(other.history()))
+                && !other.log().isBehind(replica.logEnd())
+                && replica.commit()
+                        <= other.history()
+                                .sharedEnd(replica.history(), replica.logEnd().epoch());
+        boolean joins = accepts && losesNothing && nowNs - splitSinceNs >= WAIT_FOR_ABSENT_NS;
+        if (joins) {
+            isCompletingFounding = true;
+            join(other.history(), Founding.UNSEEN, survivors, nowNs);
+        }
+        return joins;
+    }
+
+    /**
+     * A founder that could not hear the longest copy is not followed by a node that can. Nor does a node go back to a history
+     * that never began, whose other founders still name it until they have followed it into the next.
+     */
+    private boolean invites(Announcement other, Survivors survivors) {
+        return other.founding().founder(node.id()) == nonce
+                && (other.hasLeader()
+                        || other.history().id() > replica.history().id())
+                && survivors
+                        .commits()
+                        .allMatch(commit -> commit.position() <= other.history().end());
+    }
+
+    private void review(Survivors survivors, long nowNs) {
+        boolean canGoOn = survivors.canGoOn();
+        // One heartbeat alone shows no leader: it may have been on its way since before the loss.
+        if (canGoOn && accepts && (survivors.present().size() > 1 || hasKeptLeader)) {
+            LOG.warn(
+                    "The cluster can go on as it is, so --accept-loss changes nothing; leave it out of the next start");
+            setAccepts(false);
+            if (election.state().disk() == DiskState.RESTORED) {
+                election.startOver(election.state().with(DiskState.LOST), nowNs);
+            }
+        }
+        if (accepts && !canGoOn) {
+            survivors.present().forEach(this::requireNothingGivenUp);
+        }
+        offersToAccept = accepts && !awaitsRollCall.getAsBoolean() && mayGiveUpAbsent(survivors);
+        if (canGoOn || !survivors.anyAcceptsLoss() || !survivors.areAMajority() || hearsOfLaterHistory(nowNs)) {
+            stuckSinceNs = NOT_YET;
+            forkCheck.request(LogEnd.EMPTY);
+            return;
+        }
+        if (survivors.areBehindTheStore() || survivors.awaitForkChecks()) {
+            forkCheck.request(replica.committedEnd());
+            if (!accepts && forkCheck.isOwed(replica.committedEnd())) {
+                return;
+            }
+        }
+        if (survivors.commits().anyMatch(replica::tailContradicts)) {
+            // It would otherwise pass for the longest copy. The peer has whatever of it was committed.
+            replica.keepCopyOfTail(node.host().memory());
+            replica.truncateTo(replica.commit());
+            return;
+        }
+        if (stuckSinceNs == NOT_YET && !survivors.areEveryone()) {
+            LOG.warn("Waiting a moment for nodes {}, which may have a longer copy", absent(survivors.nonces()));
+        }
+        stuckSinceNs = Math.min(stuckSinceNs, nowNs);
+        long waitNs = mode.imports()
+                ? waitAfterImportNs
+                : WAIT_FOR_ABSENT_NS - (survivors.areBehindTheStore() ? waitAfterImportNs : 0);
+        boolean isTime = survivors.areEveryone() || nowNs - stuckSinceNs >= waitNs;
+        if (survivors.areBehindTheStore()) {
+            if (isTime && survivors.seesMoreInStore(announcement(nowNs))) {
+                LOG.warn(
+                        "No node within reach has all that the cold tier has, so node {} starts again to copy it",
+                        node.id());
+                throw new ImportNeededException();
+            }
+            return;
+        }
+        if (survivors.awaitForkChecks()) {
+            if (accepts && !hasToldOfForkChecks && nowNs - stuckSinceNs > announcer.absentAfterNs()) {
+                hasToldOfForkChecks = true;
+                LOG.warn(
+                        "Waiting for a node whose log has not been found to agree with the cold tier; see the other nodes' logs");
+            }
+            return;
+        }
+        Announcement longest = survivors.longest();
+        Announcement damaged = survivors.damagedCopy().orElse(null);
+        if (isTime && damaged != null && accepts) {
+            throw refusalOf(damaged);
+        }
+        if (isTime && damaged == null && longest.node() == node.id() && replica.durable() == replica.end()) {
+            if (hasForgottenItsHistory()) {
+                throw new KestrelException(
+                        "This log goes on past an earlier loss, and without its own file named ballot its"
+                                + " positions are unknown; put that file back, or start the node on an empty folder.");
+            }
+            survivors.present().forEach(this::requireNoEndInAHole);
+            Founding how = new Founding(survivors.nonces(), longest.disk() == DiskState.RESTORED);
+            join(HistoryStart.after(replica, survivors, node), how, survivors, nowNs);
+        }
+    }
+
+    /** With a cold tier, the store's record of the earlier loss does this at the start. */
+    private void requireNothingGivenUp(Announcement one) {
+        History last = mode.lastLoss();
+        long keptEnd = last.sharedEnd(one.history(), one.log().epoch());
+        if (last.id() > one.history().id()
+                && one.log().epoch() != 0
+                && one.log().position() > keptEnd) {
+            long segment = node.geometry().segmentStart(keptEnd);
+            throw new KestrelException("The folder of node " + one.node()
+                    + " holds messages that were given up at the loss"
+                    + " which the file last-loss records; keep a copy of it, cut its " + Segments.name(segment) + " to "
+                    + (keptEnd - segment) + " bytes and move its later segments aside, or start that node on an empty"
+                    + " folder. To let those messages return instead, move last-loss aside.");
+        }
+    }
+
+    /** A node that runs in a later history is not absent, and has more than any log of this one. */
+    private boolean hearsOfLaterHistory(long nowNs) {
+        List<Integer> later = announcer.ofOtherHistories(replica.history(), nowNs).stream()
+                .filter(other -> other.history().id() > replica.history().id()
+                        && other.history().isBegunBy(other.commit().position()))
+                .map(Announcement::node)
+                .toList();
+        if (!later.isEmpty() && !hasToldOfLaterHistory) {
+            hasToldOfLaterHistory = true;
+            LOG.warn(
+                    "Nodes {} have a later history than this folder, so no loss is accepted from it; keep it aside, and start"
+                            + " this node on an empty one. To give those nodes up instead, stop them",
+                    later);
+        }
+        return !later.isEmpty();
+    }
+
+    private boolean mayGiveUpAbsent(Survivors survivors) {
+        boolean may = survivors.areEveryone()
+                || isCompletingFounding
+                || (mode.lostHistory() == replica.history().id() && survivors.knowTheirHistory());
+        if (!may && survivors.areAMajority() && !hasAskedForHistory) {
+            hasAskedForHistory = true;
+            LOG.warn(
+                    survivors.knowTheirHistory()
+                            ? "A loss has been accepted before, so this one waits for nodes {}; to give them up, start with --accept-loss="
+                                    + replica.history().id()
+                            : "Every folder within reach was empty, so this waits for nodes {}; if their disks are gone too, start them on empty folders",
+                    absent(survivors.nonces()));
+        }
+        return may;
+    }
+
+    private void join(History next, Founding how, Survivors survivors, long nowNs) {
+        LogEnd log = replica.logEnd();
+        boolean isFounder = how.founder(node.id()) == nonce;
+        if (isFounder) {
+            report(next, how, survivors.knownEnd());
+            setAccepts(false);
+            replica.saveFounding(next, how);
+        } else {
+            LOG.info("Node {} joins the history that starts at position {}", node.id(), next.id());
+        }
+        boolean hasTheCopy =
+                log.equals(LogEnd.founding(next)) && election.state().disk() == DiskState.RESTORED;
+        // An old copy that has held an election would outrank the founder's log.
+        boolean keepsLog = isFounder
+                && (!how.fromStore() || hasTheCopy)
+                && !LogEnd.founding(next).isBehind(log);
+        forkCheck.request(LogEnd.EMPTY);
+        replica.loseStanding();
+        replica.eraseSealsFrom(next.startAfter(replica.history()));
+        if (!keepsLog && !holdsNothing()) {
+            replica.giveUpLog();
+        } else if (keepsLog && log.epoch() != next.epoch()) {
+            replica.keepCopyOfTail(node.host().memory());
+        }
+        election.startOver(election.state().in(next, isFounder ? DiskState.INTACT : DiskState.LOST), nowNs);
+        peers.enter(next);
+        // The node forgets its votes in the history that it leaves, so it must not take that invitation again.
+        hasHadLeader |= founding.founder(node.id()) == nonce;
+        founding = how;
+        awaitsStanding = isFounder;
+        stored = LogEnd.EMPTY;
+        offersToAccept = false;
+        hasLostBallot = false;
+        knownEnd = 0;
+        stuckSinceNs = NOT_YET;
+        announcer.announceSoon();
+    }
+
+    /** The other founders cannot copy past damage in the only copy, so the history would never begin, and nothing would say why. */
+    private void requireUsableCopy(long nowNs) {
+        Long damaged = segments.damaged().ceiling(0L);
+        boolean blocks = damaged != null
+                && replica.history().id() != 0
+                && !replica.history().isBegunBy(replica.commit());
+        damagedSinceNs = blocks ? Math.min(damagedSinceNs, nowNs) : NOT_YET;
+        if (blocks && nowNs - damagedSinceNs > WAIT_FOR_REPAIR_NS) {
+            long firstFile = segments.firstFile();
+            if (damaged < firstFile && firstFile < replica.end()) {
+                LOG.warn(
+                        "The only copy of the stream has no file before {}, though its file named start says otherwise; going on from there",
+                        Segments.name(firstFile));
+                replica.skipMissingStart();
+                damagedSinceNs = NOT_YET;
+                return;
+            }
+            throw new KestrelException(
+                    "The only copy of the stream is damaged in "
+                            + Segments.name(node.geometry().segmentStart(damaged))
+                            + "; put back a sound copy of that file, or move it and all later segments aside and accept the loss again.");
+        }
+    }
+
+    /** A peer's whole segments go back to the store, but a part of one could never be read again. */
+    private void requireNoEndInAHole(Announcement peer) {
+        long segment = node.geometry().segmentStart(peer.commit().position());
+        if (peer.commit().position() > segment && holes.contains(segment)) {
+            throw new KestrelException(
+                    "Node " + peer.node() + " has messages in " + Segments.name(segment) + ", which the cold"
+                            + " tier lacks, and going on from the store's end would drop them; put that segment back in the store."
+                            + " Otherwise start this node on an empty folder without the flag, and give the flag to that node,"
+                            + " which names the choices.");
+        }
+    }
+
+    private KestrelException refusalOf(Announcement damaged) {
+        long segment = node.geometry().segmentStart(damaged.cut().position());
+        return new KestrelException("The only copy of the stream is damaged in " + Segments.name(segment) + " of node "
+                + damaged.node()
+                + ", and is sound after that; put back a sound copy of that file, or, to give up what"
+                + " follows, cut the file to " + (damaged.cut().position() - segment) + " bytes and move all later"
+                + " segments aside. Then start that node again, and accept the loss again.");
+    }
+
+    private boolean holdsNothing() {
+        return replica.logEnd().equals(LogEnd.EMPTY) && !replica.cut().hasRemains();
+    }
+
+    private boolean hasForgottenItsHistory() {
+        return election.state().lacksHistoryOf(replica.logEnd());
+    }
+
+    private void report(History next, Founding how, long endOnceReached) {
+        History old = election.state().history();
+        List<Integer> absent = absent(how.founders().subList(0, node.members().size()));
+        LOG.warn(
+                "The loss is accepted. The longest copy within reach{} has {} messages that are known to be committed, up to position {}.{} Whatever else was"
+                        + " sequenced after that is lost, as is any revocation of which no other record is left: {}.{} A new history goes on from"
+                        + " position {}",
+                how.fromStore() ? ", the cold tier's," : "",
+                next.jumps().getLast().messages(),
+                old.positionOf(next.start()),
+                next.end() > next.start()
+                        ? " Its last " + (next.end() - next.start()) + " bytes are kept too, under new positions."
+                        : "",
+                endOnceReached > next.end()
+                        ? "the stream is known to have reached position " + old.positionOf(endOnceReached)
+                        : "nothing within reach shows how much that was",
+                absent.isEmpty() ? "" : " Nodes " + absent + " were absent, and can come back only with empty disks.",
+                next.id());
+    }
+
+    /** Until it is clear whether there is a loss, no election may hide it. */
+    private void setAccepts(boolean doesAccept) {
+        accepts = doesAccept;
+        election.abstain(doesAccept);
+    }
+
+    private static List<Integer> absent(List<Long> nonces) {
+        return IntStream.range(0, nonces.size())
+                .filter(id -> nonces.get(id) == 0)
+                .boxed()
+                .toList();
+    }
+}

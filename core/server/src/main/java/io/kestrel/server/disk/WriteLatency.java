@@ -1,0 +1,45 @@
+package io.kestrel.server.disk;
+
+import io.kestrel.archive.DiskWriter;
+
+/**
+ * How long the log's writes take with their syncs, and how long they would take if nothing were being read. The log's
+ * writer records, and never waits for the threads that look.
+ *
+ * <p>The baseline is the mean of writes that overlapped no read. A minimum over recent time, as in LEDBAT, would creep
+ * upward during a long replay. This one cannot, and yet it follows a disk that has become slower by itself, because reads
+ * then back off until some writes are alone again.
+ */
+final class WriteLatency {
+    private static final int BASELINE_WRITES = 16;
+    private static final int MEAN_WRITES = 64;
+    /** One stall of the host must not raise the baseline much. */
+    private static final int OUTLIER_FACTOR = 8;
+
+    volatile long writes;
+    volatile long totalNs;
+    /** When the writer last had a backlog, and when one that fills its largest write. */
+    volatile long limitedNs = Long.MIN_VALUE;
+
+    volatile long overrunNs = Long.MIN_VALUE;
+
+    volatile long lastBacklogStrides;
+    volatile long baselineNs;
+    volatile long meanNs;
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // there is one writer
+    void record(long latencyNs, boolean wasAlone, long backlogStrides, long nowNs) {
+        long mean = writes == 0 ? latencyNs : meanNs + (latencyNs - meanNs) / MEAN_WRITES;
+        long baseline = baselineNs == 0 ? latencyNs : baselineNs;
+        if (wasAlone) {
+            baseline += (Math.min(latencyNs, OUTLIER_FACTOR * baseline) - baseline) / BASELINE_WRITES;
+        }
+        meanNs = mean;
+        baselineNs = Math.min(baseline, mean);
+        lastBacklogStrides = backlogStrides;
+        totalNs += latencyNs;
+        limitedNs = backlogStrides > 0 ? nowNs : limitedNs;
+        overrunNs = backlogStrides >= DiskWriter.MAX_STRIDES_PER_WRITE ? nowNs : overrunNs;
+        writes++;
+    }
+}

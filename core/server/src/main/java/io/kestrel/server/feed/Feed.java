@@ -1,0 +1,375 @@
+package io.kestrel.server.feed;
+
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.StrideSource;
+import io.kestrel.client.Settings;
+import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.log.History;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.server.freshness.CommitTimeCache;
+import io.kestrel.server.link.LinkScheduler;
+import io.kestrel.server.link.MeteredSocket;
+import io.kestrel.server.replay.ArchiveReader;
+import io.kestrel.server.replay.StrideCache;
+import io.kestrel.server.runtime.SharedStream;
+import io.kestrel.server.runtime.VersionMismatchLog;
+import io.kestrel.transport.Acceptor;
+import io.kestrel.transport.Feeds;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.TokenBucket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.Worker;
+import io.kestrel.transport.wire.ByeDecoder;
+import io.kestrel.transport.wire.DemandDecoder;
+import io.kestrel.transport.wire.HelloDecoder;
+import io.kestrel.transport.wire.LoanEncoder;
+import io.kestrel.transport.wire.OfferEncoder;
+import io.kestrel.transport.wire.ReceiptDecoder;
+import io.kestrel.transport.wire.SeekDecoder;
+import io.kestrel.transport.wire.SupplyEncoder;
+import io.kestrel.transport.wire.TicketRequestDecoder;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * A thread that serves the committed stream over UDP, on a node or a relay. Readers take turns, and each has only a
+ * position, so a slow one costs no memory and holds nobody back. Repairs draw on a budget of their own.
+ */
+public final class Feed implements Worker {
+    /** A turn may draw several answers, so a feed that listened no more than it spoke would drop NAKs when busiest. */
+    private static final int RECEIVES_PER_CYCLE = 8;
+
+    private static final long REPAIR_BYTES_PER_SECOND = 128 << 20;
+    private static final int BURST_BYTES = 1 << 20;
+    private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** About a quarter of what the thread can send. */
+    private static final long BUSY_BYTES_PER_SWEEP = 20 << 20;
+
+    private static final long MILLISECOND_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MOVING_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long BUDGET_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(500);
+    /** The link's bucket holds little, so a feed that waits for it must look often. */
+    private static final long LINK_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(50);
+
+    /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. Only a relay needs {@code nodeFeeds}. */
+    public record Station(
+            Key key,
+            List<Long> nodeFeeds,
+            FeedGroup feedGroup,
+            TermBuffers terms,
+            StrideSource strideSource,
+            ReplicatedState replicatedState,
+            BooleanSupplier leads,
+            LinkScheduler link) {}
+
+    final Wire wire;
+    /** How much of the stream fills a datagram. */
+    final int supplyBytes;
+
+    final Socket socket;
+    final Counters counters;
+    final TermBuffers terms;
+    final CommitTimeCache commitTimes;
+    final StreamReader reader;
+    final StrideCache strides;
+    final LinkScheduler link;
+    final TokenBucket repairs;
+    final FeedGroup feedGroup;
+    final SubscriberSessions subscriberSessions;
+    public final RevocationGuard revocationGuard;
+    final ReaderAuth auth;
+    /** For hints, whose tags mean nothing. */
+    final PacketMac hintSeal;
+
+    final SupplyEncoder supply = new SupplyEncoder();
+    final LoanEncoder loan = new LoanEncoder();
+
+    final NanoClock clock;
+    private final NanoClock bootClock;
+    private final long behindAfterNs;
+    private final Network network;
+    private final Station station;
+    private final ArchiveReader archive;
+    private final Acceptor gate;
+    private final VersionMismatchLog mismatches = new VersionMismatchLog();
+    private final SeekService searches;
+
+    private final Socket.Listener receiver = this::onDatagram;
+    private final DemandDecoder demand = new DemandDecoder();
+    private final OfferEncoder offer = new OfferEncoder();
+
+    /** This relay's ID, and then those of the relays that its stream has come through. A node has none. */
+    private volatile int[] relays = {};
+
+    private long nowNs;
+    private long sweepDueNs;
+    private long serial;
+
+    private long sweptCommit;
+    private long sweptNs;
+    private long unsweptBytes;
+    private long earlierCommit;
+    private long movingUntilNs = Long.MIN_VALUE;
+
+    /** The socket comes bound, so that a port in use is found before anything else is touched. */
+    public Feed(
+            Host host,
+            Settings settings,
+            Network network,
+            Socket socket,
+            Station station,
+            ArchiveReader archive,
+            Counters counters) {
+        this.clock = host.clock();
+        this.bootClock = host.bootClock();
+        this.behindAfterNs = settings.behindAfterNs();
+        this.network = network;
+        this.socket = socket;
+        this.station = station;
+        this.archive = archive;
+        this.counters = counters;
+        this.terms = station.terms;
+        this.commitTimes = new CommitTimeCache(terms.commitTimes());
+        this.nowNs = clock.nanoTime();
+        this.sweepDueNs = nowNs;
+        this.wire = new Wire(settings.datagramBytes());
+        wire.begin(supply);
+        this.supplyBytes = wire.room();
+        this.reader = new StreamReader(terms, station.strideSource, settings.geometry());
+        this.strides = new StrideCache(host, archive, network, terms, settings.geometry(), socket.address());
+        this.repairs = new TokenBucket(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
+        this.feedGroup = station.feedGroup;
+        this.link = station.link;
+        this.revocationGuard = new RevocationGuard(SharedStream.leaseNs(settings));
+        this.searches = new SeekService(this, archive);
+        this.subscriberSessions = new SubscriberSessions(
+                this, station.replicatedState, reader.geometry().segmentBytes());
+        Key key = station.key;
+        this.hintSeal = new PacketMac(feedGroup.cookies.derive("reject"));
+        this.auth = isRelay()
+                ? new RelayAuth(this, station, network.open(0), host.random().nextLong(), nowNs)
+                : new NodeAuth(this, key, station.replicatedState.revokedKeys());
+        this.gate = new Acceptor(
+                key.clusterId(), auth::proofOf, feedGroup.cookies, host.random(), wire, socket, subscriberSessions);
+    }
+
+    /** For any thread: whether it has so many readers that it gathers, and gains nothing by hearing of bytes at once. */
+    public boolean gathers() {
+        return subscriberSessions.gatherNs() > 0;
+    }
+
+    /** For the thread that publishes the commit position. */
+    public void onPublished() {
+        if (subscriberSessions.isPrompt()) {
+            network.wake();
+        }
+    }
+
+    /** For the mirror's thread, which must not change the array afterwards. */
+    public void setRelays(int[] path) {
+        relays = path;
+    }
+
+    /** For the mirror's thread: the feed from which the relay takes the stream. */
+    public void setSource(long address) {
+        ((RelayAuth) auth).setSource(address);
+    }
+
+    /** After its thread and the readers' have stopped. */
+    public void close() {
+        strides.close();
+    }
+
+    @Override
+    public String name() {
+        return "feed";
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public int doWork() {
+        nowNs = clock.nanoTime();
+        revocationGuard.onCycle(terms.isCurrent(nowNs), terms.isServed(nowNs), nowNs);
+        int receives = 1;
+        while (socket.receive(receiver) > 0 && receives < RECEIVES_PER_CYCLE) {
+            receives++;
+        }
+        searches.poll(nowNs);
+        int bytes = subscriberSessions.takeTurns(terms.commit(), nowNs);
+        strides.serve(nowNs);
+        auth.poll(bytes == 0, nowNs);
+        socket.flush();
+        if (bytes > 0) {
+            counters.add(Counter.FEED_BYTES_SENT, bytes);
+            unsweptBytes += bytes;
+        }
+        if (nowNs >= sweepDueNs) {
+            sweep();
+        }
+        return bytes > 0 ? 1 : 0;
+    }
+
+    @Override
+    public boolean latencyMatters() {
+        return !gathers();
+    }
+
+    @Override
+    public long patienceNs() {
+        if (subscriberSessions.waitsForLink()) {
+            return LINK_WAIT_NS;
+        }
+        if (gathers()) {
+            return Math.min(subscriberSessions.gatherNs(), BUDGET_WAIT_NS);
+        }
+        return searches.awaitsConfirmation() || subscriberSessions.anyIsWaiting(terms.commit())
+                ? BUDGET_WAIT_NS
+                : SWEEP_NS;
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        int type = wire.open(buffer, offset, length);
+        if (type == Wire.MALFORMED) {
+            if (gate.answerProbe(from, buffer, offset, length)) {
+                return;
+            }
+            mismatches.onRefused(from, buffer, offset, length, nowNs);
+        }
+        boolean understood = switch (type) {
+            case Wire.MALFORMED -> false;
+            case HelloDecoder.TEMPLATE_ID -> gate.onHello(from, nowNs);
+            case TicketRequestDecoder.TEMPLATE_ID, ReceiptDecoder.TEMPLATE_ID -> auth.onRequest(type, from, nowNs);
+            default -> onSessionDatagram(type, subscriberSessions.get(wire.session()));
+        };
+        if (!understood) {
+            counters.increment(Counter.MALFORMED_DATAGRAMS);
+        }
+    }
+
+    private boolean onSessionDatagram(int type, SubscriberSession subscriberSession) {
+        if (subscriberSession == null || !wire.bears(subscriberSession.session.seal())) {
+            return false;
+        }
+        subscriberSession.heardNs = nowNs;
+        if (type == DemandDecoder.TEMPLATE_ID && wire.read(demand)) {
+            subscriberSession.onDemand(demand, nowNs);
+            if (demand.wantsOffer() != 0) {
+                sendOffer(subscriberSession, demand.timeNs());
+            }
+            return true;
+        }
+        if (type == ByeDecoder.TEMPLATE_ID) {
+            subscriberSessions.close(subscriberSession);
+            return true;
+        }
+        return type == SeekDecoder.TEMPLATE_ID
+                ? searches.onSeek(subscriberSession, clock.nanoTime())
+                : wire.isFromLaterVersion();
+    }
+
+    /** Whether what is sent to that reader is scheduled on the node's link. */
+    boolean takesLink(Session session) {
+        return link != null && MeteredSocket.leavesHost(socket, session.address());
+    }
+
+    /** A reader trails if it needs what is before this: bytes that have left memory, or are over a sweep old. */
+    long recentFrom() {
+        return Math.max(earlierCommit, terms.floor());
+    }
+
+    /** Whether that position, which must have been published, was committed more than {@code behind_after} ago. */
+    boolean isStale(long position) {
+        return bootClock.nanoTime() - commitTimes.covering(position).timeNs > behindAfterNs;
+    }
+
+    boolean leads() {
+        return station.leads.getAsBoolean();
+    }
+
+    /** A peer is never offered the cold tier: it needs no copy of it, and must not come to wait for the store. */
+    long oldestFor(Session session) {
+        return session.grant().role() == Grant.Role.NODE ? reader.oldest() : archive.oldest();
+    }
+
+    private void sendOffer(SubscriberSession subscriberSession, long echoNs) {
+        History history = terms.history();
+        if (history == null) {
+            return;
+        }
+        // In this order, so that the known position was committed by that time, and neither the lease nor the
+        // confirmation is for a later commit.
+        long knownCommit = terms.commitTimes().end();
+        long confirmedNs = terms.confirmedNs();
+        long confirmedEnd = terms.confirmedEnd();
+        long bootTimeNs = bootClock.nanoTime();
+        long timeNs = clock.nanoTime();
+        long currentForNs = terms.currentForNs(timeNs);
+        long commit = terms.commit();
+        boolean isConfirmed = commit >= confirmedEnd && confirmedNs > timeNs - Short.MAX_VALUE * MILLISECOND_NS;
+        int flags = (currentForNs > 0 ? Feeds.CURRENT : 0)
+                | (leads() ? Feeds.LEADING : 0)
+                | (subscriberSession.isStuck() ? Feeds.STUCK : 0)
+                | (subscriberSession.isMissing() ? Feeds.MISSING : 0)
+                | (nowNs < movingUntilNs ? Feeds.MOVING : 0)
+                | (isRelay() && revocationGuard.isInTouch() ? Feeds.IN_TOUCH : 0)
+                | (isRelay() ? Feeds.RELAY : 0);
+        wire.begin(offer)
+                .session(subscriberSession.session.id())
+                .oldest(oldestFor(subscriberSession.session))
+                .commit(commit)
+                .sent(subscriberSession.sent())
+                .serial(++serial)
+                .streamId(terms.streamId())
+                .flow(subscriberSession.flow)
+                .spreadUs(subscriberSessions.spreadUs())
+                .flags((byte) flags)
+                .knownCommit(knownCommit)
+                .timeNs(timeNs)
+                .bootTimeNs(bootTimeNs)
+                .currentForMs((short) Math.min(Short.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(currentForNs)))
+                .confirmedAgoMs((short) (isConfirmed ? Math.ceilDiv(timeNs - confirmedNs, MILLISECOND_NS) : -1))
+                .echoNs(echoNs)
+                .expiredSegments((int)
+                        Math.floorDiv(archive.expiredEnd(), reader.geometry().segmentBytes()));
+        for (int relay : relays) {
+            wire.out().putInt(wire.extend(Integer.BYTES), relay);
+        }
+        history.write(wire.out(), wire.extend(history.bytes()));
+        subscriberSession.session.send(wire, socket);
+    }
+
+    boolean isRelay() {
+        return station.strideSource == StrideSource.NONE;
+    }
+
+    private void sweep() {
+        sweepDueNs = nowNs + SWEEP_NS;
+        long commit = terms.commit();
+        movingUntilNs = commit > sweptCommit ? nowNs + MOVING_NS : movingUntilNs;
+        if (link != null) {
+            link.onStreamRate(sweptCommit == 0 ? 0 : (double) (commit - sweptCommit) / (nowNs - sweptNs + 1));
+        }
+        sweptNs = nowNs;
+        earlierCommit = sweptCommit;
+        sweptCommit = commit;
+        feedGroup.setBusy(socket.address(), unsweptBytes > BUSY_BYTES_PER_SWEEP);
+        unsweptBytes = 0;
+        subscriberSessions.sweep(nowNs);
+    }
+}

@@ -1,0 +1,87 @@
+package io.kestrel.server.feed;
+
+import io.kestrel.client.Settings;
+import io.kestrel.server.runtime.SessionCounts;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Secret;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * What the feeds of one node or relay share. The first has the well-known port and deals new readers out, as one
+ * thread sends only about a gigabyte a second. It deals a crowd at a time, so that a few readers keep one thread busy.
+ */
+public final class FeedGroup {
+    private static final int CROWD = 64;
+    private static final int PLACES_FOR_PEERS = 64;
+    /** A session can be closed only by its own feed, so one that displaces it is let in first. */
+    private static final int MAX_DISPLACING = 16;
+
+    final Secret cookies;
+
+    private final List<Long> addresses;
+    private final int maxSessions;
+    private final SessionCounts clients = new SessionCounts();
+
+    private int peers;
+    private int busyFeeds;
+    private long dealt;
+
+    public FeedGroup(Host host, Settings settings, List<Long> addresses) {
+        this.cookies = Secret.random(host.random());
+        this.addresses = addresses;
+        this.maxSessions = settings.maxSessions();
+    }
+
+    /**
+     * It counts challenges, not sessions: readers that come all at once are challenged before any has a session. A busy
+     * feed is passed over if there is another, as a catch-up needs most of a thread.
+     */
+    synchronized int assignPort() {
+        while (Integer.bitCount(busyFeeds) < addresses.size() && (busyFeeds >> nextFeed() & 1) != 0) {
+            dealt += CROWD - dealt % CROWD;
+        }
+        int feed = nextFeed();
+        dealt++;
+        return Address.port(addresses.get(feed));
+    }
+
+    synchronized void setBusy(long feedAddress, boolean isBusy) {
+        int bit = 1 << addresses.indexOf(feedAddress);
+        busyFeeds = isBusy ? busyFeeds | bit : busyFeeds & ~bit;
+    }
+
+    /** A peer that must catch up is let in even when subscribers have taken every place. */
+    synchronized boolean takePlace(Grant grant) {
+        if (grant.role() == Grant.Role.NODE) {
+            boolean free = peers + Math.min(clients.total(), maxSessions) < maxSessions + PLACES_FOR_PEERS;
+            peers += free ? 1 : 0;
+            return free;
+        }
+        boolean free = peers + clients.total() < maxSessions
+                || (clients.total() < maxSessions + MAX_DISPLACING && clients.isOwedAPlace(grant.keyId()));
+        if (free) {
+            clients.add(grant.keyId());
+        }
+        return free;
+    }
+
+    synchronized void leavePlace(Grant grant) {
+        if (grant.role() == Grant.Role.NODE) {
+            peers--;
+        } else {
+            clients.remove(grant.keyId());
+        }
+    }
+
+    /** The key that must give up a place, if more are taken than there are. */
+    synchronized OptionalLong keyToDisplace() {
+        return clients.total() > maxSessions ? OptionalLong.of(clients.greediestKey()) : OptionalLong.empty();
+    }
+
+    private int nextFeed() {
+        return (int) (dealt / CROWD % addresses.size());
+    }
+}

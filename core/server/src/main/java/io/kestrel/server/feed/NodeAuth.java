@@ -1,0 +1,216 @@
+package io.kestrel.server.feed;
+
+import io.kestrel.consensus.RevokedKeys;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.Rejection;
+import io.kestrel.transport.Secret;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.ReceiptDecoder;
+import io.kestrel.transport.wire.ReceiptEncoder;
+import io.kestrel.transport.wire.RejectEncoder;
+import io.kestrel.transport.wire.TicketEncoder;
+import io.kestrel.transport.wire.TicketRequestDecoder;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Checks readers' keys on a node, and issues their passes and their tickets for relays.
+ *
+ * <p>A node that is out of touch cannot tell a cluster without a majority from one that has revoked a key behind its back. So
+ * it issues no ticket, and lets in only a reader with a <em>pass</em>: a tag that any node gives to a reader that it lets in, and
+ * that the key does not reveal. Such a reader is carrying on, as it could in a session that it had kept open.
+ */
+final class NodeAuth implements ReaderAuth {
+    /** Every reader of a relay renews its ticket every few seconds, and making one leaves kilobytes of garbage. */
+    private static final int MAX_CACHED = 1 << 14;
+
+    /** Renewals come round in a cycle, so in a full cache only what is out of use gives way, or every look-up would miss. */
+    private static final long UNUSED_NS = TimeUnit.SECONDS.toNanos(30);
+
+    /** A reader may name any relay, even one that does not exist, so what it can make a node keep is bounded. */
+    private static final int MAX_TICKETS_PER_KEY = 256;
+
+    private static final int MAX_TICKETS = 1 << 16;
+
+    /** What has been derived for one key: about 2 KB, and 130 bytes for each ticket. */
+    private static final class Issued {
+        final PacketMac seal;
+        final long pass;
+        /** By relay, the oldest first. */
+        final SequencedMap<Grant, byte[]> tickets = new LinkedHashMap<>(2);
+
+        long usedNs;
+
+        Issued(PacketMac seal, long pass) {
+            this.seal = seal;
+            this.pass = pass;
+        }
+    }
+
+    private final Feed feed;
+    private final Wire wire;
+    private final Key nodeKey;
+    private final RevokedKeys revoked;
+    private final SequencedMap<Grant, Issued> cache = new LinkedHashMap<>();
+    private final TicketRequestDecoder request = new TicketRequestDecoder();
+    private final TicketEncoder answer = new TicketEncoder();
+
+    private int cachedTickets;
+
+    NodeAuth(Feed feed, Key nodeKey, RevokedKeys revoked) {
+        this.revoked = revoked;
+        this.feed = feed;
+        this.wire = feed.wire;
+        this.nodeKey = nodeKey;
+    }
+
+    @Override
+    public Secret proofOf(Grant reader) {
+        return wire.restBytes() == 0 ? nodeKey.issue(reader).read() : null;
+    }
+
+    @Override
+    public Grant relay() {
+        return null;
+    }
+
+    /** A node's key cannot be revoked, and an operator must be able to read what is committed when there is no majority. */
+    @Override
+    public boolean admitsOutOfTouch(Grant reader, long pass) {
+        return reader.role() == Grant.Role.NODE || reader.role() == Grant.Role.ADMIN || pass == passFor(reader);
+    }
+
+    @Override
+    public long passFor(Grant reader) {
+        return nodeKey.root().derive("pass", reader.keyId()).firstWord() | 1;
+    }
+
+    @Override
+    public boolean onRequest(int type, long from, long nowNs) {
+        return type == ReceiptDecoder.TEMPLATE_ID ? onReceipt(from, nowNs) : onTicketRequest(from, nowNs);
+    }
+
+    /** See {@link RevocationReceipts}. A proof is good whoever brings it, even a relay that has been revoked itself. */
+    private boolean onReceipt(long from, long nowNs) {
+        ReceiptDecoder in = new ReceiptDecoder();
+        if (!wire.read(in) || in.isAnswer() != 0) {
+            return false;
+        }
+        Grant relay = new Grant(in.relayKeyId(), Grant.Role.RELAY, in.relayFirstClient(), in.relayLastClient());
+        Issued issued = cache.get(relay);
+        PacketMac seal = issued != null
+                ? issued.seal
+                : new PacketMac(nodeKey.issue(relay).read());
+        if (!wire.bears(seal)) {
+            return false;
+        }
+        use(relay, issued, seal, nowNs);
+        long keyId = in.revokedKeyId();
+        long proof = nodeKey.root().derive("revoked", keyId).firstWord() | 1;
+        if (in.proof() == proof) {
+            revoked.remember(keyId);
+        }
+        if (revoked.containsForGood(keyId)) {
+            wire.begin(new ReceiptEncoder())
+                    .session(in.session())
+                    .revokedKeyId(keyId)
+                    .proof(proof)
+                    .isAnswer(Wire.flag(true));
+            wire.send(feed.socket, from, seal);
+        }
+        return true;
+    }
+
+    private boolean onTicketRequest(long from, long nowNs) {
+        Grant reader = wire.read(request)
+                ? Grant.decode(request.keyId(), request.role(), request.firstClient(), request.lastClient())
+                : null;
+        if (reader == null || reader.role() == Grant.Role.NODE) {
+            return false;
+        }
+        Grant relay = new Grant(
+                request.relayKeyId(), Grant.Role.RELAY, request.relayFirstClient(), request.relayLastClient());
+        Issued issued = cache.get(reader);
+        PacketMac seal = issued != null
+                ? issued.seal
+                : new PacketMac(nodeKey.issue(reader).read());
+        if (request.clusterId() != nodeKey.clusterId() || !wire.bears(seal)) {
+            reject(
+                    from,
+                    request.clusterId() != nodeKey.clusterId() ? Rejection.OTHER_CLUSTER : Rejection.BAD_KEY,
+                    feed.hintSeal);
+            return false;
+        }
+        issued = use(reader, issued, seal, nowNs);
+        Rejection rejection = screen(reader, relay);
+        if (rejection != null) {
+            reject(from, rejection, seal);
+        } else {
+            send(from, relay, issued, ticket(reader, relay, issued));
+        }
+        return true;
+    }
+
+    private Rejection screen(Grant reader, Grant relay) {
+        Rejection ofReader = feed.subscriberSessions.screen(reader);
+        if (ofReader != null) {
+            return ofReader;
+        }
+        if (feed.subscriberSessions.isRevoked(relay)) {
+            return Rejection.RELAY_REVOKED;
+        }
+        // The process may have been paused since this cycle began, and a ticket lasts from when it was asked for.
+        return feed.revocationGuard.isInTouchAt(feed.clock.nanoTime()) ? null : Rejection.OUT_OF_TOUCH;
+    }
+
+    /** For a request that bore the seal. {@code cached} may be null. */
+    private Issued use(Grant grant, Issued cached, PacketMac seal, long nowNs) {
+        Issued issued = cached != null ? cached : new Issued(seal, passFor(grant));
+        issued.usedNs = nowNs;
+        while (cached == null && !cache.isEmpty() && nowNs - cache.firstEntry().getValue().usedNs > UNUSED_NS) {
+            cachedTickets -= cache.pollFirstEntry().getValue().tickets.size();
+        }
+        if (cached != null || cache.size() < MAX_CACHED) {
+            cache.putLast(grant, issued);
+        }
+        return issued;
+    }
+
+    /** Only for a request that has passed {@link #screen}. */
+    private byte[] ticket(Grant reader, Grant relay, Issued issued) {
+        byte[] ticket = issued.tickets.get(relay);
+        if (ticket != null) {
+            return ticket;
+        }
+        ticket = nodeKey.issue(reader).ticketFor(nodeKey.issue(relay));
+        if (issued.tickets.size() == MAX_TICKETS_PER_KEY) {
+            issued.tickets.pollFirstEntry();
+            cachedTickets--;
+        }
+        if (cachedTickets < MAX_TICKETS && cache.containsKey(reader)) {
+            issued.tickets.put(relay, ticket);
+            cachedTickets++;
+        }
+        return ticket;
+    }
+
+    private void send(long to, Grant relay, Issued issued, byte[] ticket) {
+        wire.begin(answer)
+                .session(request.session())
+                .echoNs(request.timeNs())
+                .relayKeyId(relay.keyId())
+                .relayFirstClient(relay.firstClient())
+                .relayLastClient(relay.lastClient())
+                .pass(issued.pass);
+        wire.out().putBytes(wire.extend(ticket.length), ticket);
+        wire.send(feed.socket, to, issued.seal);
+    }
+
+    private void reject(long to, Rejection rejection, PacketMac seal) {
+        wire.begin(new RejectEncoder()).session(request.session()).reason(rejection.ordinal());
+        wire.send(feed.socket, to, seal);
+    }
+}

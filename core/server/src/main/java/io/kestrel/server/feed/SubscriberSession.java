@@ -1,0 +1,342 @@
+package io.kestrel.server.feed;
+
+import io.kestrel.log.CommitTimes;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Marker;
+import io.kestrel.server.link.ReaderDelay;
+import io.kestrel.server.link.TrafficClass;
+import io.kestrel.server.replay.StrideCache;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Feeds;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.SendWindow;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.TokenBucket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.DemandDecoder;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One reader's session with a feed: "send from position P", out of memory or the archive, wherever P happens to be. */
+final class SubscriberSession implements SendWindow.Source {
+    private static final Logger LOG = LoggerFactory.getLogger(SubscriberSession.class);
+    private static final int TURN_BYTES = 62_000;
+    private static final int GATHER_BYTES = TURN_BYTES / 2;
+    private static final int REPAIR_TURN_BYTES = 16 << 10;
+    private static final long FREE_REPAIR_BYTES_PER_SECOND = 256 << 10;
+    private static final long REPAIR_BURST_BYTES = 2 << 20;
+
+    /** Half of all datagrams. The link's scheduler keeps a crowd from taking its own overflow for that. */
+    private static final double MOST_PATH_LOSS = 1;
+
+    private static final long JOINING_NS = TimeUnit.SECONDS.toNanos(1);
+    /** Beyond any stream, and low enough that adding a window to it cannot overflow. */
+    private static final long MAX_POSITION = Long.MAX_VALUE / 2;
+
+    final Session session;
+    long heardNs;
+    int flow;
+    /** It has asked where the stream ends, and has had no answer yet. */
+    boolean awaitsEnd;
+
+    private final Feed feed;
+    private final SendWindow sendWindow = new SendWindow(MOST_PATH_LOSS);
+    /** Earned by getting on, so that a reader that only ever asks again gets a trickle, but one that lost much does not. */
+    private final TokenBucket repairs;
+
+    private final StrideCache.Ticket strides;
+    private final ReaderDelay.Path path = new ReaderDelay.Path();
+    private final boolean isPeer;
+    private final boolean takesLink;
+
+    /** The ID of the history whose bytes the reader expects. */
+    private long history;
+
+    /** How far the reader has handled the stream; negative if it does not say, as a node does not. */
+    private long readPosition = -1;
+
+    private boolean flowing;
+    private boolean borrows;
+    private boolean stuck;
+    private long missingUntilNs = Long.MIN_VALUE;
+    private boolean wasThrottled;
+    private long nowNs;
+    private long turnDueNs = Long.MIN_VALUE;
+    /** The turn whose round trip is being timed, if its position is not negative. */
+    private long timedPosition = -1;
+
+    private long timedSinceNs;
+    /** The most that may count as lost to a full link. After an outage, far more is repaired than the last turn sent. */
+    private int freshBytes;
+
+    private long joinedNs;
+
+    SubscriberSession(Session session, Feed feed, long nowNs) {
+        this.session = session;
+        this.feed = feed;
+        this.heardNs = nowNs;
+        this.isPeer = session.grant().role() == Grant.Role.NODE;
+        this.strides = feed.strides.ticket(session.grant());
+        this.takesLink = feed.takesLink(session);
+        sendWindow.setDatagramBytes(session.datagramBytes());
+        this.repairs = new TokenBucket(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
+    }
+
+    long sent() {
+        return sendWindow.sent();
+    }
+
+    boolean isFlowing() {
+        return flowing;
+    }
+
+    boolean isStuck() {
+        return stuck;
+    }
+
+    boolean isMissing() {
+        return stuck && nowNs < missingUntilNs;
+    }
+
+    boolean needsArchive() {
+        return flowing && sendWindow.sent() < feed.terms.floor();
+    }
+
+    /** Whether this is a reader of shared memory, which has the session only to say that it is behind. */
+    boolean onlyReports() {
+        return !flowing && readPosition >= 0;
+    }
+
+    /** Whether what the reader must handle next, when it last said, has left memory or is stale. A last marker is no message. */
+    boolean isBehind() {
+        return readPosition >= 0
+                && readPosition < feed.terms.commit() - Marker.BATCH_BYTES
+                && (readPosition < feed.terms.floor() || feed.isStale(readPosition + Marker.BATCH_BYTES));
+    }
+
+    /** Null if what it is sent does not wait for the link. */
+    TrafficClass trafficClass() {
+        if (!takesLink) {
+            return null;
+        }
+        if (isPeer) {
+            return TrafficClass.CATCH_UP;
+        }
+        boolean trails =
+                sendWindow.sent() < feed.recentFrom() && !session.grant().keepsCopy();
+        return trails ? TrafficClass.BULK : nowNs < joinedNs ? TrafficClass.JOINING : TrafficClass.LIVE;
+    }
+
+    /** Whether it could use a turn, though nothing may come to say so. */
+    boolean isWaiting(long commit) {
+        return flowing && !stuck && (sendWindow.needsRepair() || sendWindow.sendable(commit) > 0);
+    }
+
+    void leaveQueues() {
+        strides.cancel();
+        timedPosition = -1;
+    }
+
+    /** The demand's gaps are next in the wire. */
+    void onDemand(DemandDecoder demand, long atNs) {
+        nowNs = atNs;
+        if (demand.received() > MAX_POSITION) {
+            return;
+        }
+        if (demand.flow() > flow || (demand.flow() == flow && !flowing)) {
+            flow = demand.flow();
+            history = demand.history();
+            flowing = demand.received() >= 0;
+            stuck = false;
+            joinedNs = atNs + JOINING_NS;
+            leaveQueues();
+            sendWindow.restartAt(Math.max(0, demand.received()));
+        }
+        if (demand.flow() == flow) {
+            readPosition = demand.reportsPosition() != 0 ? demand.readPosition() : -1;
+        }
+        if (demand.flow() == flow && flowing) {
+            borrows = demand.borrows() != 0;
+            long received = Math.max(sendWindow.acknowledged(), Math.min(demand.received(), sendWindow.sent()));
+            repairs.spend(sendWindow.acknowledged() - received);
+            sendWindow.onStatus(
+                    demand.received(), Math.min(demand.window(), feed.subscriberSessions.windowBytesFor(this)));
+            strides.onReceived(sendWindow.acknowledged());
+            if (timedPosition >= 0 && demand.received() > timedPosition) {
+                timedPosition = -1;
+                // A reader that is gathered for is slow to answer on purpose.
+                long gatheredNs = trafficClass() == TrafficClass.BULK ? 0 : 2 * feed.subscriberSessions.gatherNs();
+                if (demand.wasAway() == 0) {
+                    feed.link.onReaderRoundTrip(path, showsLink() ? atNs - timedSinceNs : 0, gatheredNs, atNs);
+                } else {
+                    feed.link.onUntimedAnswer();
+                }
+            }
+            if (feed.wire.restBytes() > 0) {
+                feed.counters.increment(Counter.NAKS_RECEIVED);
+                sendWindow.onGaps(feed.wire, Integer.MAX_VALUE);
+                // At once, unless the link is short of room: with thousands of readers, its turn may be a long way off.
+                if (!takesLink || !feed.link.isNarrow()) {
+                    int bytes = repair(REPAIR_TURN_BYTES);
+                    if (takesLink) {
+                        feed.link.onRepairedOutOfTurn(bytes);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Returns how many bytes went. A little that is new waits for more, until {@code gatherNs} after the last. */
+    int takeTurn(long commit, long gatherNs, int maxBytes, long atNs) {
+        if (!flowing) {
+            return 0;
+        }
+        nowNs = atNs;
+        int repaired = sendWindow.needsRepair() ? repair(Math.min(maxBytes, REPAIR_TURN_BYTES)) : 0;
+        if (atNs < turnDueNs && commit - sendWindow.sent() < GATHER_BYTES) {
+            return repaired;
+        }
+        long position = sendWindow.sent();
+        int fresh = sendWindow.advance(commit, Math.min(maxBytes - repaired, TURN_BYTES), this);
+        if (fresh > 0) {
+            turnDueNs = atNs + gatherNs;
+            freshBytes = Math.min(TURN_BYTES, freshBytes + fresh);
+            if (timedPosition < 0 && takesLink) {
+                timedPosition = position;
+                timedSinceNs = atNs;
+            }
+        }
+        return repaired + fresh;
+    }
+
+    /**
+     * Whether its delays and losses are a signal for the node's link. A leader's answers to publishers take the same way out. Nothing
+     * urgent takes a follower's, so there it takes several readers to tell a full link from a slow reader.
+     */
+    private boolean showsLink() {
+        return takesLink && (feed.leads() || !feed.terms.isCurrent(nowNs) || feed.subscriberSessions.areSeveral());
+    }
+
+    void keepStride(long atNs) {
+        strides.keep(sendWindow.sent(), atNs);
+    }
+
+    @Override
+    public int send(long position, int maxBytes) {
+        if (!isPeer && !feed.revocationGuard.isOver()) {
+            return 0;
+        }
+        CommitTimes.Sample committed = feed.commitTimes.covering(position);
+        Wire wire = beginSupply(position, false, committed.timeNs);
+        // A datagram has one commit time, so old bytes and new ones do not share it.
+        int bytes =
+                (int) Math.min(Math.min(maxBytes, wire.roomWithin(session.datagramBytes())), committed.end - position);
+        // In this order: the ledger knows of a revocation before anything after it is published.
+        if (position + bytes > feed.terms.commit() || feed.subscriberSessions.isRevoked(session.grant())) {
+            return 0;
+        }
+        boolean inMemory = feed.terms.copy(position, wire.out(), wire.extend(0), bytes);
+        if (history != feed.terms.historyId()) {
+            return 0;
+        }
+        if (!inMemory) {
+            return replay(position, maxBytes);
+        }
+        wire.extend(bytes);
+        session.send(wire, feed.socket);
+        return bytes;
+    }
+
+    private int repair(int maxBytes) {
+        int own = repairs.available(nowNs);
+        if (own == 0 && !wasThrottled) {
+            wasThrottled = true;
+            feed.counters.increment(Counter.NAKERS_THROTTLED);
+            LOG.warn(
+                    "Throttling the reader at {} (key {}): it asks for too many repairs",
+                    Address.toString(session.address()),
+                    session.grant().keyId());
+        }
+        int allowed = Math.min(own, feed.repairs.available(nowNs));
+        int bytes = allowed < feed.wire.datagramBytes() && (wasThrottled || allowed == 0)
+                ? 0
+                : sendWindow.repair(Math.min(maxBytes, Math.max(allowed, feed.wire.datagramBytes())), this);
+        repairs.spend(bytes);
+        feed.repairs.spend(bytes);
+        if (bytes > 0 && showsLink()) {
+            // What waits for a repair is late for another reason than a queue.
+            timedPosition = -1;
+            int lostBytes = Math.min(bytes, freshBytes);
+            freshBytes -= lostBytes;
+            feed.link.onReaderLoss(path, lostBytes, nowNs);
+        }
+        feed.counters.add(Counter.REPAIR_BYTES_SENT, bytes);
+        return bytes;
+    }
+
+    /** Sends as much of one stride as is wanted, in many datagrams or as one loan. */
+    private int replay(long position, int wanted) {
+        if (position < feed.oldestFor(session)) {
+            return 0;
+        }
+        long stride = feed.reader.geometry().strideStart(position);
+        boolean isCold = position < feed.reader.oldest();
+        boolean lends = borrows && !isCold && feed.strides.canLend();
+        StrideCache.Slot slot = strides.get(stride, isCold, lends, nowNs);
+        if (slot == null) {
+            return 0;
+        }
+        stuck = slot.hasFailed();
+        missingUntilNs = slot.isMissing() ? nowNs + Feeds.MISSING_LASTS_NS : Long.MIN_VALUE;
+        if (stuck) {
+            return 0;
+        }
+        int offset = (int) (position - stride);
+        int end = Math.min(offset + wanted, slot.bytes.capacity());
+        if (lends) {
+            lend(slot, position, end - offset);
+        } else {
+            supply(slot, stride, offset, end);
+        }
+        feed.counters.add(Counter.REPLAY_BYTES_SENT, isPeer ? 0 : end - offset);
+        return end - offset;
+    }
+
+    private void lend(StrideCache.Slot slot, long position, int bytes) {
+        feed.wire
+                .begin(feed.loan)
+                .session(session.id())
+                .position(position)
+                .stamp(feed.strides.stamp(slot))
+                .flow(flow)
+                .slot(slot.index)
+                .length(bytes)
+                .committedNs(feed.commitTimes.covering(position + bytes - 1).timeNs);
+        session.send(feed.wire, feed.socket);
+    }
+
+    private void supply(StrideCache.Slot slot, long stride, int from, int to) {
+        for (int at = from; at < to; ) {
+            // A relay passes these times on to readers that are live, so here too old bytes and new share no datagram.
+            CommitTimes.Sample committed = feed.commitTimes.covering(stride + at);
+            Wire wire = beginSupply(stride + at, true, committed.timeNs);
+            int bytes = (int) Math.min(
+                    Math.min(to - at, wire.roomWithin(session.datagramBytes())), committed.end - (stride + at));
+            wire.out().putBytes(wire.extend(bytes), slot.bytes, at, bytes);
+            session.send(wire, feed.socket);
+            at += bytes;
+        }
+    }
+
+    private Wire beginSupply(long position, boolean fromArchive, long committedNs) {
+        feed.wire
+                .begin(feed.supply)
+                .session(session.id())
+                .position(position)
+                .flow(flow)
+                .fromArchive(Wire.flag(fromArchive))
+                .committedNs(committedNs);
+        return feed.wire;
+    }
+}

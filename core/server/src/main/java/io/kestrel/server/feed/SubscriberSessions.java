@@ -1,0 +1,279 @@
+package io.kestrel.server.feed;
+
+import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.log.Counter;
+import io.kestrel.server.link.TrafficClass;
+import io.kestrel.transport.Acceptor;
+import io.kestrel.transport.Feeds;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Rejection;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.ReferralEncoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * A feed's readers: who is let in, and whose turn it is. A few are sent whatever there is, at once. A crowd's bytes are
+ * gathered into fewer turns, the longer the larger it is.
+ */
+final class SubscriberSessions implements Acceptor.Sessions {
+    /** The first stands for the readers that do not wait for the link. */
+    private static final TrafficClass[] CLASSES = {
+        null, TrafficClass.CATCH_UP, TrafficClass.LIVE, TrafficClass.JOINING, TrafficClass.BULK
+    };
+
+    private static final int TURNS_PER_CYCLE = 32;
+    private static final int PROMPT_READERS = 16;
+
+    /** Several times what a short turn costs here and at the reader, so that both have time for the bytes. */
+    private static final int SPREAD_US_PER_READER = 20;
+
+    /** What a crowd may have on its way, in all. A repair waits behind that, so any backlog is better kept here. */
+    private static final int CROWD_WINDOW_BYTES = 8 << 20;
+
+    private static final int MIN_WINDOW_BYTES = 64 << 10;
+
+    private final Feed feed;
+    private final ReplicatedState replicatedState;
+    private final int segmentBytes;
+    private final Long2ObjectHashMap<SubscriberSession> byId = new Long2ObjectHashMap<>();
+    private final List<SubscriberSession> inTurn = new ArrayList<>();
+    /** For each class: the last reader that sent, and whether any has been of that class since the last sweep. */
+    private final int[] lastTurns = new int[CLASSES.length];
+
+    private final boolean[] isInUse = new boolean[CLASSES.length];
+
+    private volatile boolean isPrompt;
+    private volatile long gatherNs;
+    private boolean waitsForLink;
+    private int readers;
+    private int readersOfMemory;
+    private int readersBehind;
+
+    SubscriberSessions(Feed feed, ReplicatedState replicatedState, int segmentBytes) {
+        this.feed = feed;
+        this.replicatedState = replicatedState;
+        this.segmentBytes = segmentBytes;
+    }
+
+    @Override
+    public int segmentBytes() {
+        return segmentBytes;
+    }
+
+    /** Null if there is no such session. */
+    SubscriberSession get(long id) {
+        return byId.get(id);
+    }
+
+    /** For any thread: whether there are readers, and so few that each commit should wake the feed. */
+    boolean isPrompt() {
+        return isPrompt;
+    }
+
+    /** For any thread: how long a little that is new waits for more; 0 unless there is a crowd. */
+    long gatherNs() {
+        return gatherNs;
+    }
+
+    boolean areSeveral() {
+        return readers > 2;
+    }
+
+    /** How long a round of all the readers may take. */
+    int spreadUs() {
+        return readers * SPREAD_US_PER_READER;
+    }
+
+    /** The most that this reader may have on its way. One that trails is held by a rate, and may be far away. */
+    int windowBytesFor(SubscriberSession subscriberSession) {
+        boolean inCrowd = readers > PROMPT_READERS
+                && !subscriberSession.session.grant().keepsCopy()
+                && !subscriberSession.needsArchive();
+        return inCrowd && subscriberSession.trafficClass() != TrafficClass.BULK
+                ? Math.max(MIN_WINDOW_BYTES, CROWD_WINDOW_BYTES / readers)
+                : Integer.MAX_VALUE;
+    }
+
+    /** Whether the last turns ended for want of the link. */
+    boolean waitsForLink() {
+        return waitsForLink;
+    }
+
+    /** Returns how many bytes went. */
+    int takeTurns(long commit, long nowNs) {
+        waitsForLink = false;
+        int bytes = 0;
+        for (int index = 0; index < CLASSES.length; index++) {
+            bytes += isInUse[index] ? takeTurns(index, commit, nowNs) : 0;
+        }
+        return bytes;
+    }
+
+    /** Round robin within one class. The next call starts after the last reader that sent. */
+    private int takeTurns(int index, long commit, long nowNs) {
+        TrafficClass traffic = CLASSES[index];
+        int allowedBytes = traffic == null ? Integer.MAX_VALUE : feed.link.available(traffic, nowNs);
+        int bytes = 0;
+        boolean wantsMore = false;
+        for (int seen = 0, turns = 0, turn = lastTurns[index];
+                seen < inTurn.size() && turns < TURNS_PER_CYCLE;
+                seen++) {
+            turn = turn + 1 >= inTurn.size() ? 0 : turn + 1;
+            SubscriberSession subscriberSession = inTurn.get(turn);
+            if (subscriberSession.trafficClass() != traffic) {
+                noteClassOf(subscriberSession);
+            } else if (allowedBytes - bytes >= feed.supplyBytes) {
+                int wholeBytes = (allowedBytes - bytes) / feed.supplyBytes * feed.supplyBytes;
+                int sent = subscriberSession.takeTurn(commit, gatherNs, wholeBytes, nowNs);
+                if (sent > 0) {
+                    bytes += sent;
+                    turns++;
+                    lastTurns[index] = turn;
+                }
+                wantsMore |= sent >= wholeBytes;
+            } else if (subscriberSession.isWaiting(commit)) {
+                // Otherwise the disk would be read for a whole stride at each short turn.
+                subscriberSession.keepStride(nowNs);
+                wantsMore = true;
+            }
+        }
+        if (traffic != null && (bytes > 0 || wantsMore)) {
+            feed.socket.flush();
+            feed.link.onServed(traffic, bytes, wantsMore, nowNs);
+            waitsForLink |= wantsMore;
+        }
+        return bytes;
+    }
+
+    boolean anyIsWaiting(long commit) {
+        for (int i = 0; i < inTurn.size(); i++) {
+            if (inTurn.get(i).isWaiting(commit)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Counts the readers, and ends the sessions that are silent or whose keys have been revoked. */
+    void sweep(long nowNs) {
+        int behind = 0;
+        int flowing = 0;
+        int reporting = 0;
+        Arrays.fill(isInUse, false);
+        OptionalLong displaced = feed.feedGroup.keyToDisplace();
+        for (int i = inTurn.size() - 1; i >= 0; i--) {
+            SubscriberSession subscriberSession = inTurn.get(i);
+            behind += subscriberSession.isBehind() ? 1 : 0;
+            flowing += subscriberSession.isFlowing() ? 1 : 0;
+            reporting += subscriberSession.onlyReports() ? 1 : 0;
+            noteClassOf(subscriberSession);
+            boolean isDisplaced = displaced.isPresent()
+                    && displaced.getAsLong()
+                            == subscriberSession.session.grant().keyId();
+            if (isDisplaced
+                    || nowNs - subscriberSession.heardNs > Feeds.SESSION_TIMEOUT_NS
+                    || screen(subscriberSession.session.grant()) != null) {
+                close(subscriberSession);
+                displaced = feed.feedGroup.keyToDisplace();
+            }
+        }
+        feed.counters.add(Counter.SUBSCRIBERS, flowing + reporting - readers - readersOfMemory);
+        feed.counters.add(Counter.SUBSCRIBERS_BEHIND, behind - readersBehind);
+        readers = flowing;
+        readersOfMemory = reporting;
+        readersBehind = behind;
+        gatherNs = readers > PROMPT_READERS ? TimeUnit.MICROSECONDS.toNanos(spreadUs()) : 0;
+        onChanged();
+    }
+
+    boolean isRevoked(Grant grant) {
+        return replicatedState.isRevoked(grant.keyId());
+    }
+
+    void close(SubscriberSession subscriberSession) {
+        byId.remove(subscriberSession.session.id());
+        inTurn.remove(subscriberSession);
+        subscriberSession.leaveQueues();
+        feed.feedGroup.leavePlace(subscriberSession.session.grant());
+        onChanged();
+    }
+
+    @Override
+    public Rejection screen(Grant grant) {
+        if (!grant.maySubscribe()) {
+            return Rejection.BAD_KEY;
+        }
+        return isRevoked(grant) ? Rejection.ofRevokedKey(replicatedState.isRevokedForGood(grant.keyId())) : null;
+    }
+
+    @Override
+    public boolean canVouchFor(Grant grant, long pass) {
+        return feed.revocationGuard.isInTouch() || feed.auth.admitsOutOfTouch(grant, pass);
+    }
+
+    @Override
+    public long passFor(Grant grant) {
+        return feed.auth.passFor(grant);
+    }
+
+    @Override
+    public void refer(long id, long from) {
+        Grant relay = feed.auth.relay();
+        feed.wire
+                .begin(new ReferralEncoder())
+                .session(id)
+                .relayKeyId(relay == null ? 0 : relay.keyId())
+                .relayFirstClient(relay == null ? 0 : relay.firstClient())
+                .relayLastClient(relay == null ? 0 : relay.lastClient())
+                .isRelay(Wire.flag(relay != null));
+        feed.wire.send(feed.socket, from, feed.hintSeal);
+    }
+
+    @Override
+    public int assignPort() {
+        return feed.feedGroup.assignPort();
+    }
+
+    @Override
+    public Session find(long id) {
+        SubscriberSession subscriberSession = byId.get(id);
+        return subscriberSession == null ? null : subscriberSession.session;
+    }
+
+    @Override
+    public boolean admit(Session session, boolean offersSharedMemory, long nowNs) {
+        if (byId.containsKey(session.id())) {
+            close(byId.get(session.id()));
+        }
+        if (!feed.feedGroup.takePlace(session.grant())) {
+            return false;
+        }
+        feed.auth.onAdmitted(session);
+        SubscriberSession subscriberSession = new SubscriberSession(session, feed, nowNs);
+        byId.put(session.id(), subscriberSession);
+        inTurn.add(subscriberSession);
+        noteClassOf(subscriberSession);
+        onChanged();
+        return true;
+    }
+
+    @Override
+    public boolean sharesMemory(long id) {
+        return false;
+    }
+
+    private void noteClassOf(SubscriberSession subscriberSession) {
+        TrafficClass traffic = subscriberSession.trafficClass();
+        isInUse[traffic == null ? 0 : traffic.ordinal() + 1] = true;
+    }
+
+    private void onChanged() {
+        isPrompt = gatherNs == 0 && !inTurn.isEmpty();
+    }
+}

@@ -1,0 +1,275 @@
+package io.kestrel.server.freshness;
+
+import io.kestrel.consensus.LogClock;
+import io.kestrel.consensus.LoggedCommits;
+import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.log.CommitTimes;
+import io.kestrel.log.TermBuffers;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Works out when each part of the log was committed, and writes that in the {@link CommitTimes} from which subscribers learn that they
+ * are behind. Readers are given only what has been dated. It belongs to the core's thread.
+ *
+ * <ol>
+ *   <li>A leader dates a commit as it makes it, and puts the date in its next marker. If no majority has confirmed the leader lately, its
+ *       readers wait for that, because a successor may have made the same commit long ago.
+ *   <li>A follower dates a commit as it hears of it, if the commit is provably recent. Otherwise it waits for that marker.
+ *   <li>A new leader cannot tell whether its predecessor committed the log's end, so it dates that from its append.
+ *   <li>What has no known age counts as stale: what precedes a gap in the log's clock, or the part of the log that a start has read.
+ * </ol>
+ */
+public final class CommitDater {
+    /** A follower may date a commit this much too late. It is two of the longest gaps between heartbeats. */
+    private static final long RECENT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** One marker dates commits that lie within this time, or within {@link #AGE_PER_SPAN} of their age if that is longer. */
+    private static final long MARKER_SPAN_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final int AGE_PER_SPAN = 8;
+    private static final long NEVER = Long.MIN_VALUE;
+
+    private final LogClock clock;
+    private final ReplicatedState replicatedState;
+    private final LoggedCommits logged;
+    private final TermBuffers terms;
+    private final CommitTimes times;
+    private final LongUnaryOperator messagesBefore;
+    /** Half as much again as {@code behind_after}, because each hop may round an age down. */
+    private final long staleAgeNs;
+
+    private final CommitTimes.Sample sample = new CommitTimes.Sample();
+
+    private long datedEnd;
+    /** As {@link #datedEnd}, less what a leader that may have been deposed has dated. */
+    private long trustedEnd;
+
+    /** All before {@code awaitedEnd} is trusted once a majority has confirmed {@code awaitedReadingNs}. */
+    private long awaitedEnd;
+
+    private long awaitedReadingNs;
+    private long electedReadingNs;
+
+    /** The latest date of any message, by the boot clock. */
+    private long lastDateNs = NEVER;
+
+    /** The same, as of {@link #trustedEnd}. */
+    private long trustedDateNs = NEVER;
+
+    private boolean leads;
+    /** From here on this process has appended the log itself, and so knows that no other leader has committed it. */
+    private long ownFrom = Long.MAX_VALUE;
+
+    /** A reading at which the leader had committed nothing beyond {@link #datedEnd}. */
+    private long levelReadingNs = NEVER;
+
+    private long heartbeatCommit;
+    private long heartbeatReadingNs = NEVER;
+    private long gapEnd;
+
+    /** @param messagesBefore as {@link io.kestrel.server.replica.Replica#messagesBefore} */
+    public CommitDater(
+            LogClock clock,
+            ReplicatedState replicatedState,
+            TermBuffers terms,
+            LongUnaryOperator messagesBefore,
+            long behindAfterNs) {
+        this.clock = clock;
+        this.replicatedState = replicatedState;
+        this.logged = replicatedState.commits();
+        this.terms = terms;
+        this.times = terms.commitTimes();
+        this.messagesBefore = messagesBefore;
+        this.staleAgeNs = Math.min(behindAfterNs, CommitTimes.MAX_AGE_NS) * 3 / 2;
+    }
+
+    /** Dates what it can of the committed log, and returns how far that is dated. That is a batch's end. */
+    public long date() {
+        long commit = replicatedState.commit();
+        if (trustedEnd >= commit) {
+            return trustedEnd;
+        }
+        long nowNs = clock.bootNs();
+        if (datedEnd < commit) {
+            readMarkers(nowNs);
+            if (leads || isRecent(nowNs)) {
+                record(commit, nowNs, true);
+            } else if (!mayHaveMessages(datedEnd, commit)) {
+                // No marker ever dates the last marker, and only messages can be stale.
+                record(commit, nowNs, false);
+            }
+        }
+        if (!leads) {
+            trustedEnd = datedEnd;
+        } else if (trustedEnd < datedEnd) {
+            trustIfConfirmed(nowNs);
+        }
+        return trustedEnd;
+    }
+
+    /** A follower that must catch up may need all that is committed before this leader can commit anything, so that is dated at once. */
+    public void onElected(long end) {
+        ownFrom = Math.min(ownFrom, end);
+        dateByAppends(replicatedState.commit());
+        trustedEnd = datedEnd;
+        trustedDateNs = lastDateNs;
+        awaitedEnd = 0;
+        electedReadingNs = clock.nowNs();
+        leads = true;
+    }
+
+    /** The leader is about to commit that far. */
+    public void beforeCommit(long commit) {
+        if (datedEnd < ownFrom) {
+            dateByAppends(commit);
+        }
+    }
+
+    /** The earliest commits that no marker has dated. It is valid until the next call. */
+    public CommitTimes.Sample nextForMarker() {
+        long end = date();
+        long nowNs = clock.bootNs();
+        long from = logged.datedEnd();
+        while (times.find(from, sample) && sample.end < end && !mayHaveMessages(from, sample.end)) {
+            from = sample.end;
+        }
+        if (times.find(from, sample)) {
+            times.findFurthest(
+                    sample.timeNs + Math.max(MARKER_SPAN_NS, (nowNs - sample.timeNs) / AGE_PER_SPAN), sample);
+            sample.end = Math.min(sample.end, end);
+
+        } else {
+            sample.end = logged.datedEnd();
+            sample.timeNs = nowNs;
+        }
+        return sample;
+    }
+
+    /** This node has stopped leading or following. Its last leader may have been deposed unawares, so that one's word no longer counts. */
+    public void onRoleEnded() {
+        lastDateNs = leads ? trustedDateNs : lastDateNs;
+        leads = false;
+        datedEnd = trustedEnd;
+        levelReadingNs = NEVER;
+        heartbeatReadingNs = NEVER;
+    }
+
+    /** @param isEstablished the leader has made its first commit, before which it may not know of its predecessor's last ones */
+    public void onHeartbeat(long commit, long readingNs, boolean isEstablished) {
+        noteIfLevel();
+        heartbeatCommit = commit;
+        // A leader that no majority has confirmed lately may have a successor, which has committed more.
+        heartbeatReadingNs = isEstablished ? Math.min(readingNs, clock.confirmedNs() + RECENT_NS) : NEVER;
+        if (commit > times.end() && readingNs != LogClock.UNKNOWN) {
+            long nowNs = clock.bootNs();
+            times.record(commit, nowNs - ageNs(readingNs, nowNs));
+        }
+    }
+
+    /** Another leader has cut or extended the log. */
+    public void onReceived() {
+        ownFrom = Long.MAX_VALUE;
+    }
+
+    /** The log starts afresh, or a new history has cleared the dates. */
+    public void reset() {
+        datedEnd = 0;
+        trustedEnd = 0;
+        lastDateNs = NEVER;
+        levelReadingNs = NEVER;
+        ownFrom = Long.MAX_VALUE;
+    }
+
+    /** The end of what has counted as stale for a gap in the log's clock. */
+    public long gapEnd() {
+        return gapEnd;
+    }
+
+    private void trustIfConfirmed(long nowNs) {
+        long confirmedNs = Math.max(clock.confirmedNs(), electedReadingNs);
+        if (ageNs(confirmedNs, nowNs) < RECENT_NS) {
+            trustedEnd = datedEnd;
+        } else if (awaitedEnd <= trustedEnd) {
+            awaitedEnd = datedEnd;
+            awaitedReadingNs = clock.readingAt(nowNs);
+        } else if (confirmedNs >= awaitedReadingNs) {
+            trustedEnd = awaitedEnd;
+        }
+        trustedDateNs = trustedEnd == datedEnd ? lastDateNs : trustedDateNs;
+    }
+
+    private boolean mayHaveMessages(long from, long to) {
+        return from < terms.floor() || messagesBefore.applyAsLong(from) != messagesBefore.applyAsLong(to);
+    }
+
+    /** Whether everything beyond {@link #datedEnd} was still uncommitted a moment ago. */
+    private boolean isRecent(long nowNs) {
+        noteIfLevel();
+        long uncommittedNs = Math.max(levelReadingNs, logged.lastCommitNs());
+        return !precedesGap(uncommittedNs, nowNs) && ageNs(uncommittedNs, nowNs) < RECENT_NS;
+    }
+
+    private void noteIfLevel() {
+        if (heartbeatCommit <= datedEnd) {
+            levelReadingNs = Math.max(levelReadingNs, heartbeatReadingNs);
+        }
+    }
+
+    private void readMarkers(long nowNs) {
+        record(logged.start(), nowNs - staleAgeNs, false);
+        while (logged.findCommit(datedEnd, sample)) {
+            recordReading(sample.end, sample.timeNs, false, nowNs);
+        }
+    }
+
+    private void dateByAppends(long commit) {
+        long nowNs = clock.bootNs();
+        long end = Math.min(commit, ownFrom);
+        readMarkers(nowNs);
+        while (datedEnd < end) {
+            logged.findAppend(datedEnd, sample);
+            long partEnd = Math.min(sample.end, end);
+            if (mayHaveMessages(datedEnd, partEnd)) {
+                recordReading(
+                        partEnd,
+                        sample.timeNs,
+                        datedEnd < replicatedState.time().gapPosition(),
+                        nowNs);
+            } else {
+                record(partEnd, nowNs, false);
+            }
+        }
+    }
+
+    private void recordReading(long end, long readingNs, boolean isBeforeGapMarker, long nowNs) {
+        long ageNs = ageNs(readingNs, nowNs);
+        if (isBeforeGapMarker || precedesGap(readingNs, nowNs)) {
+            ageNs = Math.max(ageNs, staleAgeNs);
+            gapEnd = end;
+        }
+        // A sample speaks for all before it, so it must not be older than the messages that are dated already.
+        record(end, Math.max(nowNs - ageNs, lastDateNs), mayHaveMessages(datedEnd, end));
+    }
+
+    private void record(long end, long dateNs, boolean boundsLaterDates) {
+        if (end > datedEnd) {
+            datedEnd = end;
+            lastDateNs = boundsLaterDates ? dateNs : lastDateNs;
+            times.record(end, dateNs);
+        }
+    }
+
+    private boolean precedesGap(long readingNs, long nowNs) {
+        return clock.readingAt(nowNs) == LogClock.UNKNOWN
+                || clock.timeline() != replicatedState.time().timeline()
+                || readingNs < Math.max(clock.gapNs(), replicatedState.time().gapNs());
+    }
+
+    /** 0 if the reading is unknown, or the log's clock is not running here. */
+    private long ageNs(long readingNs, long nowNs) {
+        long presentNs = clock.readingAt(nowNs);
+        return presentNs == LogClock.UNKNOWN || readingNs == LogClock.UNKNOWN
+                ? 0
+                : Math.clamp(presentNs - readingNs, 0, CommitTimes.MAX_AGE_NS);
+    }
+}

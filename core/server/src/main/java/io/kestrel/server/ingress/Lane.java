@@ -1,0 +1,295 @@
+package io.kestrel.server.ingress;
+
+import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Ring;
+import io.kestrel.server.runtime.Leadership;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.runtime.VersionMismatchLog;
+import io.kestrel.transport.Acceptor;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Pipe;
+import io.kestrel.transport.Secret;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.Worker;
+import io.kestrel.transport.wire.ByeDecoder;
+import io.kestrel.transport.wire.HelloDecoder;
+import io.kestrel.transport.wire.PieceDecoder;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+
+/**
+ * One of the threads that talk to publishers, because packets and not bytes are the leader's limit. It gives its
+ * sessions turns at the sequencer, and sends each its answers once they are committed.
+ */
+public final class Lane implements Worker, AutoCloseable {
+    private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** A receive that brings this many has probably left more behind. */
+    private static final int DEEP_QUEUE_DATAGRAMS = 32;
+
+    private static final int MAX_RECEIVES_PER_CYCLE = 8;
+    private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
+    private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    final Wire wire;
+    final Socket socket;
+    final SequencerPipe sequencerPipe;
+
+    private final NodeContext node;
+    private final String name;
+
+    private final Network coreNetwork;
+    private final PublisherSessions publisherSessions;
+    private final Acceptor gate;
+    private final VersionMismatchLog mismatches = new VersionMismatchLog();
+    private final CoalescingDelay pace;
+    private final Socket.Listener receiver = this::onDatagram;
+    private final ArrayDeque<PublisherSession> ready = new ArrayDeque<>();
+    private final ArrayDeque<PublisherSession> dirty = new ArrayDeque<>();
+
+    private Leadership leadership;
+    private long nowNs;
+    private long busyNs;
+    private long sweepDueNs;
+    private int tickets;
+
+    public Lane(
+            NodeContext node,
+            int index,
+            SequencerPipe sequencerPipe,
+            Network coreNetwork,
+            ReplicatedState replicatedState,
+            Secret cookies) {
+        this.node = node;
+        this.name = "lane-" + index;
+        this.sequencerPipe = sequencerPipe;
+        this.coreNetwork = coreNetwork;
+        this.wire = new Wire(node.settings().datagramBytes());
+        long address = node.cluster().laneAddress(node.id(), index);
+        this.socket = node.open(sequencerPipe.laneNetwork, address);
+        this.publisherSessions = new PublisherSessions(node, this, address, replicatedState);
+        this.gate = new Acceptor(
+                node.cluster().id(),
+                grant -> Key.proof(node.key().root(), grant),
+                cookies,
+                node.host().random(),
+                wire,
+                socket,
+                publisherSessions);
+        this.nowNs = node.nowNs();
+        this.sweepDueNs = nowNs;
+        this.pace = new CoalescingDelay(node.counters(), nowNs);
+    }
+
+    @Override
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public Network network() {
+        return sequencerPipe.laneNetwork;
+    }
+
+    @Override
+    public int doWork() {
+        nowNs = node.nowNs();
+        if (sequencerPipe.leadership != leadership) {
+            leadership = sequencerPipe.leadership;
+            callEveryone();
+        }
+        int work = 0;
+        int datagrams = 0;
+        // A backlog is taken in before any answer goes out, so that the answers to it can share datagrams.
+        for (int receives = 0, more = DEEP_QUEUE_DATAGRAMS;
+                more >= DEEP_QUEUE_DATAGRAMS && receives < MAX_RECEIVES_PER_CYCLE;
+                receives++) {
+            more = socket.receive(receiver);
+            datagrams += more;
+            work += forward();
+        }
+        work += releaseAnswers();
+        flush();
+        pace.onCycle(datagrams, work > 0, nowNs);
+        if (nowNs >= sweepDueNs) {
+            sweepDueNs = nowNs + SWEEP_NS;
+            sequencerPipe.isLaneSaturated = pace.isSaturated();
+            publisherSessions.sweep(nowNs);
+            publisherSessions.noteKeysInTouch(sequencerPipe.keys, nowNs);
+            callEveryone();
+        }
+        busyNs = work > 0 ? nowNs : busyNs;
+        return work;
+    }
+
+    /** Nothing wakes a lane when a client writes to shared memory, so it naps, for longer the longer it is idle. */
+    @Override
+    public long patienceNs() {
+        if (!dirty.isEmpty()) {
+            return MIN_NAP_NS;
+        }
+        boolean watches = leadership != null && (!publisherSessions.inMemory.isEmpty() || !ready.isEmpty());
+        return watches ? Math.clamp((nowNs - busyNs) / 8, MIN_NAP_NS, MAX_NAP_NS) : SWEEP_NS;
+    }
+
+    @Override
+    public void close() {
+        publisherSessions.closeAll();
+    }
+
+    int nextTicket() {
+        tickets = tickets == Integer.MAX_VALUE ? 1 : tickets + 1;
+        return tickets;
+    }
+
+    /** Tells that client that this node leads, if it does and has not said so yet, and any change in its credit. */
+    void call(PublisherSession publisherSession) {
+        boolean isAnnounced = publisherSession.announce(leadership, nowNs);
+        if (publisherSession.tellCredit(leadership, nowNs) || isAnnounced) {
+            markDirty(publisherSession);
+        }
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        int type = wire.open(buffer, offset, length);
+        if (type == Wire.MALFORMED) {
+            if (gate.answerProbe(from, buffer, offset, length)) {
+                return;
+            }
+            mismatches.onRefused(from, buffer, offset, length, nowNs);
+        }
+        boolean understood = type == HelloDecoder.TEMPLATE_ID
+                ? gate.onHello(from, nowNs)
+                : type != Wire.MALFORMED && onSessionDatagram(type, publisherSessions.get(wire.session()));
+        if (!understood) {
+            node.counters().increment(Counter.MALFORMED_DATAGRAMS);
+        }
+    }
+
+    private boolean onSessionDatagram(int type, PublisherSession publisherSession) {
+        if (publisherSession == null || !wire.bears(publisherSession.session.seal())) {
+            return false;
+        }
+        if (type == ByeDecoder.TEMPLATE_ID) {
+            publisherSessions.close(publisherSession);
+            return true;
+        }
+        if (type != PieceDecoder.TEMPLATE_ID) {
+            return wire.isFromLaterVersion();
+        }
+        if (!publisherSession.udp.onPiece(nowNs)) {
+            return false;
+        }
+        publisherSession.heardNs = nowNs;
+        markReady(publisherSession);
+        markDirty(publisherSession);
+        return true;
+    }
+
+    private int forward() {
+        for (int i = 0; i < publisherSessions.inMemory.size(); i++) {
+            PublisherSession publisherSession = publisherSessions.inMemory.get(i);
+            if (publisherSession.pipe.readable() > 0) {
+                markReady(publisherSession);
+            }
+        }
+
+        int moved = 0;
+        for (int turns = ready.size(); turns > 0; turns--) {
+            PublisherSession publisherSession = ready.remove();
+            publisherSession.isReady = false;
+            if (publisherSession.isClosed) {
+                continue;
+            }
+            long before = publisherSession.pipe.consumed();
+            PublisherSession.Progress progress = publisherSession.forward(sequencerPipe, leadership, this, nowNs);
+            if (publisherSession.pipe.consumed() != before) {
+                moved++;
+                markDirty(publisherSession);
+            }
+            if (progress == PublisherSession.Progress.NO_ROOM) {
+                // Were the round to go on, it would end in the same order, and the first would get all room that is
+                // freed.
+                publisherSession.isReady = true;
+                ready.addFirst(publisherSession);
+                break;
+            } else if (progress == PublisherSession.Progress.HELD) {
+                markReady(publisherSession);
+            } else if (progress == PublisherSession.Progress.MISBEHAVED) {
+                publisherSessions.expel(publisherSession);
+            }
+        }
+        if (sequencerPipe.lane.flush(nowNs)) {
+            coreNetwork.wake();
+        }
+        return moved;
+    }
+
+    private int releaseAnswers() {
+        Pipe pipe = sequencerPipe.lane;
+        Ring replies = pipe.in();
+        long commit = leadership == null ? -1 : leadership.commit();
+        int released = 0;
+        for (int left = pipe.readable(); left > 0; left -= SequencerPipe.REPLY_BYTES, released++) {
+            long reply = pipe.consumed();
+            if (leadership != null && Envelope.epoch(replies, reply) == leadership.epoch) {
+                if (!SequencerPipe.mayLeave(replies, reply, commit, leadership.confirmedNs())) {
+                    break;
+                }
+                int slot = Envelope.slot(replies, reply);
+                PublisherSession publisherSession = publisherSessions.slots.get(slot);
+                if (publisherSession != null && publisherSession.onReply(replies, reply)) {
+                    markDirty(publisherSession);
+                }
+            }
+            pipe.consume(SequencerPipe.REPLY_BYTES);
+        }
+        return released;
+    }
+
+    private void flush() {
+        for (int left = dirty.size(); left > 0; left--) {
+            PublisherSession publisherSession = dirty.remove();
+            publisherSession.isDirty = false;
+            if (!publisherSession.isClosed) {
+                publisherSession.tellCredit(leadership, nowNs);
+                if (publisherSession.pipe != publisherSession.udp) {
+                    publisherSession.pipe.flush(nowNs);
+                }
+                publisherSession.udp.askForPace(pace.micros());
+                publisherSession.udp.flush(nowNs);
+                if (publisherSession.udp.hasBacklog()) {
+                    markDirty(publisherSession);
+                }
+            }
+        }
+        socket.flush();
+    }
+
+    /** Clients keep a session with every node, so a new leader calls them rather than waiting to be found. */
+    private void callEveryone() {
+        for (int slot = 0; slot < publisherSessions.slots.size(); slot++) {
+            PublisherSession publisherSession = publisherSessions.slots.get(slot);
+            if (publisherSession != null) {
+                call(publisherSession);
+            }
+        }
+    }
+
+    private void markReady(PublisherSession publisherSession) {
+        if (!publisherSession.isReady) {
+            publisherSession.isReady = true;
+            ready.add(publisherSession);
+        }
+    }
+
+    private void markDirty(PublisherSession publisherSession) {
+        if (!publisherSession.isDirty) {
+            publisherSession.isDirty = true;
+            dirty.add(publisherSession);
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package io.kestrel.server.integrity;
+
+import io.kestrel.archive.SegmentDigest;
+import io.kestrel.client.Cluster;
+import io.kestrel.log.StreamId;
+import io.kestrel.server.peer.PeerChallenges;
+import io.kestrel.server.retention.ArchiveStatus;
+import io.kestrel.server.retention.ExpiryOrder;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.AccountDecoder;
+import io.kestrel.transport.wire.QueryEncoder;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+
+/** Asks nodes for their {@link ArchiveStatus}s. An answer counts only if it is to a later query than that node's last, and to a recent one. */
+public final class ArchiveStatusClient {
+    private final Cluster cluster;
+    private final Key key;
+    private final PacketMac seal;
+    private final Socket socket;
+    private final Wire wire;
+    private final Consumer<ArchiveStatus> listener;
+    private final Socket.Listener receiver = this::onDatagram;
+    private final QueryEncoder query = new QueryEncoder();
+    private final AccountDecoder account = new AccountDecoder();
+    private final long[] answered;
+
+    private final NanoClock clock;
+    private final long lifeNs;
+
+    private long nonce;
+    /** Queries up to this one expire at that time. */
+    private long expiringNonce;
+
+    private long expiryNs;
+
+    public ArchiveStatusClient(Host host, Network network, Cluster cluster, Key key, Consumer<ArchiveStatus> listener) {
+        this.cluster = cluster;
+        this.key = key;
+        this.seal = seal(key, cluster);
+        this.socket = network.open(0);
+        this.wire = new Wire(cluster.settings().datagramBytes());
+        this.listener = listener;
+        this.nonce = host.random().nextLong() >>> 2;
+        this.answered = new long[cluster.size()];
+        Arrays.fill(answered, nonce);
+        this.clock = host.clock();
+        this.lifeNs = PeerChallenges.lifeNs(cluster.settings().backgroundTickNs());
+        this.expiringNonce = nonce;
+        this.expiryNs = clock.nanoTime() + lifeNs;
+    }
+
+    /** The nodes' own depends on {@code segment}, so that none takes in the seals of segments of another size. */
+    static PacketMac seal(Key key, Cluster cluster) {
+        boolean isNode = key.grant().role() == Grant.Role.NODE;
+        return new PacketMac(
+                isNode ? key.write().derive("accounts", cluster.settings().segmentBytes()) : key.write());
+    }
+
+    /** Asks every node but one, which may be -1. Nothing is sent again. */
+    public void ask(long segment, int except) {
+        ask(segment, except, StreamId.UNKNOWN);
+    }
+
+    /** As the other {@link #ask}, but a node of another stream than that does not answer. */
+    void ask(long segment, int except, long streamId) {
+        send(segment, except, new ExpiryOrder(streamId, 0, 0));
+    }
+
+    /** Asks every node, and gives it that order, which only an admin key can. */
+    public void order(ExpiryOrder order) {
+        send(-1, -1, order);
+    }
+
+    private void send(long segment, int except, ExpiryOrder order) {
+        Grant grant = key.grant();
+        wire.begin(query)
+                .clusterId(key.clusterId())
+                .nonce(++nonce)
+                .streamId(order.streamId())
+                .keyId(grant.keyId())
+                .segment(segment)
+                .orderedHistory(order.history())
+                .orderedEnd(order.end())
+                .role(grant.role().ordinal())
+                .firstClient(grant.firstClient())
+                .lastClient(grant.lastClient());
+        for (int node = 0; node < cluster.size(); node++) {
+            if (node != except) {
+                wire.send(socket, cluster.notaryAddress(node), seal);
+            }
+        }
+        socket.flush();
+    }
+
+    public void poll() {
+        if (clock.nanoTime() >= expiryNs) {
+            Arrays.setAll(answered, node -> Math.max(answered[node], expiringNonce));
+            expiringNonce = nonce;
+            expiryNs = clock.nanoTime() + lifeNs;
+        }
+        socket.receive(receiver);
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        if (wire.open(buffer, offset, length) != AccountDecoder.TEMPLATE_ID
+                || !wire.read(account)
+                || !wire.bears(seal)) {
+            return;
+        }
+        int node = account.node();
+        if (node < 0 || node >= answered.length || account.nonce() <= answered[node] || account.nonce() > nonce) {
+            return;
+        }
+        answered[node] = account.nonce();
+        listener.accept(new ArchiveStatus(
+                node,
+                account.leads() != 0,
+                account.fitToUpload() != 0,
+                account.isClearedToWrite() != 0,
+                account.oldest(),
+                account.commit(),
+                account.agreedEnd(),
+                account.expiredEnd(),
+                account.storedEnd(),
+                account.uploadLease(),
+                new ExpiryOrder(account.streamId(), account.history(), account.orderedEnd()),
+                account.storeProbe(),
+                IntStream.range(0, answered.length)
+                        .mapToObj(account::sizeLimits)
+                        .toList(),
+                account.history(),
+                account.damageCount(),
+                account.lastDamaged(),
+                account.asked(),
+                SegmentDigest.read(account.buffer(), account.offset() + AccountDecoder.imprintEncodingOffset()),
+                account.storeGeneration(),
+                new ArchiveStatus.Span(account.latelyReadFrom(), account.latelyReadEnd()),
+                account.objectReadNs(),
+                account.retentionNs()));
+    }
+}

@@ -1,0 +1,131 @@
+package io.kestrel.server.integrity;
+
+import io.kestrel.archive.SegmentDigest;
+import io.kestrel.archive.SegmentDigester;
+import io.kestrel.consensus.Membership;
+import io.kestrel.server.retention.ArchiveStatus;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds this node's imprints against its peers'. A missing one is taken from any peer, and one that a majority
+ * contradicts gives way, after which the scrub holds the segment itself to the new one.
+ */
+public final class DigestQuorum {
+    private static final Logger LOG = LoggerFactory.getLogger(DigestQuorum.class);
+    private static final int MAX_DISPUTES = 64;
+
+    private final SegmentDigester digester;
+    private final int id;
+    private final Membership members;
+    private final BooleanSupplier leads;
+    private final LongSupplier durable;
+    private final long[] agreedEnds;
+    private final Map<Long, SegmentDigest[]> disputes = new HashMap<>();
+
+    /** For a segment, a bit for each peer that was asked for its imprint and has none. */
+    private final Map<Long, Integer> denials = new HashMap<>();
+
+    private volatile long agreedEnd;
+
+    public DigestQuorum(
+            SegmentDigester digester, int id, Membership members, BooleanSupplier leads, LongSupplier durable) {
+        this.durable = durable;
+        this.leads = leads;
+        this.digester = digester;
+        this.id = id;
+        this.members = members;
+        this.agreedEnds = new long[members.size()];
+    }
+
+    /** For any thread: a majority has this node's chain up to here. */
+    long agreedEnd() {
+        return agreedEnd;
+    }
+
+    /** What was agreed beyond that position was of a history that has been given up. */
+    void forgetFrom(long changed) {
+        Arrays.setAll(agreedEnds, peer -> Math.min(agreedEnds[peer], changed));
+        agreedEnd = Math.min(agreedEnd, changed);
+        disputes.clear();
+    }
+
+    void onAccount(ArchiveStatus account) {
+        SegmentDigest theirs = account.imprint();
+        if (theirs == null || theirs.segment() != account.asked()) {
+            onDenied(account.node(), account.asked());
+        }
+        if (theirs == null) {
+            return;
+        }
+        SegmentDigest ours = digester.read(theirs.segment());
+        boolean anchors = !digester.isAnchored() && joins(account);
+        if (ours == null) {
+            if (anchors || (theirs.segment() == account.asked() && theirs.end() <= digester.sealedEnd())) {
+                digester.record(theirs);
+            }
+        } else if (ours.equals(theirs)) {
+            if (anchors) {
+                // A failed sync or read can leave in the catalog an imprint that the chain has not been joined to.
+                digester.record(theirs);
+            }
+            onAgreed(account.node(), theirs.end());
+        } else {
+            onDisputed(account.node(), ours, theirs);
+        }
+    }
+
+    /**
+     * A later imprint would leave this node's own segments without theirs, and every peer that has those may yet be wiped.
+     * The leader has them if anybody does, as the copy starts within its log. No imprint is taken before its segment
+     * is on this disk, as a start would hold that against the disk.
+     */
+    private boolean joins(ArchiveStatus account) {
+        long segment = account.imprint().segment();
+        boolean noneIsBetter = account.asked() == digester.frontier() && (account.leads() || leads.getAsBoolean());
+        return segment == digester.frontier()
+                || (segment > digester.frontier()
+                        && noneIsBetter
+                        && account.imprint().end() <= durable.getAsLong());
+    }
+
+    /** A bad block may have held a record that was blank, and that no node has. */
+    private void onDenied(int peer, long segment) {
+        if (segment < 0 || segment >= digester.frontier()) {
+            return;
+        }
+        if (denials.size() >= MAX_DISPUTES) {
+            denials.clear();
+        }
+        if (Integer.bitCount(denials.merge(segment, 1 << peer, (some, more) -> some | more)) == agreedEnds.length - 1) {
+            denials.remove(segment);
+            digester.giveUp(segment);
+        }
+    }
+
+    private void onAgreed(int peer, long end) {
+        if (end > agreedEnds[peer]) {
+            agreedEnds[peer] = end;
+            agreedEnds[id] = Long.MAX_VALUE;
+            agreedEnd = members.majorityAtLeast(agreedEnds);
+        }
+    }
+
+    private void onDisputed(int peer, SegmentDigest ours, SegmentDigest theirs) {
+        if (disputes.size() >= MAX_DISPUTES) {
+            disputes.clear();
+        }
+        SegmentDigest[] claims = disputes.computeIfAbsent(theirs.segment(), _ -> new SegmentDigest[agreedEnds.length]);
+        claims[peer] = theirs;
+        if (members.hasMajorityThat(node -> theirs.equals(claims[node]))) {
+            LOG.warn("A majority has another hash for the segment at position {}; taking theirs", theirs.segment());
+            disputes.remove(theirs.segment());
+            digester.overrule(ours, theirs);
+        }
+    }
+}

@@ -1,0 +1,290 @@
+package io.kestrel.server.integrity;
+
+import io.kestrel.archive.DiskWriter;
+import io.kestrel.archive.SegmentDigest;
+import io.kestrel.archive.SegmentDigester;
+import io.kestrel.archive.cold.ColdTier;
+import io.kestrel.log.Counter;
+import io.kestrel.log.StreamId;
+import io.kestrel.server.replica.NodeStorage;
+import io.kestrel.server.retention.ArchiveStatus;
+import io.kestrel.server.retention.ClusterExpiryRule;
+import io.kestrel.server.retention.ExpiryOrder;
+import io.kestrel.server.retention.PeerArchives;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.tiering.ColdScrub;
+import io.kestrel.server.tiering.UploadLease;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.Worker;
+import io.kestrel.transport.wire.AccountEncoder;
+import io.kestrel.transport.wire.QueryDecoder;
+import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.agrona.DirectBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that seals segments, compares the result with the peers, and gives an {@link ArchiveStatus} to whoever has a key.
+ * It has a port of its own, so none of this ever passes through a thread that messages wait for.
+ */
+public final class DigestWorker implements Worker {
+    private static final Logger LOG = LoggerFactory.getLogger(DigestWorker.class);
+    private static final int TICKS_BETWEEN_QUERIES = 3;
+    private static final int DOUBTS_PER_ROUND = 8;
+    private static final long LOOK_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** What it works with. {@code tier} is null without a cold tier. */
+    public record Parts(
+            NodeStorage storage,
+            DiskWriter writer,
+            SegmentDigester digester,
+            DigestQuorum agreement,
+            PeerArchives peers,
+            ClusterExpiryRule expiryRule,
+            UploadLease lease,
+            BooleanSupplier leads,
+            ColdTier tier,
+            ColdScrub scrub) {
+        /** For any thread: this node has all before this, and a majority has sealed it alike. */
+        public long agreedEnd() {
+            long here = Math.min(writer.durable(), storage.knownCommit());
+            return Math.min(storage.segments.geometry().segmentStart(here), agreement.agreedEnd());
+        }
+    }
+
+    private final NodeContext node;
+    private final Network network;
+    private final Parts parts;
+    private final SegmentDigester digester;
+    private final Socket socket;
+    private final Wire wire;
+    private final PacketMac peerSeal;
+    private final ArchiveStatusClient accounts;
+    private final Socket.Listener receiver = this::onDatagram;
+    private final QueryDecoder query = new QueryDecoder();
+    private final AccountEncoder account = new AccountEncoder();
+
+    private long queryDueNs = Long.MIN_VALUE;
+    private long sealDueNs = Long.MIN_VALUE;
+    private long askedFrontier;
+    /** The history whose segments the chain is of. */
+    private long history;
+
+    private long askedOldest;
+    private boolean failing;
+
+    public DigestWorker(NodeContext node, Network network, Parts parts) {
+        this.node = node;
+        this.network = network;
+        this.parts = parts;
+        this.digester = parts.digester;
+        this.history = parts.storage.history().id();
+        this.socket = network.open(node.cluster().notaryAddress(node.id()));
+        this.wire = new Wire(node.settings().datagramBytes());
+        this.peerSeal = ArchiveStatusClient.seal(node.key(), node.cluster());
+        this.accounts = new ArchiveStatusClient(node.host(), network, node.cluster(), node.key(), this::onAccount);
+    }
+
+    @Override
+    public String name() {
+        return "disk-notary";
+    }
+
+    @Override
+    public int doWork() {
+        long nowNs = node.nowNs();
+        boolean advanced = false;
+        try {
+            if (nowNs >= sealDueNs) {
+                followHistory();
+                advanced = digester.advance(parts.writer.durable());
+            }
+            failing &= digester.frontier() == askedFrontier;
+        } catch (UncheckedIOException e) {
+            sealDueNs = nowNs + RETRY_NS;
+            complain(e);
+        }
+        socket.receive(receiver);
+        socket.flush();
+        accounts.poll();
+        if (parts.tier != null) {
+            long storedEnd = parts.storage.guard.mayExpire() ? parts.tier.storedEnd() : -1;
+            parts.lease.review(parts.leads.getAsBoolean(), parts.agreedEnd(), storedEnd, parts.scrub.objectReadNs());
+        }
+        // Readers are not told of this node's new start until the peers have said that they keep no more.
+        if (nowNs >= queryDueNs
+                || digester.frontier() != askedFrontier
+                || parts.storage.segments.oldest() != askedOldest) {
+            ask(nowNs);
+        }
+        return advanced ? 1 : 0;
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public long patienceNs() {
+        return LOOK_NS;
+    }
+
+    @Override
+    public boolean latencyMatters() {
+        return false;
+    }
+
+    /** The catalog was cut before the history was saved. It is cut again, as this thread may have been writing to it then. */
+    private void followHistory() {
+        long latest = parts.storage.history().id();
+        if (latest != history) {
+            long changed = parts.storage.sealsErasedFrom();
+            digester.forgetFrom(changed);
+            parts.agreement.forgetFrom(changed);
+            history = latest;
+        }
+    }
+
+    private void ask(long nowNs) {
+        queryDueNs = nowNs
+                + Math.min(
+                        PeerArchives.MAX_QUERY_GAP_NS,
+                        TICKS_BETWEEN_QUERIES * node.settings().backgroundTickNs());
+        askedFrontier = digester.frontier();
+        askedOldest = parts.storage.segments.oldest();
+        accounts.ask(askedFrontier, node.id(), parts.storage.replicatedState.streamId());
+        try {
+            digester.review(nowNs);
+        } catch (UncheckedIOException e) {
+            complain(e);
+        }
+        Long doubted;
+        for (int i = 0; i < DOUBTS_PER_ROUND && (doubted = digester.nextDoubt()) != null; i++) {
+            accounts.ask(doubted, node.id(), parts.storage.replicatedState.streamId());
+        }
+    }
+
+    private void onAccount(ArchiveStatus heard) {
+        if (heard.history() != history) {
+            return;
+        }
+        parts.storage.segments.expiry().extendTo(heard.expiredEnd());
+        if (parts.storage.guard != null) {
+            parts.storage.guard.onAccount(heard);
+        }
+        parts.peers.onAccount(heard);
+        parts.expiryRule.onPeersOrder(heard.expiryOrder(), heard.leads());
+        try {
+            if (!mayBeOfAnotherStream(heard.imprint())) {
+                parts.agreement.onAccount(heard);
+            }
+        } catch (UncheckedIOException e) {
+            complain(e);
+        }
+    }
+
+    /** Until this node's log has joined the others', peers with other seals may be old copies that have gone on by themselves. */
+    private boolean mayBeOfAnotherStream(SegmentDigest theirs) {
+        SegmentDigest ours = theirs == null || parts.storage.hasJoined() ? null : digester.get(theirs.segment());
+        return ours != null && !ours.equals(theirs);
+    }
+
+    private void complain(UncheckedIOException e) {
+        if (!failing) {
+            LOG.warn("Cannot record a segment's hash, so nothing more can expire for now: {}", e.getMessage());
+        }
+        failing = true;
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        int type = wire.open(buffer, offset, length);
+        if (type != Wire.MALFORMED && type != QueryDecoder.TEMPLATE_ID && wire.isFromLaterVersion()) {
+            return;
+        }
+        boolean wellFormed = type == QueryDecoder.TEMPLATE_ID
+                && wire.read(query)
+                && query.clusterId() == node.cluster().id();
+        Grant grant =
+                wellFormed ? Grant.decode(query.keyId(), query.role(), query.firstClient(), query.lastClient()) : null;
+        PacketMac seal = grant == null ? null : sealOf(grant);
+        if (seal == null || !wire.bears(seal)) {
+            node.counters().increment(Counter.MALFORMED_DATAGRAMS);
+
+        } else if (parts.storage.terms.commit() > 0 // nothing is published while the node recovers
+                && !StreamId.differ(query.streamId(), parts.storage.terms.streamId())) {
+            takeOrder(grant);
+            answer(from, seal);
+        }
+    }
+
+    /** A node that has not committed that far leaves the order to its peers, and then takes it from them. */
+    private void takeOrder(Grant grant) {
+
+        if (grant.mayExpire() && query.orderedEnd() > 0 && query.orderedEnd() <= parts.storage.terms.commit()) {
+            parts.expiryRule.take(new ExpiryOrder(
+                    query.streamId(), query.orderedHistory(), node.geometry().segmentStart(query.orderedEnd())));
+        }
+    }
+
+    private PacketMac sealOf(Grant grant) {
+        if (grant.equals(node.key().grant())) {
+            return peerSeal;
+        }
+        boolean allowed = grant.maySubscribe() && !parts.storage.replicatedState.isRevoked(grant.keyId());
+        return allowed ? new PacketMac(Key.proof(node.key().root(), grant)) : null;
+    }
+
+    /** Peers choose where to copy from by this, so a node that has lost its first files must not claim them. */
+    private long firstHeld() {
+        long first = parts.storage.segments.firstFile();
+        return first == Long.MAX_VALUE ? parts.storage.segments.oldest() : first;
+    }
+
+    private void answer(long to, PacketMac seal) {
+        ColdTier tier = parts.tier;
+        SegmentDigest imprint = query.segment() > digester.frontier() ? null : digester.get(query.segment());
+        imprint = imprint == null ? digester.last() : imprint;
+        ExpiryOrder order = parts.expiryRule.order();
+        wire.begin(account)
+                .nonce(query.nonce())
+                .asked(query.segment())
+                .oldest(seal == peerSeal ? firstHeld() : parts.storage.segments.oldest())
+                .commit(parts.storage.terms.commit())
+                .agreedEnd(parts.agreedEnd())
+                .expiredEnd(parts.storage.segments.expiry().end())
+                .storedEnd(tier == null ? -1 : tier.storedEnd())
+                .uploadLease(parts.lease.number())
+                .retentionNs(parts.peers.retentionInForceNs())
+                .streamId(order.streamId())
+                .orderedEnd(order.history() == history ? order.end() : 0)
+                .storeProbe(tier == null ? 0 : parts.storage.guard.probe())
+                .history(history)
+                .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
+                .lastDamaged(parts.storage.segments.lastDamaged())
+                .node(node.id())
+                .leads(Wire.flag(parts.leads.getAsBoolean()))
+                .fitToUpload(Wire.flag(parts.lease.isFit() && parts.storage.guard.mayWrite()))
+                .isClearedToWrite(Wire.flag(tier != null && parts.storage.guard.mayWrite()));
+        for (int id = 0; id < AccountEncoder.sizeLimitsLength(); id++) {
+            account.sizeLimits(id, id < node.members().size() ? parts.peers.sizeLimitBytes(id) : 0);
+        }
+        ArchiveStatus.Span read = tier == null ? ArchiveStatus.Span.NONE : parts.scrub.latelyRead();
+        account.storeGeneration(tier == null ? 0 : parts.storage.guard.generation())
+                .latelyReadFrom(read.from())
+                .latelyReadEnd(read.end())
+                .objectReadNs(tier == null ? 0 : parts.scrub.objectReadNs());
+        if (imprint != null) {
+            imprint.write(account.buffer(), account.offset() + AccountEncoder.imprintEncodingOffset());
+        }
+        wire.send(socket, to, seal);
+    }
+}

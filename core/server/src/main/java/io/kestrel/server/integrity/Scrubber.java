@@ -1,0 +1,304 @@
+package io.kestrel.server.integrity;
+
+import io.kestrel.archive.DigestVerifier;
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.HintFile;
+import io.kestrel.archive.ReadGate;
+import io.kestrel.archive.RecordType;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.StrideSet;
+import io.kestrel.client.feed.Upstream;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Ring;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Host;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.agrona.BitUtil;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds rot by re-reading the archive as fast as the operator and the {@link io.kestrel.server.disk.DiskScheduler} allow, and replaces damaged strides with a peer's.
+ * It keeps its place across restarts. A start reads only the log's end, and a disk is likeliest to have changed while its node was down, so the
+ * first round is hurried.
+ */
+public final class Scrubber {
+    private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** A small archive is not worth reading over and over. */
+    private static final int MIN_ROUND_STRIDES = 1024;
+    /** One stride of memory is checked this often at the most, and never more often than one of the disk. */
+    private static final long MEMORY_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** The least pace of the first round, if the disk has nothing more urgent to do. */
+    private static final long HURRIED_BYTES_PER_SECOND = 128 << 20;
+
+    private static final long SAVE_GAP_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private final Counters counters;
+    private final ReadGate gate;
+    private final Supplier<Upstream> peers;
+    private final Segments segments;
+    private final Runnable rewriteTail;
+    private final TermBuffers terms;
+    private final DigestVerifier digestVerifier;
+    private final StreamReader reader;
+    private final Geometry geometry;
+    private final Ring ring;
+    private final UnsafeBuffer scrubbed;
+    private final long scrubGapNs;
+    private final long hurriedGapNs;
+    private final HintFile<Long> bookmark;
+    private final RandomGenerator random;
+
+    private int pieceBytes;
+    private long scrubAt;
+    /** How much is left of the first round. */
+    private long hurriedBytes;
+
+    private long saveDueNs;
+    private long memoryAt;
+    private long memoryDueNs = Long.MIN_VALUE;
+    private long settledEnd;
+    private long scrubDueNs;
+    private long roundStartedNs;
+    private Upstream upstream;
+    private long stride = -1;
+    private int resets;
+    private long deadlineNs;
+    /** A repair has failed since there was last no damage. */
+    private boolean hasAskedInVain;
+    /** The last that was asked for out of turn, as the newest damage. */
+    private long newestAsked = -1;
+
+    public Scrubber(
+            Host host,
+            long bytesPerSecond,
+            Counters counters,
+            ReadGate gate,
+            Supplier<Upstream> peers,
+            Segments segments,
+            TermBuffers terms,
+            StreamReader reader,
+            DigestVerifier digestVerifier,
+            long durable,
+            Runnable rewriteTail) {
+        this.counters = counters;
+        this.random = host.random();
+        this.gate = gate;
+        this.peers = peers;
+        this.segments = segments;
+        this.rewriteTail = rewriteTail;
+        this.terms = terms;
+        this.digestVerifier = digestVerifier;
+        this.geometry = segments.geometry();
+        this.reader = reader;
+        this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
+        this.scrubbed = host.memory().allocate(geometry.strideBytes());
+        this.scrubGapNs = bytesPerSecond == 0 ? 0 : (long) (1e9 * geometry.strideBytes() / bytesPerSecond);
+        this.hurriedGapNs = Math.min(scrubGapNs, (long) (1e9 * geometry.strideBytes() / HURRIED_BYTES_PER_SECOND));
+        this.hurriedBytes = geometry.strideStart(durable) - segments.oldest();
+        this.bookmark = segments.bookmark(RecordType.ofLong("scrubbed"));
+        // Files that are missing from the log's start are known at once, and need not wait for their turn.
+        this.scrubAt = segments.firstFile() > segments.oldest() ? 0 : geometry.segmentStart(bookmark.get());
+        this.roundStartedNs = host.clock().nanoTime();
+        this.saveDueNs = roundStartedNs + SAVE_GAP_NS;
+        this.scrubDueNs = bytesPerSecond == 0 ? Long.MAX_VALUE : roundStartedNs;
+    }
+
+    /** Returns when to come back at the latest. */
+    public long poll(long durable, long nowNs) {
+        if (nowNs >= scrubDueNs) {
+            try {
+                scrub(durable, nowNs);
+            } catch (Disk.CannotOpen _) {
+                skipSegment(durable, nowNs);
+            }
+            scrubMemory(nowNs);
+        }
+        if (upstream == null && !segments.damaged().isEmpty()) {
+            upstream = peers.get();
+            stride = -1;
+            fetchNext(nowNs);
+        }
+        if (upstream != null) {
+            mend(nowNs);
+        }
+        return Math.min(scrubDueNs, upstream == null ? Long.MAX_VALUE : upstream.dueNs());
+    }
+
+    /** Only strides that are whole, committed and durable, which the writer will never touch again. */
+    private void scrub(long durable, long nowNs) {
+        scrubDueNs = nowNs + (hurriedBytes > 0 ? hurriedGapNs : scrubGapNs);
+        scrubAt = Math.max(scrubAt, segments.oldest());
+        int resetsBefore = segments.resets();
+        long end = Math.min(durable, reader.commit());
+        if (scrubAt + geometry.strideBytes() > end) {
+            boolean isDue = (hurriedBytes > 0 && end >= segments.oldest() + hurriedBytes)
+                    || nowNs - roundStartedNs >= MIN_ROUND_STRIDES * scrubGapNs;
+            if (end > 0 && isDue && enter(nowNs)) {
+                scrubTail(end);
+                scrubAt = 0;
+                roundStartedNs = nowNs;
+            }
+            return;
+        }
+        if (scrubAt >= settledEnd) {
+            segments.settle(geometry.segmentStart(scrubAt));
+            settledEnd = geometry.segmentStart(scrubAt) + geometry.segmentBytes();
+        }
+        if (!enter(nowNs)) {
+            return;
+        }
+        if (isIntact(scrubAt, scrubbed.capacity())) {
+            digestVerifier.onIntact(scrubAt, scrubbed, resetsBefore);
+        } else if (scrubAt >= segments.oldest() && resetsBefore == segments.resets()) {
+            segments.onDamage(scrubAt);
+            scrubDueNs = nowNs;
+        }
+        scrubAt += geometry.strideBytes();
+        hurriedBytes -= hurriedBytes > 0 ? geometry.strideBytes() : 0;
+        if (scrubAt == geometry.segmentStart(scrubAt) && nowNs >= saveDueNs) {
+            saveDueNs = nowNs + SAVE_GAP_NS;
+            // Damage is known only in memory, so the next process must find again what is not yet repaired.
+            // But if it began at a hole every time, it might never come to the rest.
+            Long unrepaired = hasAskedInVain ? null : segments.damaged().ceiling(0);
+            bookmark.save(unrepaired == null ? scrubAt : Math.min(scrubAt, unrepaired));
+        }
+    }
+
+    /** A file that cannot be opened is tried again in the next round. */
+    private void skipSegment(long durable, long nowNs) {
+        long next = geometry.segmentStart(scrubAt) + geometry.segmentBytes();
+        hurriedBytes -= next - scrubAt;
+        scrubAt = next > durable ? 0 : next;
+        roundStartedNs = next > durable ? nowNs : roundStartedNs;
+    }
+
+    /**
+     * Feeds send from memory unchecked, and the writer rewrites a damaged tail from it. On a quiet stream a flipped bit
+     * would stay there, so this reads the term buffers in rotation. The reader reports what does not verify.
+     */
+    private void scrubMemory(long nowNs) {
+        if (nowNs >= memoryDueNs) {
+            memoryDueNs = nowNs + MEMORY_GAP_NS;
+            boolean isInMemory = memoryAt >= terms.floor() && memoryAt < reader.commit();
+            memoryAt = isInMemory ? memoryAt : terms.floor();
+            reader.read(memoryAt, scrubbed);
+            memoryAt += geometry.strideBytes();
+        }
+    }
+
+    /** On a quiet stream the last stride may stay unfinished for days. */
+    private void scrubTail(long end) {
+        long start = geometry.strideStart(end);
+        int bytes = (int) (end - start);
+        if (!isIntact(start, bytes)) {
+            LOG.warn("The archive is damaged at or after position {}; it will be written again", start);
+            counters.increment(Counter.DAMAGED_STRIDES);
+            rewriteTail.run();
+        }
+    }
+
+    /** If this returns true, {@link #isIntact} must follow. */
+    private boolean enter(long nowNs) {
+        pieceBytes = gate.enter();
+        scrubDueNs = pieceBytes > 0 ? scrubDueNs : Math.min(scrubDueNs, nowNs + RETRY_NS);
+        return pieceBytes > 0;
+    }
+
+    private boolean isIntact(long start, int bytes) {
+        // The last file may have been cut short once, and grows again only with the log.
+        int blocksBytes = BitUtil.align(bytes, segments.smallFiles().disk().blockBytes());
+        UnsafeBuffer blocks =
+                blocksBytes == scrubbed.capacity() ? scrubbed : new UnsafeBuffer(scrubbed, 0, blocksBytes);
+        boolean isWhole;
+        try {
+            isWhole = bytes == 0 || segments.read(start, blocks, pieceBytes);
+        } finally {
+            gate.leave();
+        }
+        return isWhole && reader.verifies(start, scrubbed, bytes);
+    }
+
+    private void mend(long nowNs) {
+        if (stride >= Math.max(terms.floor(), segments.forgedInMemoryEnd())
+                && reader.read(stride, scrubbed) == geometry.strideBytes()) {
+            segments.repair(stride, scrubbed, resets);
+            fetchNext(nowNs);
+            return;
+        }
+        upstream.poll(stride + geometry.strideBytes(), nowNs);
+        if (upstream.received() == stride + geometry.strideBytes()) {
+            if (!reader.verifies(stride, ring.buffer(), geometry.strideBytes())) {
+                upstream.distrust(stride, nowNs);
+                return;
+            }
+            if (stride + geometry.strideBytes() <= reader.commit()) {
+                segments.repair(stride, ring.buffer(), resets);
+            } else {
+                segments.damaged().remove(stride);
+            }
+        } else if (nowNs < deadlineNs && segments.damaged().contains(stride)) {
+            return;
+        } else if (upstream.isUnreadable()) {
+            segments.onDamageEverywhere(stride);
+        }
+        fetchNext(nowNs);
+    }
+
+    /** A stride that no peer can supply stays damaged until one can, or until it expires like any other. */
+    private void fetchNext(long nowNs) {
+        StrideSet damaged = segments.damaged();
+        damaged.removeBefore(segments.oldest());
+        boolean hasFailed = damaged.contains(stride);
+        hasAskedInVain |= hasFailed;
+        Long next = hasFailed ? nextAfterFailure(damaged) : nextAfterRepair(damaged);
+        if (next == null) {
+            hasAskedInVain = false;
+            upstream.close();
+            upstream = null;
+            return;
+        }
+        stride = next;
+        resets = segments.resets();
+        deadlineNs = nowNs + PATIENCE_NS;
+        upstream.keepTo(terms.historyId());
+        upstream.keepToStream(terms.streamId());
+        upstream.follow(ring, stride, nowNs);
+    }
+
+    /** A peer that had one stride probably has its neighbours. Null if no damage is left. */
+    private Long nextAfterRepair(StrideSet damaged) {
+        long before = stride - geometry.strideBytes();
+        boolean goesBack = damaged.contains(before) && !damaged.contains(stride + geometry.strideBytes());
+        Long next = damaged.ceiling(goesBack ? before : stride);
+        return next != null ? next : damaged.ceiling(0);
+    }
+
+    /**
+     * Each failure takes seconds, so a hole that is on every node must not be asked for stride by stride while other damage waits.
+     * The newest damage goes first, and then the runs of damage take turns. What can be repaired of a run is likeliest to be at
+     * one of its ends, so a turn goes with equal chances to its first stride, its last, or any.
+     */
+    private Long nextAfterFailure(StrideSet damaged) {
+        long newest = segments.lastDamaged();
+        if (newest != newestAsked && newest != stride && damaged.contains(newest)) {
+            newestAsked = newest;
+            return newest;
+        }
+        StrideSet.Run run = damaged.runAfter(stride);
+        if (run == null) {
+            return null;
+        }
+        long bytes = run.end() - run.start();
+        return geometry.strideStart(run.start() + Math.clamp(random.nextLong(-bytes, 2 * bytes), 0, bytes - 1));
+    }
+}

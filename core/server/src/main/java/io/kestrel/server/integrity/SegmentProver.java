@@ -1,0 +1,169 @@
+package io.kestrel.server.integrity;
+
+import io.kestrel.archive.DigestVerifier;
+import io.kestrel.archive.ReadGate;
+import io.kestrel.archive.SegmentDigester;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.Unproven;
+import io.kestrel.server.disk.DiskScheduler;
+import io.kestrel.server.disk.ReadClass;
+import io.kestrel.server.replica.NodeStorage;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The thread that proves the {@link Unproven} segments which readers ask for. It hashes each whole, as fast as the disk allows, and
+ * puts the digest to a {@link DigestVote}. Meanwhile readers are told to try another source. It also runs the {@link TailCheck}.
+ */
+public final class SegmentProver implements Worker, AutoCloseable {
+    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A damaged segment cannot be hashed whole. If it is not repaired in this time, the rest of it may be the only copy, and is served. */
+    private static final long REPAIR_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long UNDAMAGED = Long.MAX_VALUE;
+
+    private static final class Job {
+        final long segment;
+        long position;
+        long dueNs = Long.MIN_VALUE;
+        long waivedFromNs = UNDAMAGED;
+
+        Job(long segment) {
+            this.segment = segment;
+            this.position = segment;
+        }
+    }
+
+    private final NodeContext node;
+    private final Network network;
+    private final Segments segments;
+    private final Unproven unproven;
+    private final ReadGate gate;
+    private final StreamReader reader;
+    private final DigestVerifier digestVerifier;
+    private final DigestVote vote;
+    private final TailCheck tailCheck;
+    private final UnsafeBuffer stride;
+    /** By segment, in the order in which they were asked for. */
+    private final SequencedMap<Long, Job> jobs = new LinkedHashMap<>();
+
+    private Job current;
+
+    public SegmentProver(NodeContext node, Network network, NodeStorage storage, SegmentDigester digester) {
+        this.node = node;
+        this.network = network;
+        this.segments = storage.segments;
+        this.unproven = segments.unproven();
+        this.gate = storage.scheduler.gate(ReadClass.LOOKUP, network);
+        this.reader = storage.ownReader(ReadGate.OPEN);
+        this.digestVerifier = new DigestVerifier(segments, digester, node.host().memory(), network::giveWay);
+        this.vote = new DigestVote(node, network, storage, digester, jobs::containsKey);
+        this.tailCheck = new TailCheck(node, network, storage);
+        this.stride = node.host().memory().allocate(node.geometry().strideBytes());
+        unproven.setProver(network::wake);
+    }
+
+    @Override
+    public String name() {
+        return "disk-prover";
+    }
+
+    @Override
+    public int doWork() {
+        long nowNs = node.nowNs();
+        tailCheck.poll(nowNs);
+        vote.poll(nowNs);
+        for (Long segment; (segment = unproven.nextWanted()) != null; ) {
+            jobs.computeIfAbsent(segment, Job::new);
+        }
+        if (current == null && !jobs.isEmpty()) {
+            current = nextJob(nowNs);
+        }
+        return current != null && hashStride(nowNs) ? 1 : 0;
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public long patienceNs() {
+        if (current != null || tailCheck.isUrgent()) {
+            return DiskScheduler.RETRY_NS;
+        }
+        return tailCheck.isOver() && jobs.isEmpty() && vote.isIdle() ? IDLE_NS : RETRY_NS;
+    }
+
+    @Override
+    public boolean latencyMatters() {
+        return false;
+    }
+
+    @Override
+    public void close() {
+        tailCheck.close();
+    }
+
+    /** Round robin among the jobs that can be hashed now; null if there is none. */
+    private Job nextJob(long nowNs) {
+        for (int left = jobs.size(); left > 0; left--) {
+            Job job = jobs.pollFirstEntry().getValue();
+            if (!needsProof(job.segment)) {
+                unproven.setWaived(job.segment, false);
+                continue;
+            }
+            jobs.put(job.segment, job);
+            if (!vote.isOpenOn(job.segment) && !awaitsRepair(job, nowNs) && nowNs >= job.dueNs) {
+                job.position = job.segment;
+                return job;
+            }
+        }
+        return null;
+    }
+
+    private boolean needsProof(long segment) {
+        return segment >= segments.oldest()
+                && end(segment) <= reader.commit()
+                && !segments.strideHashes().has(segment);
+    }
+
+    private boolean awaitsRepair(Job job, long nowNs) {
+        Long damaged = segments.damaged().ceiling(job.segment);
+        boolean isDamaged = damaged != null && damaged < end(job.segment);
+        job.waivedFromNs = isDamaged ? Math.min(job.waivedFromNs, nowNs + REPAIR_PATIENCE_NS) : UNDAMAGED;
+        unproven.setWaived(job.segment, isDamaged && (nowNs >= job.waivedFromNs || segments.isMissing(damaged)));
+        return isDamaged;
+    }
+
+    /** Returns false if the disk has no time for it now. */
+    private boolean hashStride(long nowNs) {
+        if (gate.enter() == 0) {
+            return false;
+        }
+        int resets = segments.resets();
+        boolean isRead = reader.read(current.position, stride) == stride.capacity();
+        gate.leave();
+        if (isRead) {
+            digestVerifier.onIntact(current.position, stride, resets);
+            current.position += stride.capacity();
+        }
+        if (!isRead || current.position == end(current.segment)) {
+            current.dueNs = nowNs + RETRY_NS;
+            current = null;
+        }
+        return true;
+    }
+
+    private long end(long segment) {
+        return segment + node.geometry().segmentBytes();
+    }
+}

@@ -1,0 +1,119 @@
+package io.kestrel.server.ownership;
+
+import io.kestrel.archive.cold.HistoryObject;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoredHistories;
+import io.kestrel.client.KestrelException;
+import io.kestrel.log.History;
+import io.kestrel.server.runtime.NodeContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.NavigableSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Chooses the history in the cold store from which an accepted loss goes on. That is the store's owner, or a successor that was
+ * never handed the store. Such a successor may have been a drill, so if its predecessor went on too, only the operator can choose.
+ */
+public final class HistoryToRestore {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryToRestore.class);
+
+    private final StoredHistories histories;
+    private final StoreIdentity identity;
+
+    /** Waits for the store, and throws unless a loss may be accepted on it. */
+    public HistoryToRestore(NodeContext node, StoreGuard guard) {
+        guard.requireKnown();
+        for (Store store : guard.store().copies()) {
+            if (StoreClaims.isLeft(store, node.host().memory())) {
+                throw new KestrelException(
+                        "The cold store " + store.location() + " was marked by `kestrel leave-store`,"
+                                + " so another may hold more of the stream; mount or name that one, and only if there is none, run"
+                                + " `kestrel claim-store` on this one.");
+            }
+        }
+        this.histories =
+                new StoredHistories(guard.store(), node.geometry(), node.host().memory());
+        this.identity = guard.identity();
+    }
+
+    /**
+     * Returns the folder's own history if the store has no later one.
+     *
+     * @param trustsBareRecord the operator vouches for a record without a checksum that the segments cannot confirm
+     */
+    public History choose(History own, boolean trustsBareRecord) {
+        History chosen = identity == null || identity.owner() == StoreIdentity.UNSTATED
+                ? ownerOfFormat1(own, trustsBareRecord)
+                : identity.owner() > own.id() ? recorded(identity.owner()) : own;
+        for (long id : histories.unsettledAfter(chosen.id(), identity)) {
+            History next = recorded(id);
+            if (histories.isContested(id) || histories.firstGivenUp(chosen, next) != null) {
+                throw new KestrelException(
+                        "History " + id + " was never handed the cold store, and history " + chosen.id()
+                                + " went on beside it, so one was a drill or ran on hosts that were given up; name the real one"
+                                + " with `kestrel claim-store --history ID`, and accept the loss again.");
+            }
+            LOG.warn(
+                    "Going on from history {}, which was never handed the cold store. If that was a drill, stop the nodes,"
+                            + " run `kestrel claim-store --history {}`, and accept the loss again on the folders as they were",
+                    id,
+                    chosen.id());
+            chosen = next;
+        }
+        return chosen;
+    }
+
+    /** The highest ID of any history that has used the store, so that the next one can begin beyond it. */
+    public long highestId() {
+        NavigableSet<Long> ids = histories.ids();
+        return Math.max(settledThrough(), ids.isEmpty() ? 0 : ids.getLast());
+    }
+
+    /** Throws if a later history than the chosen one has segments from there on, but has lost its record. */
+    public void requireNoUnrecordedHistory(History chosen, long segment) {
+        String later = histories.firstOfHistoryAfter(Math.max(chosen.id(), settledThrough()), segment);
+        if (later != null) {
+            throw new KestrelException("The cold tier holds " + later + ", of a later history than its records tell of;"
+                    + " put back the object with that ID in histories/ (older releases named it history), or, to give that"
+                    + " history up, move aside every object with that ID in its name.");
+        }
+    }
+
+    private History ownerOfFormat1(History own, boolean trustsBareRecord) {
+        HistoryObject found = histories.readFormat1(own);
+        if (found.state() == HistoryObject.State.DAMAGED) {
+            String message = "the cold tier's object named " + StoredHistories.FORMAT_1_RECORD
+                    + " is damaged; put back a sound copy, or move it aside";
+            throw new UncheckedIOException(message, new IOException(message));
+        }
+        if (found.history() == null || found.history().id() <= own.id()) {
+            return own;
+        }
+        if (found.state() == HistoryObject.State.BARE && !trustsBareRecord) {
+            throw new KestrelException(
+                    "The cold tier's object named " + StoredHistories.FORMAT_1_RECORD + " has no checksum,"
+                            + " and the segments that could confirm it are not there; it says that the stream went on from position "
+                            + found.history().id() + " after "
+                            + found.history().jumps().getLast().messages()
+                            + " messages, so if the log of that loss agrees, add --trust-history.");
+        }
+        return found.history();
+    }
+
+    private History recorded(long id) {
+        History found = histories.find(id);
+        if (found == null) {
+            throw new KestrelException(
+                    "The cold tier's object named " + StoredHistories.recordName(id) + " is missing or"
+                            + " damaged; put back a sound copy, or give that later history up with `kestrel claim-store --history ID`.");
+        }
+        return found;
+    }
+
+    private long settledThrough() {
+        return identity == null ? 0 : identity.settledThrough();
+    }
+}

@@ -1,0 +1,262 @@
+package io.kestrel.server.ownership;
+
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.cold.MirroredStore;
+import io.kestrel.archive.cold.OwnObjectsStore;
+import io.kestrel.archive.cold.StallBreaker;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoredHistories;
+import io.kestrel.log.History;
+import io.kestrel.log.StreamId;
+import io.kestrel.server.retention.ArchiveStatus;
+import io.kestrel.server.runtime.NodeContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Decides what a node may do in its cold stores. There are three rules:
+ *
+ * <ol>
+ *   <li>A store is used only if its identity names this stream and these members ({@link GuardedStore}).
+ *   <li>A history changes only its own objects until it is handed the store ({@link OwnObjectsStore}).
+ *   <li>A process that may be a clone within one history only reads until it is cleared ({@link StoreInUseCheck}).
+ * </ol>
+ */
+public final class StoreGuard {
+    private static final long NO_HISTORY = -1;
+
+    private final NodeContext node;
+    private final Supplier<History> history;
+    private final LongSupplier streamId;
+    private final StoreRecord record;
+    private final List<GuardedStore> stores;
+    private final StoreAdoption adoption;
+    private final Store store;
+
+    private StoreInUseCheck rollCall;
+    private long rollCallHistory = NO_HISTORY;
+
+    private volatile long foundedHistory = NO_HISTORY;
+    private volatile boolean isRunning;
+    private volatile long confirmedEnd;
+
+    public StoreGuard(
+            NodeContext node,
+            Store cold,
+            Disk disk,
+            Segments segments,
+            Supplier<History> history,
+            LongSupplier streamId) {
+        this.node = node;
+        this.history = history;
+        this.streamId = streamId;
+        this.record = new StoreRecord(disk, segments);
+        this.stores = StallBreaker.aroundCopies(cold, node.host().clock()).stream()
+                .map(copy -> new GuardedStore(node, copy, this, record, segments))
+                .toList();
+        this.adoption = new StoreAdoption(node, this, record, segments, stores);
+        this.store = MirroredStore.of(stores.stream()
+                .<Store>map(guarded -> new OwnObjectsStore(
+                        guarded,
+                        node.geometry(),
+                        node.host().memory(),
+                        history,
+                        guarded::owner,
+                        segments.expiry()::recordedEnd))
+                .toList());
+    }
+
+    /** The cold stores, under those rules. */
+    public Store store() {
+        return store;
+    }
+
+    /** Null until every store has shown one. It changes when the store is claimed, or turns out to be another than before. */
+    public StoreIdentity identity() {
+        for (int i = 1; i < stores.size(); i++) {
+            if (stores.get(i).identity() == null) {
+                return null;
+            }
+        }
+        return stores.getFirst().identity();
+    }
+
+    /** For any thread: the latest that this node or a peer has seen, or 0. A store with an earlier one has been given up. */
+    public long generation() {
+        return record.generation();
+    }
+
+    /** For any thread: see {@link StoreAdoption#probe}. */
+    public long probe() {
+        return adoption.probe();
+    }
+
+    /** For any thread. */
+    public boolean mayWrite() {
+        return rollCall().isCleared();
+    }
+
+    /**
+     * For any thread. Only such a node is fit for the upload lease. A full store without an identity need take no call first, as
+     * the release that wrote it would not answer.
+     */
+    public boolean mayExpire() {
+        return mayWrite() || (identity() == null && rollCall().isUnopposed());
+    }
+
+    /** For any thread: another copy of the cluster may be using the store. One that has no identity, or takes no call, cannot be asked. */
+    public boolean awaitsRollCall() {
+        return identity() != null && !rollCall().isUnopposed();
+    }
+
+    /** No other copy of the cluster uses the store, as when this node's last process on this host was cleared to write. */
+    public void resumeWriting() {
+        rollCall().clear();
+    }
+
+    /** This node is a founder of that history, so no clone of it can exist yet. */
+    public void onFounded(History founded) {
+        foundedHistory = founded.id();
+    }
+
+    /** Before the node's threads start. Until then it writes only sealed segments that the store has lost, which harms nobody. */
+    public void onRunning() {
+        isRunning = true;
+    }
+
+    /** For one thread, which may wait for the store. */
+    public void reviewRollCall(boolean hasLeader) {
+        StoreIdentity identity = identity();
+        boolean isSuperseded = identity != null && identity.owner() > history().id();
+        if (!isSuperseded && stores.stream().allMatch(GuardedStore::isRecognised)) {
+            rollCall().review(hasLeader);
+        }
+    }
+
+    /** For the notary's thread. */
+    public void onAccount(ArchiveStatus peer) {
+        record.onSeen(peer.storeGeneration());
+        if (peer.isClearedToWrite() && peer.history() == history().id()) {
+            resumeWriting();
+        }
+        adoption.onAccount(peer);
+    }
+
+    /** For the housekeeping thread: see {@link StoreRecord#save}. */
+    public void record() {
+        record.save();
+    }
+
+    /** For one thread, which may wait for the store: see {@link StoreAdoption#review}. */
+    public void review(boolean hasCommitted) {
+        adoption.review(hasCommitted);
+    }
+
+    /** For any thread: why the node must stop, if a store has turned out to hold another stream; or null. */
+    public String otherStream() {
+        String found = null;
+        for (int i = 0; found == null && i < stores.size(); i++) {
+            found = stores.get(i).otherStream();
+        }
+        return found;
+    }
+
+    /**
+     * Waits for the stores, and returns whether this node's history owns them all. An owner by file format 1's record is
+     * written into the identity, so that the record is never needed again.
+     */
+    public boolean reviewOwnership() {
+        long own = history().id();
+        boolean ownsAll = true;
+        for (GuardedStore guarded : stores) {
+            boolean owns = guarded.owner() == own;
+            StoreIdentity identity = guarded.identity();
+            boolean isUnstated =
+                    identity != null && !identity.isPending() && identity.owner() == StoreIdentity.UNSTATED;
+            if (owns
+                    && own != 0
+                    && isUnstated
+                    && mayWrite()
+                    && guarded.check()
+                    && identity.equals(guarded.identity())) {
+                identity.ownedBy(own, own).writeTo(guarded.store, node.host().memory());
+            }
+            ownsAll &= owns;
+        }
+        return ownsAll;
+    }
+
+    /** Throws if a store has neither this cluster's identity nor its objects. Empty folders remember nothing to hold it to. */
+    public void requireKnown() {
+        stores.forEach(GuardedStore::requireKnown);
+    }
+
+    /**
+     * Throws unless the stores that have just answered are the cluster's. A server may come back with an empty bucket, and uploads go
+     * into that until it is noticed.
+     */
+    public void confirm() {
+        stores.forEach(GuardedStore::check);
+    }
+
+    /** This node's segments before that have been found in the store, and the identity after them. */
+    public void setConfirmedEnd(long position) {
+        confirmedEnd = position;
+    }
+
+    long confirmedEnd() {
+        return confirmedEnd;
+    }
+
+    public History history() {
+        return history.get();
+    }
+
+    long streamId() {
+        return streamId.getAsLong();
+    }
+
+    /** For a store that no operator has claimed. */
+    StoreIdentity firstIdentity(long owner, long probe) {
+        return new StoreIdentity(
+                        node.cluster().id(),
+                        node.cluster().membersChecksum(),
+                        StreamId.UNKNOWN,
+                        owner,
+                        0,
+                        0,
+                        probe,
+                        true)
+                .completed(streamId(), history().id(), StoreIdentity.FIRST_GENERATION);
+    }
+
+    /** The call itself needs no clearance. Nor does a history's record, which every clone would write alike. */
+    void requireClearance(String name, boolean isCleared) {
+        if (isRunning
+                && !isCleared
+                && !name.startsWith(StoreInUseCheck.NAME)
+                && !name.equals(StoredHistories.recordName(history().id()))) {
+            String message =
+                    "this node only reads the cold store until it knows that no other copy of the cluster uses it";
+            throw new UncheckedIOException(message, new IOException(message));
+        }
+    }
+
+    /** Each history has a call of its own, and clearance in one says nothing of the next. */
+    private synchronized StoreInUseCheck rollCall() {
+        long own = history().id();
+        if (rollCallHistory != own) {
+            rollCallHistory = own;
+            rollCall = new StoreInUseCheck(node, MirroredStore.of(List.copyOf(stores)), own);
+            if (own == foundedHistory) {
+                rollCall.clear();
+            }
+        }
+        return rollCall;
+    }
+}

@@ -1,0 +1,195 @@
+package io.kestrel.server.peer;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.consensus.CrashVector;
+import io.kestrel.consensus.LogClock;
+import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.Vote;
+import io.kestrel.consensus.VoteRequest;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.runtime.VersionMismatchLog;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.ReplayWindow;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.CanvassDecoder;
+import io.kestrel.transport.wire.CanvassEncoder;
+import io.kestrel.transport.wire.VoteDecoder;
+import io.kestrel.transport.wire.VoteEncoder;
+import java.util.Arrays;
+
+/**
+ * The core's socket, and the tagged datagrams that it exchanges with the other nodes. Each is numbered, and echoes one of its
+ * receiver's {@link PeerChallenges}, so that a replayed one is dropped before any message is read from it.
+ */
+public final class PeerChannel {
+    public final Socket socket;
+    public final Wire wire;
+    public final PeerChallenges challenges;
+    public final PacketMac announcementSeal;
+    public final VersionMismatchLog mismatches;
+    /** Changes with the history. */
+    public PacketMac seal;
+
+    private final NodeContext node;
+
+    private final int id;
+    private final long[] addresses;
+    /** By peer, for what its core sends and for what its replicator does: each thread numbers its own datagrams. */
+    private final ReplayWindow[] fromCores;
+
+    private final ReplayWindow[] fromReplicators;
+    private final int[] versions;
+    private long number;
+
+    public PeerChannel(NodeContext node, Network network) {
+        Cluster cluster = node.cluster();
+        this.node = node;
+        this.id = node.id();
+        this.addresses = cluster.nodes().stream().mapToLong(Long::longValue).toArray();
+        this.socket = node.open(network, cluster.peerAddress(node.id()));
+        this.wire = new Wire(node.settings().datagramBytes());
+        this.challenges = new PeerChallenges(node);
+        this.announcementSeal = seal(node, "announcements", 0);
+        this.mismatches = new VersionMismatchLog(cluster.nodes(), node.host()::current);
+        this.fromCores = new ReplayWindow[addresses.length];
+        this.fromReplicators = new ReplayWindow[addresses.length];
+        Arrays.setAll(fromCores, _ -> new ReplayWindow());
+        Arrays.setAll(fromReplicators, _ -> new ReplayWindow());
+        this.versions = new int[addresses.length];
+        this.number = node.host().random().nextLong();
+    }
+
+    /** Nodes that differ in their lists of members, in {@code segment} or in their histories have different keys, so they can never elect together. */
+    public static PacketMac seal(NodeContext node, History history) {
+        return seal(node, "peers", history.id());
+    }
+
+    private static PacketMac seal(NodeContext node, String purpose, long history) {
+        Cluster cluster = node.cluster();
+        int segmentBytes = cluster.settings().segmentBytes();
+        return new PacketMac(
+                node.key().root().derive(purpose, cluster.id(), cluster.membersChecksum(), segmentBytes, history));
+    }
+
+    public void enter(History history) {
+        seal = seal(node, history);
+    }
+
+    /** Sends the datagram that has been begun. */
+    public void send(int to) {
+        send(addresses[to], seal, challenges.of(to));
+    }
+
+    public void send(long address, PacketMac under, long echo) {
+        wire.send(socket, address, under, number++, echo);
+    }
+
+    /** For the open datagram, which is a fresh greeting from that peer. */
+    void agreeOnVersion(int peer) {
+        versions[peer] = wire.commonVersion();
+    }
+
+    /** The newest wire version that this node and that peer both speak; 0 until they have greeted each other. */
+    int versionWith(int peer) {
+        return versions[peer];
+    }
+
+    public boolean isPeer(int sender) {
+        return sender >= 0 && sender < addresses.length && sender != id;
+    }
+
+    /** For the open datagram from a peer's core, once its tag has been checked and its trailer read. */
+    public boolean isFresh(int sender, long nowNs) {
+        return challenges.isFresh(wire, fromCores[sender], nowNs);
+    }
+
+    public boolean isFreshFromReplicator(int sender, long nowNs) {
+        return challenges.isFresh(wire, fromReplicators[sender], nowNs);
+    }
+
+    public void send(int to, VoteRequest voteRequest) {
+        wire.begin(new CanvassEncoder())
+                .sender(id)
+                .epoch(voteRequest.epoch())
+                .incarnation(voteRequest.incarnation())
+                .logEnd(voteRequest.log().position())
+                .lastEpoch(voteRequest.log().epoch())
+                .round((byte) voteRequest.round().ordinal());
+        send(to);
+    }
+
+    public void send(int to, Vote vote, boolean owesComparison, boolean isVouchedFor, LogClock logClock) {
+        LogClock.View view = logClock.view();
+        VoteEncoder out = wire.begin(new VoteEncoder())
+                .sender(id)
+                .epoch(vote.epoch())
+                .incarnation(vote.incarnation())
+                .candidateIncarnation(vote.candidateIncarnation())
+                .askedEpoch(vote.askedEpoch())
+                .round((byte) vote.round().ordinal())
+                .granted(Wire.flag(vote.granted()))
+                .standing(Wire.flag(vote.standing()))
+                .owesComparison(Wire.flag(owesComparison))
+                .isVouchedFor(Wire.flag(isVouchedFor))
+                .disk((byte) vote.disk().ordinal())
+                .clockTimeline(view.timeline())
+                .clockGapNs(view.gapNs())
+                .clockReadingNs(view.minReadingNs())
+                .clockMaxReadingNs(view.maxReadingNs())
+                .clockEpoch(view.epoch())
+                .clockConfirmedNs(view.confirmedNs())
+                .wallTimeNs(node.host().wallClock().nanoTime());
+        for (int peer = 0; peer < CrashVector.MAX_NODES; peer++) {
+            out.admissions(peer, vote.admissions().of(peer));
+        }
+        send(to);
+    }
+
+    /** From the open datagram; null if that is too short. */
+    public VoteRequest readVoteRequest() {
+        CanvassDecoder in = new CanvassDecoder();
+        if (!wire.read(in)) {
+            return null;
+        }
+        LogEnd log = new LogEnd(in.lastEpoch(), in.logEnd());
+        return new VoteRequest(in.sender(), in.incarnation(), in.epoch(), log, VoteRequest.Round.of(in.round()));
+    }
+
+    /** What follows the open heartbeat, whose block has been read; null if the datagram is too short. */
+    public CrashVector readAdmissions() {
+        int members = node.members().size();
+        if (wire.restBytes() < members * Long.BYTES) {
+            return null;
+        }
+        return CrashVector.from(
+                member -> member < members ? wire.in().getLong(wire.restOffset() + member * Long.BYTES) : 0);
+    }
+
+    public static LogClock.View clockOf(VoteDecoder vote) {
+        return new LogClock.View(
+                vote.clockEpoch(),
+                vote.clockTimeline(),
+                vote.clockGapNs(),
+                vote.clockConfirmedNs(),
+                vote.clockReadingNs(),
+                vote.clockMaxReadingNs());
+    }
+
+    public static Vote voteOf(VoteDecoder in) {
+        return new Vote(
+                in.sender(),
+                in.incarnation(),
+                in.epoch(),
+                in.standing() != 0,
+                in.candidateIncarnation(),
+                in.askedEpoch(),
+                VoteRequest.Round.of(in.round()),
+                in.granted() != 0,
+                CrashVector.from(in::admissions),
+                DiskState.of(in.disk()));
+    }
+}

@@ -1,0 +1,123 @@
+package io.kestrel.server.relay;
+
+import io.kestrel.archive.StrideSource;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Settings;
+import io.kestrel.client.feed.Upstream;
+import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.log.Counters;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.server.disk.DiskScheduler;
+import io.kestrel.server.feed.Feed;
+import io.kestrel.server.feed.FeedGroup;
+import io.kestrel.server.feed.RevocationGuard;
+import io.kestrel.server.replay.ArchiveReader;
+import io.kestrel.server.runtime.Resources;
+import io.kestrel.server.runtime.SharedStream;
+import io.kestrel.transport.Feeds;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * A copy of the recent, committed stream that serves further subscribers and relays, over UDP and shared memory. It has
+ * no vote and no disk: a reader that needs more than its term buffers hold goes to a node for it, and comes back.
+ */
+public final class Relay implements AutoCloseable {
+    private final ReplicatedState replicatedState;
+    private final Counters counters = new Counters();
+    private final Resources resources;
+    private final NanoClock clock;
+    private final TermBuffers terms;
+    private final List<Worker> workers;
+
+    /**
+     * How long after the revocation of a relay's key is committed some reader may still believe that relay. A node that has not
+     * heard of it counts as current until its lease ends, and as in touch a little longer. Its last ticket must then run out.
+     */
+    public static long believedForNs(Settings settings) {
+        return SharedStream.leaseNs(settings) + RevocationGuard.MAX_WAIT_NS + Feeds.TICKET_LIFETIME_NS;
+    }
+
+    /** {@code upstreams} are feeds in order of preference. The nodes' own are tried after them. */
+    public Relay(Host host, Cluster cluster, Key givenKey, long listenAddress, List<Long> upstreams) {
+        if (!givenKey.grant().keepsCopy() || givenKey.clusterId() != cluster.id()) {
+            throw new KestrelException("A relay needs a relay key of this cluster; make one with `kestrel key add`.");
+        }
+        boolean ofNodes = givenKey.grant().role() == Grant.Role.NODE;
+        Key key = ofNodes ? givenKey.issue(new Grant(0, Grant.Role.RELAY, 0, 0)) : givenKey;
+        this.clock = host.clock();
+        this.resources = new Resources(host);
+        Settings settings = cluster.settings();
+        try {
+            Network feedNetwork = resources.network();
+            Socket socket = feedNetwork.open(listenAddress);
+            SharedStream stream = new SharedStream(host.memory(), settings, listenAddress);
+            resources.add(stream::close);
+            this.terms = stream.terms;
+            replicatedState = new ReplicatedState(cluster.id(), settings.geometry());
+            DiskScheduler scheduler = new DiskScheduler(clock, settings, terms::commit, counters);
+            ArchiveReader archive =
+                    new ArchiveReader(host, terms, StrideSource.NONE, settings.geometry(), scheduler, null, _ -> -1);
+            List<Long> ofTheNodes = cluster.feeds(0, host.random());
+            Feed.Station station = new Feed.Station(
+                    key,
+                    ofTheNodes,
+                    new FeedGroup(host, settings, List.of(listenAddress)),
+                    terms,
+                    StrideSource.NONE,
+                    replicatedState,
+                    () -> false,
+                    null);
+            Feed feed = new Feed(host, settings, feedNetwork, socket, station, archive, counters);
+            List<Long> feeds = new ArrayList<>(upstreams);
+            ofTheNodes.stream().filter(node -> !upstreams.contains(node)).forEach(feeds::add);
+            Network network = resources.network();
+            // Or a relay that started before its parent would stay on a node, and the tree would flatten.
+            boolean wantsRelay = !ofTheNodes.containsAll(upstreams);
+            Upstream upstream = new Upstream(host, network, settings, key, feeds, wantsRelay);
+            this.workers = List.of(
+                    archive.addThread(resources.network()),
+                    feed,
+                    new RelayReceiver(host, settings, network, upstream, terms, replicatedState, feed));
+        } catch (RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    public List<Worker> workers() {
+        return workers;
+    }
+
+    public Counters counters() {
+        return counters;
+    }
+
+    /** For any thread: whether that key's revocation has been relayed. */
+    public boolean isRevoked(long keyId) {
+        return replicatedState.isRevokedForGood(keyId);
+    }
+
+    /** How far it has the stream. */
+    public long commit() {
+        return terms.commit();
+    }
+
+    public boolean isCurrent() {
+        return terms.isCurrent(clock.nanoTime());
+    }
+
+    /** After the workers have stopped. */
+    @Override
+    public void close() {
+        resources.close();
+    }
+}

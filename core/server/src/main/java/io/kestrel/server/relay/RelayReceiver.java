@@ -1,0 +1,268 @@
+package io.kestrel.server.relay;
+
+import io.kestrel.client.Settings;
+import io.kestrel.client.feed.Upstream;
+import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.log.Chain;
+import io.kestrel.log.CommitTimes;
+import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
+import io.kestrel.log.Ring;
+import io.kestrel.log.StreamId;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.server.feed.Feed;
+import io.kestrel.server.freshness.CommitTimeCache;
+import io.kestrel.server.freshness.ReadLease;
+import io.kestrel.server.runtime.SharedStream;
+import io.kestrel.transport.Feeds;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A relay's thread that fills its term buffers. It starts at a checkpoint, which tells it the revoked keys. */
+final class RelayReceiver implements Worker {
+    private static final Logger LOG = LoggerFactory.getLogger(RelayReceiver.class);
+    private static final int MAX_WINDOW_BYTES = 4 << 20;
+    private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Ample for finding another source, even over links that are full. */
+    private static final long SEARCH_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Time enough to try every source, as one alone may have damaged memory. */
+    private static final long UNJOINED_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final NanoClock clock;
+    private final Network network;
+    private final Upstream upstream;
+    private final TermBuffers terms;
+    private final ReplicatedState replicatedState;
+    private final Feed feed;
+    private final Geometry geometry;
+    private final Chain chain;
+    private final CommitTimeCache commitTimes;
+    private final int windowBytes;
+    private final long leaseNs;
+
+    private ReadLease lease = new ReadLease();
+    private int[] relays = new int[Feeds.MAX_HOPS];
+    private boolean located;
+    private long nowNs;
+    /** All that it has was committed before this time. */
+    private long grewNs = NEVER;
+
+    private long unjoinedSinceNs = NEVER;
+    private long warningDueNs = Long.MIN_VALUE;
+    /** For a moment after a change of history, every source counts as being of another. */
+    private long historyAtLastLook;
+
+    private long hopefulUntilNs = Long.MIN_VALUE;
+
+    RelayReceiver(
+            Host host,
+            Settings settings,
+            Network network,
+            Upstream upstream,
+            TermBuffers terms,
+            ReplicatedState replicatedState,
+            Feed feed) {
+        this.clock = host.clock();
+        this.relays[0] = host.random().nextInt() | 1;
+        feed.setRelays(relays);
+        upstream.avoidRelay(relays[0]);
+        this.network = network;
+        this.upstream = upstream;
+        this.terms = terms;
+        this.replicatedState = replicatedState;
+        this.feed = feed;
+        this.geometry = settings.geometry();
+        this.chain = new Chain(geometry);
+        this.commitTimes = new CommitTimeCache(upstream.commitTimes());
+        this.windowBytes = Math.min(MAX_WINDOW_BYTES, geometry.segmentBytes() / 2);
+        this.leaseNs = SharedStream.leaseNs(settings);
+        upstream.seek(From.LIVE, clock.nanoTime());
+    }
+
+    @Override
+    public String name() {
+        return "mirror";
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public int doWork() {
+        nowNs = clock.nanoTime();
+        if (upstream.otherStream() != StreamId.UNKNOWN) {
+            turnToStream(upstream.otherStream());
+        }
+        if (upstream.latestHistory().id() > terms.historyId()) {
+            terms.restartAt(Long.MAX_VALUE);
+            terms.setHistory(upstream.latestHistory());
+            upstream.keepTo(terms.historyId());
+            locateAgain();
+        }
+        int work = located ? copy() : locate();
+        passOnPath();
+        feed.setSource(upstream.sourceAddress());
+        warnIfTurnedAway();
+        return work;
+    }
+
+    @Override
+    public boolean latencyMatters() {
+        return !feed.gathers();
+    }
+
+    @Override
+    public long patienceNs() {
+        long dueNs = Math.min(upstream.dueNs(), nowNs + MAX_SLEEP_NS);
+        return dueNs <= nowNs ? 0 : dueNs - nowNs;
+    }
+
+    private void turnToStream(long id) {
+        LOG.warn(
+                "The cluster has been formatted again, so this relay drops its copy, and serves stream {}",
+                StreamId.toString(id));
+        terms.restartAt(Long.MAX_VALUE);
+        terms.setStreamId(id);
+        terms.setHistory(History.ORIGINAL);
+        upstream.keepToStream(id);
+        upstream.keepTo(terms.historyId());
+        upstream.commitTimes().clear();
+        locateAgain();
+    }
+
+    private void locateAgain() {
+        located = false;
+        grewNs = NEVER;
+        unjoinedSinceNs = NEVER;
+        lease = new ReadLease();
+        terms.markCurrentUntil(Long.MIN_VALUE);
+        upstream.seek(From.LIVE, nowNs);
+    }
+
+    /** As in path-vector routing, no relay takes the stream from one whose path leads through itself. */
+    private void passOnPath() {
+        for (int hop = 1; hop < relays.length; hop++) {
+            if (relays[hop] != upstream.relayAt(hop - 1)) {
+                relays = relays.clone();
+                relays[hop] = upstream.relayAt(hop - 1);
+                feed.setRelays(relays);
+            }
+        }
+    }
+
+    /** Its readers leave it for the nodes, and nothing else would say why. */
+    private void warnIfTurnedAway() {
+        if (nowNs >= warningDueNs) {
+            warningDueNs = nowNs + WARNING_GAP_NS;
+            if (!upstream.isServed()) {
+                upstream.rejection().ifPresent(why -> LOG.warn("A source turned this relay away, as {}", why.advice()));
+                upstream.versionMismatch().ifPresent(why -> LOG.warn("This relay has no source: {}", why));
+                if (upstream.hearsOfOtherHistory() && upstream.latestHistory().id() == historyAtLastLook) {
+                    LOG.warn(
+                            "This relay's sources serve a stream from before a loss that has been accepted. If the cluster"
+                                    + " has been formatted again, restart this relay; otherwise stop those hosts");
+                }
+            }
+            historyAtLastLook = terms.historyId();
+        }
+    }
+
+    private int locate() {
+        upstream.poll(0, nowNs);
+        if (upstream.place() == null) {
+            return 0;
+        }
+        long start = geometry.segmentStart(upstream.place().batch());
+        LOG.info("Relaying from position {}", start);
+        terms.restartAt(start);
+        if (upstream.activeStream() != StreamId.UNKNOWN) {
+            terms.setStreamId(upstream.activeStream());
+            upstream.keepToStream(terms.streamId());
+        }
+        chain.startAt(start);
+        replicatedState.clear(start);
+        upstream.follow(terms.ring(), start, nowNs);
+        located = true;
+        return 1;
+    }
+
+    /** Whether the cluster's stream does not go on from this copy: it is confirmed to be shorter, or no source's next batch joins. */
+    private boolean isContradicted(Chain.Link link) {
+        if (link == Chain.Link.BROKEN) {
+            unjoinedSinceNs = Math.min(unjoinedSinceNs, nowNs);
+            return nowNs - unjoinedSinceNs >= UNJOINED_NS;
+        }
+        return upstream.commit() < chain.position() && upstream.confirmedNs() > grewNs && upstream.isCurrent();
+    }
+
+    private void forgetStream() {
+        LOG.warn(
+                "The cluster's stream does not go on from this relay's copy at position {}, as if the cluster ran"
+                        + " on old copies; dropping the copy",
+                chain.position());
+        terms.restartAt(Long.MAX_VALUE);
+        terms.commitTimes().clear();
+        upstream.commitTimes().clear();
+        locateAgain();
+    }
+
+    private int copy() {
+        long before = chain.position();
+        terms.reserve(before + windowBytes);
+        upstream.setReadPosition(before);
+        int work = upstream.poll(before + windowBytes, nowNs);
+        Ring ring = terms.ring();
+        Chain.Link link;
+        while ((link = chain.extend(
+                        ring.buffer(), ring.offset(chain.position()), upstream.received() - chain.position()))
+                == Chain.Link.JOINED) {
+            replicatedState.onCommit(chain.position());
+            replicatedState.apply(chain.batch());
+            // The upstream's time and not the present one, so that readers see the delay of a relay that trails.
+            terms.commitTimes()
+                    .record(chain.position(), commitTimes.covering(chain.batch().position()).timeNs);
+        }
+        CommitTimes known = upstream.commitTimes();
+        if (known.end() > terms.commitTimes().end()) {
+            terms.commitTimes().record(known.end(), known.newestNs());
+        }
+        if (chain.position() > before) {
+            terms.publish(chain.position());
+            feed.onPublished();
+            grewNs = clock.nanoTime();
+            unjoinedSinceNs = NEVER;
+        }
+        if (isContradicted(link)) {
+            forgetStream();
+        } else if (upstream.isBroken(link, chain.position())) {
+            upstream.distrust(chain.position(), nowNs);
+        } else if (upstream.goneBefore() >= 0 || upstream.isOutOfReach()) {
+            locateAgain();
+        } else if (upstream.isCurrent()) {
+            lease.offer(upstream.commit(), upstream.currentUntilNs(leaseNs), upstream.confirmedNs());
+        }
+        lease.passOn(terms, nowNs);
+        feed.revocationGuard.setSourceIsInTouch(upstream.isInTouch());
+        // A source that has more and supplies none of it serves nobody, and the readers on this host may do better.
+        boolean getsOn = work > 0 || upstream.commit() <= chain.position();
+        hopefulUntilNs = getsOn && upstream.isServed() ? nowNs + SEARCH_NS : hopefulUntilNs;
+        if (nowNs < hopefulUntilNs) {
+            terms.markServedUntil(nowNs + leaseNs);
+        }
+        return work;
+    }
+}

@@ -1,0 +1,203 @@
+package io.kestrel.server.replay;
+
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.StrideSource;
+import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Place;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.server.disk.DiskScheduler;
+import io.kestrel.server.disk.ReadClass;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A pool of threads that read the archive for those that may not wait. The requests of each class are carried out in order
+ * of arrival, when the {@link DiskScheduler} admits them. Each caller bounds what it has outstanding, so that order is a
+ * round robin among the readers of all feeds. What the local disk no longer has goes on to the {@link ColdReaderPool}.
+ */
+public final class ArchiveReader {
+    private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private record ClassQueue(ReadClass readClass, DiskScheduler.Ticket ticket, Queue<ReadRequest<?>> requests) {}
+
+    private final Host host;
+    private final TermBuffers terms;
+    private final StrideSource strideSource;
+    private final Geometry geometry;
+    private final ColdReaderPool cold;
+    private final LongUnaryOperator expiredEnd;
+    /** The lowest class comes first, or its floor would never be asked for while a higher one kept every thread busy. */
+    private final List<ClassQueue> queues = new ArrayList<>();
+
+    private final List<ReaderThread> threads = new ArrayList<>();
+    /** The one idle thread that asks again for requests that were refused. */
+    private volatile ReaderThread retrier;
+
+    /**
+     * @param cold null if there is no cold tier
+     * @param expiredEnd gives {@link #expiredEnd} for this node's {@link #oldest}
+     */
+    public ArchiveReader(
+            Host host,
+            TermBuffers terms,
+            StrideSource strideSource,
+            Geometry geometry,
+            DiskScheduler scheduler,
+            ColdReaderPool cold,
+            LongUnaryOperator expiredEnd) {
+        this.host = host;
+        this.terms = terms;
+        this.strideSource = strideSource;
+        this.geometry = geometry;
+        this.cold = cold;
+        this.expiredEnd = expiredEnd;
+        for (ReadClass readClass : List.of(ReadClass.REPLAY, ReadClass.LOOKUP, ReadClass.CATCH_UP)) {
+            queues.add(new ClassQueue(
+                    readClass, scheduler.ticket(readClass, this::wakeOne), new ConcurrentLinkedQueue<>()));
+        }
+    }
+
+    /** Before the threads start. */
+    public Worker addThread(Network network) {
+        threads.add(new ReaderThread("disk-reader-" + threads.size(), network));
+        return threads.getLast();
+    }
+
+    /** For any thread: the oldest position in any tier. */
+    public long oldest() {
+        long local = Math.min(strideSource.oldest(), terms.floor());
+        return cold == null ? local : Math.min(local, cold.oldest());
+    }
+
+    /**
+     * For any thread: only what is before this may be called expired. From here to {@link #oldest} the stream is missing on
+     * this node. It may go back, and is negative while the node cannot tell.
+     */
+    public long expiredEnd() {
+        return expiredEnd.applyAsLong(oldest());
+    }
+
+    public ReadRequest<Place> find(From from, Network asker) {
+        return lookUp(context -> context.find(from), ReadContext.UNAVAILABLE, asker);
+    }
+
+    /** The parameters are a {@link ReadRequest}'s. */
+    public <T> ReadRequest<T> lookUp(Function<ReadContext, T> search, T refusal, Network asker) {
+        return submit(ReadClass.LOOKUP, new ReadRequest<>(search, refusal, asker));
+    }
+
+    /** Its result is as {@link StreamReader#read} returns. */
+    ReadRequest<Integer> read(ReadClass readClass, long start, UnsafeBuffer into, Network asker) {
+        return submit(
+                readClass, new ReadRequest<>(context -> context.read(start, into), StreamReader.UNREADABLE, asker));
+    }
+
+    private <T> ReadRequest<T> submit(ReadClass readClass, ReadRequest<T> request) {
+        for (int i = 0; i < queues.size(); i++) {
+            if (queues.get(i).readClass == readClass) {
+                queues.get(i).requests.add(request);
+                queues.get(i).ticket.enqueue();
+            }
+        }
+        wakeOne();
+        return request;
+    }
+
+    private boolean hasRequests() {
+        for (int i = 0; i < queues.size(); i++) {
+            if (!queues.get(i).requests.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void wakeOne() {
+        for (int i = 0; i < threads.size(); i++) {
+            if (threads.get(i).isIdle.compareAndSet(true, false)) {
+                threads.get(i).network.wake();
+                return;
+            }
+        }
+    }
+
+    private final class ReaderThread implements Worker {
+        private final String name;
+        private final Network network;
+        private final ReadContext context;
+        private final AtomicBoolean isIdle = new AtomicBoolean();
+
+        private DiskScheduler.Ticket held;
+        private long acquiredNs;
+
+        ReaderThread(String name, Network network) {
+            this.name = name;
+            this.network = network;
+            StreamReader reader = new StreamReader(terms, strideSource, geometry, () -> held.beginStride());
+            this.context = new ReadContext(reader, host.memory(), cold, false, ArchiveReader.this::expiredEnd);
+        }
+
+        /** A read is released in the next cycle, which is when its time has passed in the simulator too. */
+        @Override
+        public int doWork() {
+            // Before it looks, so that a request which comes just too late to be seen still wakes a thread.
+            isIdle.set(true);
+            if (held != null) {
+                held.release(acquiredNs);
+                held = null;
+            }
+            for (int i = 0; i < queues.size(); i++) {
+                ClassQueue queue = queues.get(i);
+                if (!queue.requests.isEmpty() && queue.ticket.tryAcquire()) {
+                    carryOut(queue.requests.remove(), queue.ticket);
+                    return 1;
+                }
+            }
+            retrier = this;
+            return 0;
+        }
+
+        private void carryOut(ReadRequest<?> request, DiskScheduler.Ticket ticket) {
+            held = ticket;
+            acquiredNs = host.clock().nanoTime();
+            isIdle.set(false);
+            if (hasRequests()) {
+                wakeOne();
+            }
+            if (!request.run(context)) {
+                cold.take(request);
+            }
+        }
+
+        @Override
+        public String name() {
+            return name;
+        }
+
+        @Override
+        public Network network() {
+            return network;
+        }
+
+        @Override
+        public long patienceNs() {
+            return retrier == this && hasRequests() ? DiskScheduler.RETRY_NS : IDLE_NS;
+        }
+
+        @Override
+        public boolean latencyMatters() {
+            return false;
+        }
+    }
+}

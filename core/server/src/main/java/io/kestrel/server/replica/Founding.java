@@ -1,0 +1,46 @@
+package io.kestrel.server.replica;
+
+import io.kestrel.archive.Fields;
+import io.kestrel.archive.RecordType;
+import io.kestrel.consensus.CrashVector;
+import io.kestrel.log.History;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * How a history began after an accepted loss.
+ *
+ * @param founders by node, the nonce of each that was present when the loss was accepted, or 0
+ * @param fromStore the history starts from the cold tier's copy, of which the founders' logs may be no prefix
+ */
+public record Founding(List<Long> founders, boolean fromStore) {
+    public static final Founding UNSEEN = new Founding(List.of(), false);
+
+    /** The file {@code founders}. It counts only while the node is in the history that it names. */
+    public record Saved(long history, Founding founding) {
+        static final RecordType<Saved> TYPE = new RecordType<>("founders", Saved::read, Saved::write);
+
+        private static Saved read(Fields in) {
+            long history = in.nextLong();
+            boolean fromStore = in.nextLong() != 0;
+            List<Long> founders =
+                    Stream.generate(in::nextLong).limit(CrashVector.MAX_NODES).toList();
+            return new Saved(history, new Founding(founders, fromStore));
+        }
+
+        private void write(Fields out) {
+            out.putLong(history).putLong(founding.fromStore ? 1 : 0);
+            IntStream.range(0, CrashVector.MAX_NODES).forEach(node -> out.putLong(founding.founder(node)));
+        }
+    }
+
+    /** What was saved may be null, or of another history. */
+    public static Founding of(Saved saved, History history) {
+        return saved == null || saved.history != history.id() ? UNSEEN : saved.founding;
+    }
+
+    public long founder(int node) {
+        return node < founders.size() ? founders.get(node) : 0;
+    }
+}

@@ -1,0 +1,135 @@
+package io.kestrel.server.replica;
+
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.Fields;
+import io.kestrel.archive.RecordType;
+import io.kestrel.archive.SmallFiles;
+import io.kestrel.archive.TwoSlotFile;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.consensus.Ballot;
+import io.kestrel.consensus.CrashVector;
+import io.kestrel.consensus.HardState;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
+import io.kestrel.log.Memory;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** The {@code ballot} file: whose folder this is, and the node's {@link HardState}. */
+public final class HardStateFile {
+    public static final String FILE = "ballot";
+    public static final RecordType<Contents> TYPE = new RecordType<>(FILE, Contents::read, Contents::write);
+
+    /**
+     * What the file holds. The segment size and the number of members never change, and the state is durable before any peer hears
+     * of it.
+     *
+     * @param isMigrating the folder's other files may still be of an older format: see {@link Migration}
+     */
+    public record Contents(int segmentBytes, int members, boolean isMigrating, HardState state) {
+        public Contents with(HardState other) {
+            return new Contents(segmentBytes, members, isMigrating, other);
+        }
+
+        Contents migrated() {
+            return new Contents(segmentBytes, members, false, state);
+        }
+
+        private static Contents read(Fields in) {
+            int segmentBytes = in.nextInt();
+            int members = in.nextInt();
+            boolean isMigrating = in.nextBoolean();
+            DiskState disk = DiskState.of(in.nextInt());
+            Ballot ballot = new Ballot(in.nextInt(), in.nextInt(), in.nextLong());
+            long[] admissions = Arrays.copyOf(in.nextLongs(), CrashVector.MAX_NODES);
+            History history = Objects.requireNonNullElse(History.fromWords(in.nextLongs()), History.ORIGINAL);
+            HardState state = new HardState(ballot, CrashVector.from(node -> admissions[node]), disk, history);
+            return new Contents(segmentBytes, members, isMigrating, state);
+        }
+
+        private void write(Fields out) {
+            out.putInt(segmentBytes)
+                    .putInt(members)
+                    .putBoolean(isMigrating)
+                    .putInt(state.disk().ordinal())
+                    .putInt(state.ballot().epoch())
+                    .putInt(state.ballot().votedFor())
+                    .putLong(state.ballot().votedIncarnation())
+                    .putLongs(IntStream.range(0, CrashVector.MAX_NODES)
+                            .mapToLong(state.admissions()::of)
+                            .toArray())
+                    .putLongs(state.history().toWords());
+        }
+    }
+
+    private final TwoSlotFile<Contents> slots;
+    private final Cluster cluster;
+    private final Contents found;
+
+    /** Throws, before it writes anything, if the folder is not that node's in that cluster. */
+    public HardStateFile(Cluster cluster, SmallFiles files) {
+        this.slots = files.open(TYPE);
+        this.cluster = cluster;
+        this.found = readOwn(cluster, files) == null ? null : slots.readAndRepair();
+    }
+
+    /** For a tool that has no cluster file and changes nothing: the small files, in either format, of whichever node the ballot names. */
+    public static SmallFiles inspect(Disk disk, Memory memory) {
+        SmallFiles anonymous = FormatOne.orPresent(new SmallFiles(disk, memory, 0, Ballot.NOBODY), 0);
+        return anonymous
+                .open(TYPE)
+                .writer()
+                .map(owner -> FormatOne.orPresent(new SmallFiles(disk, memory, owner.clusterId(), owner.node()), 0))
+                .orElse(anonymous);
+    }
+
+    /** Null if the file is missing or damaged. Throws if the folder is not that node's in that cluster, and changes nothing. */
+    static Contents readOwn(Cluster cluster, SmallFiles files) {
+        TwoSlotFile<Contents> file = files.open(TYPE);
+        Contents contents = file.read();
+        if (contents == null) {
+            file.writer().ifPresent(writer -> requireSame(files.owner(), writer));
+        } else {
+            requireFit(cluster, contents);
+        }
+        return contents;
+    }
+
+    /** What the file held at the start; null if it was missing or damaged. */
+    public HardState found() {
+        return found == null ? null : found.state();
+    }
+
+    TwoSlotFile<?> file() {
+        return slots;
+    }
+
+    public void save(HardState state) {
+        slots.write(new Contents(cluster.settings().segmentBytes(), cluster.size(), false, state));
+    }
+
+    private static void requireSame(SmallFiles.Owner own, SmallFiles.Owner writer) {
+        if (!writer.equals(own)) {
+            throw new KestrelException("The data folder belongs to "
+                    + (writer.clusterId() != own.clusterId() ? "another cluster" : "node " + writer.node())
+                    + "; leave it as it is, and pass this node's own, or a new one.");
+        }
+    }
+
+    private static void requireFit(Cluster cluster, Contents contents) {
+        if (contents.segmentBytes() != cluster.settings().segmentBytes()) {
+            throw new KestrelException("The data folder has segments of " + contents.segmentBytes()
+                    + " bytes; put that size back in the cluster file, as it cannot change."
+                    + (contents.state().ballot().epoch() == 0
+                            ? " If the other nodes have refused this one for that size, keep the folder aside and use a new one."
+                            : ""));
+        }
+        if (contents.members() != cluster.size()) {
+            throw new KestrelException("The data folder belongs to a cluster of " + contents.members()
+                    + " members, but the cluster file lists " + cluster.size()
+                    + "; put the old list back, as two lists could each elect a leader and lose messages.");
+        }
+    }
+}

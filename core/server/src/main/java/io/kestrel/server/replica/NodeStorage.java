@@ -1,0 +1,261 @@
+package io.kestrel.server.replica;
+
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.Hash;
+import io.kestrel.archive.LogBreak;
+import io.kestrel.archive.ReadGate;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.SmallFiles;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.StrideHashes;
+import io.kestrel.archive.TwoSlotFile;
+import io.kestrel.archive.cold.HistoryStore;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.client.Settings;
+import io.kestrel.consensus.HardState;
+import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.consensus.Vouching;
+import io.kestrel.log.Chain;
+import io.kestrel.log.History;
+import io.kestrel.log.MarkerMac;
+import io.kestrel.log.Memory;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.server.disk.DiskScheduler;
+import io.kestrel.server.disk.ReadClass;
+import io.kestrel.server.ownership.StoreGuard;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.runtime.SharedStream;
+import io.kestrel.transport.Network;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's log, files and cold tier, which its workers share, and what its {@link Startup} found out about them. */
+public final class NodeStorage implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeStorage.class);
+
+    public final HardStateFile identity;
+    /** Who was there when the history began, so that a founder that is restarted can still take the others in. */
+    public final TwoSlotFile<Founding.Saved> founders;
+
+    public final Segments segments;
+    public final DurabilityMark witness;
+    public final TermBuffers terms;
+    public final DiskScheduler scheduler;
+    public final Chain chain;
+    public final ReplicatedState replicatedState;
+    final MarkerMac markerMac;
+    /** Null without a cold tier. */
+    public final HistoryStore store;
+
+    /** What {@link #store} goes through; null without a cold tier. */
+    public final StoreGuard guard;
+
+    public final StartMode mode;
+
+    private final NodeContext node;
+    private final SharedStream stream;
+    private final AtomicLong knownCommit = new AtomicLong();
+    private final Startup startup;
+    private final ColdRestore.Findings cold;
+
+    private volatile long sealsErasedFrom;
+    private volatile boolean hasJoined;
+    private volatile long servableEnd = Long.MAX_VALUE;
+    private volatile History history = History.ORIGINAL;
+
+    /** The store, which may be null, is touched only to accept a loss. */
+    public NodeStorage(NodeContext node, Disk disk, Store coldStore, StartMode mode) {
+        Memory memory = node.host().memory();
+        this.node = node;
+        this.mode = mode;
+        SmallFiles files = new SmallFiles(disk, memory, node.cluster().id(), node.id());
+        Migration.run(node.cluster(), files);
+        this.identity = new HardStateFile(node.cluster(), files);
+        this.segments = new Segments(files, node.geometry(), node.counters());
+        this.founders = files.open(Founding.Saved.TYPE);
+        this.witness = new DurabilityMark(memory, node.cluster().id(), node.id());
+        this.chain = new Chain(node.geometry());
+        this.replicatedState = new ReplicatedState(node.cluster().id(), node.geometry());
+        this.markerMac = new AesMarkerMac(node);
+        this.guard = coldStore == null
+                ? null
+                : new StoreGuard(node, coldStore, disk, segments, this::history, replicatedState::streamId);
+        this.store = coldStore == null ? null : new HistoryStore(guard.store(), node.geometry(), memory, this::history);
+        this.stream = new SharedStream(memory, node.settings(), node.cluster().feedAddress(node.id()));
+        this.terms = stream.terms;
+        this.scheduler = new DiskScheduler(node.host().clock(), node.settings(), terms::commit, node.counters());
+        Hash secret = Hash.parse(node.key().root().derive("strides").toHex());
+        segments.strideHashes()
+                .setOwner(new StrideHashes.Owner(secret, at -> history.idAt(at), replicatedState::streamId));
+        segments.checkEpochsWith(new EpochIndex(replicatedState.epochs(), segments, terms, this::knownCommit, memory));
+        this.startup = new Startup(node, this);
+        try {
+            this.cold = open();
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+        LOG.info(
+                "Node {} has the log up to position {}, and is {}",
+                node.id(),
+                chain.position(),
+                hasStanding() ? "in good standing" : "recovering");
+    }
+
+    /** As of the start. It is on disk. */
+    public HardState state() {
+        return startup.standing().state();
+    }
+
+    /** As of the start. */
+    public boolean hasStanding() {
+        return startup.standing().isGood();
+    }
+
+    /** As of the start. */
+    public Vouching vouching() {
+        return startup.standing().vouching();
+    }
+
+    /** Of a log that was taken from the cold tier: recent segments that neither it nor the store has. */
+    public Set<Long> holes() {
+        return cold.holes();
+    }
+
+    /** Where the cold tier ends, if a loss may be accepted and the log lacks some of that; otherwise empty. */
+    public LogEnd stored() {
+        return cold.ahead();
+    }
+
+    /** As of the start. */
+    LogBreak cut() {
+        return startup.standing().cut();
+    }
+
+    /** How far a witness, the disk or the cold tier showed the stream to have reached, whatever is left of it. */
+    public long knownEnd() {
+        return Math.max(startup.standing().knownEnd(), cold.furthestEnd());
+    }
+
+    /** If a loss may be accepted: the highest ID of any history that has used the cold tier. Otherwise 0. */
+    public long highestStoredHistory() {
+        return cold.highestHistory();
+    }
+
+    /** What the start found recorded as committed in the present history; or empty. */
+    LogEnd recordedCommit() {
+        return startup.recordedCommit(history);
+    }
+
+    /** For any thread: the history that is on disk. */
+    public History history() {
+        return history;
+    }
+
+    /** For any thread: how far the log is committed, as a node knows even while it recovers once it has matched a leader's. */
+    public long knownCommit() {
+        return knownCommit.getAcquire();
+    }
+
+    void setKnownCommit(long commit) {
+        knownCommit.setRelease(commit);
+    }
+
+    /**
+     * For any thread: since the start, a peer's batch has joined this log's chain of checksums, or a majority has taken one of its own.
+     * Epochs and lengths alone do not show that the logs are of one stream, as old copies use both again.
+     */
+    public boolean hasJoined() {
+        return hasJoined;
+    }
+
+    void onJoined() {
+        if (!hasJoined) {
+            hasJoined = true;
+        }
+    }
+
+    /** For any thread: whether the commit has passed bytes that must not leave the node before the {@link io.kestrel.server.integrity.TailCheck} is done with them. */
+    public boolean isWithheld() {
+        return knownCommit() > servableEnd;
+    }
+
+    /** For any thread: whether a follower that has the log up to that position would be sent such bytes. */
+    public boolean isWithheldFrom(long position) {
+        return isWithheld() && position < segments.loaded().end();
+    }
+
+    public void setServableEnd(long position) {
+        servableEnd = position;
+    }
+
+    /** For the node's care of its own disk, which must not wait for standing: it may need room to gain that. */
+    public StreamReader ownReader(ReadGate gate) {
+        return new StreamReader(terms, segments, node.geometry(), gate, this::knownCommit);
+    }
+
+    /** For a thread whose work frees room, and which may sleep until the disk is its to read. */
+    public StreamReader reclaimReader(Network network) {
+        return ownReader(scheduler.blockingGate(ReadClass.RECLAIM, network)).provenOnly();
+    }
+
+    /** For the disk's writer, before it saves a history in which the log may hold other bytes from that position on. */
+    void eraseSealsFrom(long position) {
+        sealsErasedFrom = node.geometry().segmentStart(position);
+        segments.catalog(node.host().memory()).eraseFrom(sealsErasedFrom);
+        segments.forgetGivenUpFrom(sealsErasedFrom);
+    }
+
+    /** For any thread: where the seals were last erased. */
+    public long sealsErasedFrom() {
+        return sealsErasedFrom;
+    }
+
+    /** For one thread, which may wait for the store. */
+    public void reviewRollCall() {
+        guard.reviewRollCall(terms.isCurrent(node.nowNs()));
+        witness.setClearedStore(guard.mayWrite() ? storeHash() : 0);
+    }
+
+    /** For any thread. */
+    public boolean awaitsRollCall() {
+        return guard != null && guard.awaitsRollCall();
+    }
+
+    void setHistory(History saved) {
+        history = saved;
+        terms.setHistory(saved);
+    }
+
+    @Override
+    public void close() {
+        segments.commitRecord().close();
+        witness.close();
+        stream.close();
+        startup.onStop();
+    }
+
+    private int storeHash() {
+        Settings.Cold cold = node.settings().cold();
+        return Objects.hash(cold.store(), cold.endpoint(), node.cluster().membersChecksum()) | 1;
+    }
+
+    private ColdRestore.Findings open() {
+        if (store == null) {
+            segments.setUnexpiredAside();
+        }
+        startup.begin();
+        if (guard != null && startup.standing().isWitnessed() && witness.clearedStore() == storeHash()) {
+            guard.resumeWriting();
+        }
+        ColdRestore.Findings findings = mode.acceptsLoss() && store != null
+                ? new ColdRestore(node, this, startup).run()
+                : ColdRestore.Findings.NONE;
+        startup.finish();
+        return findings;
+    }
+}

@@ -1,0 +1,211 @@
+package io.kestrel.server.replica;
+
+import io.kestrel.archive.Anchor;
+import io.kestrel.archive.CommitRecord;
+import io.kestrel.archive.Disk;
+import io.kestrel.archive.LogBreak;
+import io.kestrel.archive.Recovery;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.TwoSlotFile;
+import io.kestrel.client.KestrelException;
+import io.kestrel.consensus.Ballot;
+import io.kestrel.consensus.HardState;
+import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.log.Batch;
+import io.kestrel.log.Chain;
+import io.kestrel.log.Counter;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
+import io.kestrel.server.runtime.NodeContext;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One start of a node: loads the log, gathers the evidence for its {@link Standing}, and makes the verdict durable. */
+final class Startup implements Recovery.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Startup.class);
+
+    private final NodeContext node;
+    private final NodeStorage storage;
+    private final HardStateFile identity;
+    private final Segments segments;
+    private final DurabilityMark witness;
+    private final Chain chain;
+    private final ReplicatedState replicatedState;
+
+    /** Null until the verdict is on disk. */
+    private Anchor anchor;
+
+    private Standing standing;
+    private LogEnd recordedCommit = LogEnd.EMPTY;
+    private long recordedHistory;
+
+    Startup(NodeContext node, NodeStorage storage) {
+        this.node = node;
+        this.storage = storage;
+        this.identity = storage.identity;
+        this.segments = storage.segments;
+        this.witness = storage.witness;
+        this.chain = storage.chain;
+        this.replicatedState = storage.replicatedState;
+    }
+
+    /** Throws if the verdict refuses the start. Otherwise {@link #finish} must follow. */
+    void begin() {
+        storage.setHistory(identity.found() != null ? identity.found().history() : History.ORIGINAL);
+        Recovery recovery = recover();
+        Anchor found = new Anchor(segments.smallFiles().disk());
+        List<TwoSlotFile<?>> boundFiles =
+                List.of(identity.file(), segments.commitRecord().file());
+        judge(recovery, found.showsCopy() || boundFiles.stream().anyMatch(TwoSlotFile::isCopy));
+
+        // The verdict is on disk, so the evidence for it may go.
+        boundFiles.forEach(TwoSlotFile::adopt);
+        anchor = found;
+        anchor.dropCopies();
+        anchor.renew();
+        recovery.finish(standing.cut());
+
+        announce();
+        takeRecordedCommit();
+    }
+
+    /** Before the log or its history is changed: neither the witness nor the operator speaks for the disk any more. */
+    void forfeitStanding(HardState state, LogBreak cut) {
+        witness.withdraw();
+        standing = standing.forfeited(state, cut);
+    }
+
+    /** After {@link #forfeitStanding}: loads the log again, as its files have been replaced. */
+    void reload() {
+        Recovery recovery = recover();
+        standing = standing.forfeited(
+                standing.state(), recovery.findCut(storage.history().id()));
+        recovery.finish(standing.cut());
+    }
+
+    void finish() {
+        int lastEpoch = replicatedState.epochs().last();
+        if (standing.state().ballot().epoch() < lastEpoch) {
+            standing = standing.with(Ballot.blank(lastEpoch));
+        }
+        if (standing.isWitnessed()) {
+            node.counters().increment(Counter.WITNESSED_STARTS);
+            return;
+        }
+        try {
+            identity.save(standing.state());
+        } catch (Disk.NoRoom e) {
+            // A disk that takes no write for lack of room need not stop a start that has nothing new to record.
+            if (!standing.state().equals(identity.found())) {
+                throw e;
+            }
+        }
+    }
+
+    /** As the node stops: has a backup that was taken while it ran show as one. */
+    void onStop() {
+        try {
+            if (anchor != null) {
+                anchor.renew();
+            }
+        } catch (UncheckedIOException e) {
+            LOG.debug("The anchor keeps its name: {}", e.getMessage());
+        }
+    }
+
+    Standing standing() {
+        return standing;
+    }
+
+    /** What was found recorded as committed in that history; or empty. */
+    LogEnd recordedCommit(History history) {
+        return recordedHistory == history.id() ? recordedCommit : LogEnd.EMPTY;
+    }
+
+    LogEnd logEnd() {
+        return new LogEnd(replicatedState.epochs().last(), chain.position());
+    }
+
+    @Override
+    public void onStart(long segment) {
+        replicatedState.clear(segment);
+    }
+
+    @Override
+    public void onBatch(Batch batch) {
+        replicatedState.apply(batch);
+    }
+
+    private Recovery recover() {
+        try {
+            Recovery recovery =
+                    new Recovery(segments, node.host().memory(), node.cluster().id(), storage.markerMac);
+            recovery.run(storage.terms, chain, this);
+            return recovery;
+        } catch (Recovery.ForeignData e) {
+            throw new KestrelException(
+                    "The data folder " + e.getMessage()
+                            + "; do not empty it, as it may hold the only copy. Check the path, the release, and segment in the cluster file.");
+        }
+    }
+
+    private void judge(Recovery recovery, boolean isCopy) {
+        HardState found = identity.found();
+        History history = storage.history();
+        standing = Standing.decide(new Standing.Evidence(
+                node.id(),
+                found,
+                logEnd(),
+                replicatedState.epochs()::before,
+                () -> recovery.findCut(history.id()),
+                isCopy,
+                witness.resume(),
+                storage.mode));
+        if (standing.remarks().contains(Standing.Remark.EARLY_MOVED)) {
+            // Nothing is recorded, so a supervisor's next start with the flag is refused too.
+            throw new KestrelException(Standing.Remark.EARLY_MOVED.text);
+        }
+        if (!standing.isWitnessed()) {
+            DiskState mark = standing.state().disk();
+            witness.withdraw();
+            witness.setOwesComparison(true);
+            witness.setClearedStore(0);
+            if (found != null && found.disk() != mark) {
+                identity.save(standing.state());
+            }
+            witness.setMayBeBackup(mark == DiskState.INTACT || mark == DiskState.COPIED);
+        }
+    }
+
+    private void announce() {
+        LogBreak cut = standing.cut();
+        if (!cut.equals(LogBreak.NONE)) {
+            LOG.warn(
+                    "The log is {} at position {}, in {}; the stream was committed beyond that, and must be copied from a peer",
+                    cut.isDamage() ? "damaged" : "torn or damaged",
+                    cut.position(),
+                    Segments.name(node.geometry().segmentStart(cut.position())));
+        }
+        for (Standing.Remark remark : standing.remarks()) {
+            if (remark.refusesStart()) {
+                throw new KestrelException(remark.text);
+            }
+            LOG.warn(remark.text);
+        }
+    }
+
+    /** The log's own markers may say less, and a log is sometimes cut back to what it knows to be committed. */
+    private void takeRecordedCommit() {
+        long history = storage.history().id();
+        CommitRecord record = segments.commitRecord();
+        long position = record.position(history);
+        if (position <= chain.position() && replicatedState.epochs().before(position) == record.epoch(history)) {
+            replicatedState.onCommit(position);
+            recordedCommit = new LogEnd(record.epoch(history), position);
+            recordedHistory = history;
+        }
+    }
+}

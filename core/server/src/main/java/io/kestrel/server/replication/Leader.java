@@ -1,0 +1,390 @@
+package io.kestrel.server.replication;
+
+import io.kestrel.archive.Retention;
+import io.kestrel.consensus.Ballot;
+import io.kestrel.consensus.Election;
+import io.kestrel.consensus.FollowerProgress;
+import io.kestrel.consensus.LeaderClock;
+import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.MajorityClock;
+import io.kestrel.consensus.Quorum;
+import io.kestrel.log.Bottleneck;
+import io.kestrel.log.Counter;
+import io.kestrel.log.StreamId;
+import io.kestrel.server.ingress.ConnectedKeys;
+import io.kestrel.server.ingress.SequencerPipe;
+import io.kestrel.server.peer.PeerChannel;
+import io.kestrel.server.replica.ColdTierCheck;
+import io.kestrel.server.replica.Replica;
+import io.kestrel.server.runtime.Leadership;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.sequencer.QuorumSpace;
+import io.kestrel.server.sequencer.Sequencer;
+import io.kestrel.server.status.StatusService;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.HeartbeatEncoder;
+import io.kestrel.transport.wire.MatchEncoder;
+import io.kestrel.transport.wire.ProbeDecoder;
+import io.kestrel.transport.wire.ReportDecoder;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives the log while this node leads one epoch: it has requests sequenced, commits what a majority has synced, and sends
+ * heartbeats. Each other matter that travels in heartbeats and reports has a class of its own, which reads and writes its fields.
+ */
+final class Leader implements StatusService.ReadIndex {
+    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+    private static final int HEARTBEATS_PER_TIMEOUT = 6;
+    private static final int TIMEOUTS_WITHOUT_MAJORITY = 4;
+    private static final int TIMEOUTS_WITHOUT_ADMISSION = 20;
+    private static final long MIN_HEARTBEAT_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** A live subscriber's start waits for about three heartbeats, however long the election timeout is. */
+    private static final long MAX_HEARTBEAT_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final long STAMP_GAP_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final NodeContext node;
+    private final Replica replica;
+    private final Retention.Custody custody;
+    private final ColdTierCheck coldTierCheck;
+    private final PeerChannel peers;
+    private final Election election;
+    private final SequencerPipe[] sequencerPipes;
+    private final MajorityClock clock;
+    private final LeaderClock logClock;
+    private final Leadership leadership;
+    private final Quorum quorum;
+    private final QuorumSpace room;
+    private final Sequencer sequencer;
+    private final Replicator[] replicators;
+    private final LeadershipTransfer handover;
+    private final long timeoutNs;
+    private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
+    private final FollowerLink[] links;
+    private final LeaderAdmissions admissions;
+    private final LeaderLease lease;
+    private final LeaderClockSync clockSync;
+    private final Retention retention;
+
+    private long wantedStampNs = Long.MIN_VALUE;
+    private long stampDueNs = Long.MIN_VALUE;
+    private long heartbeatNs;
+    private long heartbeatDueNs = Long.MIN_VALUE;
+    private long heldUpNs;
+    private long warningDueNs = Long.MIN_VALUE;
+
+    Leader(
+            NodeContext node,
+            ConsensusWorker.Parts parts,
+            PeerChannel peers,
+            Election election,
+            long[] unanimous,
+            MajorityClock clock,
+            LeaderClock logClock,
+            long nowNs) {
+        this.clock = clock;
+        this.logClock = logClock;
+        this.links = new FollowerLink[node.members().size()];
+        Arrays.setAll(links, peer -> new FollowerLink(node, peer));
+        this.node = node;
+        this.replica = parts.replica();
+        replica.dater.onElected(replica.end());
+        this.retention = parts.retention();
+        this.custody = parts.custody();
+        this.sequencerPipes = parts.sequencerPipes();
+        this.coldTierCheck = parts.coldTierCheck();
+        this.peers = peers;
+        this.election = election;
+        this.timeoutNs = node.settings().electionTimeoutNs();
+        int epoch = election.epoch();
+        if (replica.end() == 0) {
+            boolean isFounding = replica.history().id() == 0;
+            replica.replicatedState.foundStream(
+                    isFounding ? StreamId.draw(node.host().random()) : StreamId.UNKNOWN);
+        }
+        this.leadership =
+                new Leadership(epoch, replica.replicatedState.loggedStreamId(), replica.history(), replica.end());
+        this.quorum = new Quorum(node.id(), node.members(), unanimous, nowNs + 2 * election.patienceNs());
+        this.replicators = parts.replicators();
+        this.handover = new LeadershipTransfer(node, parts, peers, quorum, epoch);
+        this.room = new QuorumSpace(node, parts.retention(), quorum);
+        this.sequencer = new Sequencer(
+                node,
+                new Sequencer.Parts(replica, sequencerPipes, parts.retryLookups(), retention),
+                room,
+                leadership,
+                clock,
+                logClock,
+                successor -> handover.start(successor, "the operator asked", node.nowNs()));
+        this.admissions = new LeaderAdmissions(node, replica, election, quorum, this::seekConfirmation);
+        this.lease = new LeaderLease(node, replica, quorum);
+        this.clockSync = new LeaderClockSync(node, replica, clock, logClock, nowNs);
+        clock.compare(replica.chain.timeNs());
+        replica.commitTo(replica.commit());
+        LOG.info("Node {} leads epoch {} from position {}", node.id(), epoch, replica.end());
+        sequencer.setTimestampsUncertain(!clock.isBorneOut(replica.chain.timeNs()));
+        announce(leadership);
+    }
+
+    void onWonOnTrust() {
+        quorum.onWonOnTrust();
+    }
+
+    void resign() {
+        replica.dater.onRoleEnded();
+        node.counters().set(Counter.CLOCK_SKEW_MILLISECONDS, 0);
+        node.counters().set(Counter.TIMESTAMPS_UNCERTAIN, 0);
+        node.counters().set(Counter.BOTTLENECK, Bottleneck.NONE.ordinal());
+        node.counters().set(Counter.AWAITING_COLD_CHECK, 0);
+        sequencer.close();
+        announce(null);
+        warningDueNs = Long.MIN_VALUE;
+        warnIfHeldUp(node.nowNs());
+    }
+
+    void handOver(long nowNs) {
+        handover.start(Ballot.NOBODY, "it is stopping", nowNs);
+    }
+
+    void onStall(long stallNs) {
+        quorum.onStall(stallNs);
+        heldUpNs = Math.max(heldUpNs, stallNs);
+    }
+
+    @Override
+    public long confirmedNs(long nowNs) {
+        return leadership.commit() < 0 ? Long.MIN_VALUE : quorum.confirmedNs(nowNs);
+    }
+
+    @Override
+    public void seekConfirmation() {
+        heartbeatDueNs = Math.min(heartbeatDueNs, heartbeatNs + MIN_HEARTBEAT_GAP_NS);
+    }
+
+    /** The end is settled once a later stamp is committed, as stamps never go back. A quiet stream gets a marker for that. */
+    @Override
+    public long stampedEnd(long stampNs) {
+        if (replica.chain.timeNs() < stampNs) {
+            wantedStampNs = clock.nanoTime() >= stampNs ? Math.max(wantedStampNs, stampNs) : wantedStampNs;
+            return -1;
+        }
+        return leadership.commit() == replica.end() ? replica.history().positionOf(replica.end()) : -1;
+    }
+
+    void onReport(ReportDecoder report, long nowNs) {
+        int sender = report.sender();
+        FollowerProgress progress = quorum.progress(sender);
+        FollowerLink link = links[sender];
+        long earlierIncarnation = progress.incarnation();
+        quorum.onReport(
+                sender,
+                report.incarnation(),
+                admissions.showsStanding(report),
+                report.durable(),
+                report.echoNs(),
+                nowNs);
+        if (progress.incarnation() != earlierIncarnation) {
+            link.delay.onRestart();
+        }
+        boolean isOfPresentIncarnation = report.incarnation() == progress.incarnation();
+        if (isOfPresentIncarnation) {
+            link.onReport(report.timeNs(), nowNs);
+        }
+        clockSync.onReport(report, isOfPresentIncarnation);
+        admissions.onReport(report);
+        if (report.waivesComparison() != 0) {
+            coldTierCheck.setOwed(false);
+        }
+        progress.setPeersHeard(report.peersHeard());
+        room.onReport(sender, report.roomEnd(), replica.end(), nowNs);
+        link.delay.onFeedback(report.heartbeatQueueNs(), nowNs);
+    }
+
+    /** The oldest segment is the next to be recycled, so a fresh copy skips a few that the cold tier holds. */
+    void onProbe(ProbeDecoder probe) {
+        long oldest = replica.oldest();
+        long skippedEnd = Math.max(oldest, retention.soonDueEnd());
+        LogEnd shared = replica.replicatedState.epochs().through(probe.lastEpoch(), replica.end());
+        long knownFrom = Math.min(replica.replicatedState.epochs().table().start(), replica.end());
+        peers.wire
+                .begin(new MatchEncoder())
+                .streamId(replica.replicatedState.streamId())
+                .sender(node.id())
+                .epoch(leadership.epoch)
+                .token(probe.token())
+                .sharedEnd(shared.epoch() == 0 ? knownFrom : shared.position())
+                .oldest(oldest)
+                .freshStart(oldest > 0 ? custody.skippableEnd(oldest, skippedEnd) : 0)
+                .sharedEpoch(shared.epoch())
+                .anchored(Wire.flag(custody.sealedEnd() >= oldest));
+        peers.send(probe.sender());
+    }
+
+    /** Answers come first, as they have waited longest. */
+    int doWork(long nowNs) {
+        int work = advanceCommit(nowNs);
+        boolean committed = work > 0;
+        if (quorum.needsMarker() && sequencer.appendMarker()) {
+            quorum.onMarker(replica.end());
+        } else if (logClock.owesGap() && !quorum.needsMarker() && !handover.isUnderWay()) {
+            sequencer.appendMarker();
+        }
+        if (!handover.isUnderWay() && replica.replicatedState.epochs().last() == leadership.epoch) {
+            if (coldTierCheck.letsClientsIn(replica.end())) {
+                work += sequencer.restoreRevocation();
+                work += sequencer.sequence(nowNs);
+            } else {
+                sequencer.restate(nowNs);
+            }
+            stampIfWanted(nowNs);
+        }
+        if (committed || replica.end() != leadership.end()) {
+            leadership.onAppended(replica.end());
+            for (Replicator replicator : replicators) {
+                replicator.network().wake();
+            }
+        }
+        confirmDenials(nowNs);
+        handover.poll(nowNs);
+        if (nowNs >= heartbeatDueNs) {
+            beat(nowNs);
+            warnIfHeldUp(nowNs);
+        }
+        return work;
+    }
+
+    long dueNs() {
+        return heartbeatDueNs;
+    }
+
+    /** A denial waits for a majority's answers to a heartbeat that is later than its ruling. */
+    private void confirmDenials(long nowNs) {
+        long deniedNs = sequencer.unconfirmedDenialNs();
+        if (deniedNs != Long.MIN_VALUE) {
+            sequencer.onConfirmed(confirmedNs(nowNs));
+            if (heartbeatNs <= deniedNs) {
+                seekConfirmation();
+            }
+        }
+    }
+
+    /** Any subscriber can ask for these markers, so they are rare, and take little of the room that is kept for the node's own. */
+    private void stampIfWanted(long nowNs) {
+        if (replica.chain.timeNs() < wantedStampNs
+                && nowNs >= stampDueNs
+                && replica.end() < retention.room().end() + node.geometry().strideBytes()
+                && sequencer.appendMarker()) {
+            stampDueNs = nowNs + STAMP_GAP_NS;
+            wantedStampNs = Long.MIN_VALUE;
+        }
+    }
+
+    private int advanceCommit(long nowNs) {
+        admissions.advanceOwn();
+        long previous = leadership.commit();
+        long commit = quorum.commit();
+        if (commit == previous) {
+            return 0;
+        }
+        replica.dater.beforeCommit(commit);
+        leadership.onCommitted(commit);
+        sequencer.onCommit(previous, commit, nowNs);
+        replica.commitTo(commit);
+        if (previous < 0) {
+            replica.onJoined();
+            election.onEstablished();
+            seekConfirmation();
+        }
+
+        return 1;
+    }
+
+    private void beat(long nowNs) {
+        heartbeatNs = nowNs;
+        heartbeatDueNs = nowNs + Math.min(MAX_HEARTBEAT_GAP_NS, timeoutNs / HEARTBEATS_PER_TIMEOUT);
+        if (quorum.heardNs(nowNs) < nowNs - TIMEOUTS_WITHOUT_MAJORITY * timeoutNs) {
+            LOG.warn("Node {} gives up epoch {}: no majority in good standing answers", node.id(), leadership.epoch);
+            node.counters().increment(Counter.QUORUMS_LOST);
+            election.resign(nowNs);
+            return;
+        }
+        if (quorum.needsEveryone(nowNs - TIMEOUTS_WITHOUT_ADMISSION * timeoutNs, nowNs - timeoutNs)) {
+            LOG.warn("Node {} cannot get a recovering node admitted, so it asks every node to vote", node.id());
+            election.askEveryone(nowNs);
+            return;
+        }
+
+        quorum.onHeartbeat(nowNs);
+        lease.renew(confirmedNs(nowNs), nowNs);
+        clockSync.review(nowNs);
+        sequencer.setTimestampsUncertain(clockSync.areTimestampsUncertain());
+        node.counters().set(Counter.AWAITING_COLD_CHECK, coldTierCheck.isOwed() ? 1 : 0);
+        room.review(replica.end(), nowNs);
+        int keysInTouch = ConnectedKeys.count(sequencerPipes, nowNs);
+        node.counters().set(Counter.BOTTLENECK, sequencer.bottleneck(nowNs).ordinal());
+        for (int peer = 0; peer < node.members().size(); peer++) {
+            if (peer != node.id()) {
+                checkWhatIsAwaitedBy(peer, nowNs);
+                sendHeartbeat(peer, keysInTouch, nowNs);
+            }
+        }
+    }
+
+    private void sendHeartbeat(int follower, int keysInTouch, long nowNs) {
+        peers.wire
+                .begin(heartbeat)
+                .sender(node.id())
+                .epoch(leadership.epoch)
+                .timeNs(nowNs)
+                .commit(replica.commit())
+                .floor(replica.terms.floor())
+                .end(replica.end())
+                .incarnation(quorum.incarnation(follower))
+                .keysInTouch((short) keysInTouch)
+                .reportQueueNs(links[follower].delay.takeQueueNs())
+                .mayOverdraw(Wire.flag(room.mustOverdraw(follower, replica.end())))
+                .owesComparison(Wire.flag(coldTierCheck.isOwed()));
+        admissions.write(heartbeat, peers.wire, follower);
+        lease.write(heartbeat, follower, links[follower], nowNs);
+        clockSync.write(heartbeat, follower);
+        peers.send(follower);
+    }
+
+    /**
+     * A follower that answers but gets no further may be refusing a batch that has changed in this node's memory. It cannot
+     * tell whose fault that is. This node can, and must then stop, or it would win again with a log that nobody can take.
+     */
+    private void checkWhatIsAwaitedBy(int peer, long nowNs) {
+        FollowerProgress follower = quorum.progress(peer);
+        if (follower.checkStalled() && quorum.isHeardSince(peer, nowNs - timeoutNs)) {
+            replica.requireIntactAt(follower.durable());
+        }
+    }
+
+    /** After the heartbeat, and seldom, as writing to the log may itself hold this thread up. */
+    private void warnIfHeldUp(long nowNs) {
+        if (heldUpNs >= timeoutNs && nowNs >= warningDueNs) {
+            warningDueNs = nowNs + WARNING_GAP_NS;
+            peers.socket.flush();
+            LOG.warn(
+                    "Node {} was held up for {} ms while it led, which may cost it the lead",
+                    node.id(),
+                    TimeUnit.NANOSECONDS.toMillis(heldUpNs));
+        }
+        heldUpNs = 0;
+    }
+
+    private void announce(Leadership current) {
+        for (Replicator replicator : replicators) {
+            replicator.announce(current);
+        }
+        for (SequencerPipe sequencerPipe : sequencerPipes) {
+            sequencerPipe.leadership = current;
+            sequencerPipe.laneNetwork.wake();
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.kestrel.server.replication;
+
+import io.kestrel.consensus.CrashVector;
+import io.kestrel.consensus.Election;
+import io.kestrel.consensus.Quorum;
+import io.kestrel.consensus.Vouching;
+import io.kestrel.server.replica.Replica;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.HeartbeatEncoder;
+import io.kestrel.transport.wire.ReportDecoder;
+
+/** A leader's part in admitting nodes, itself included: it numbers each admission, and passes on what the {@link Quorum} rules. */
+final class LeaderAdmissions {
+
+    private final NodeContext node;
+    private final Replica replica;
+    private final Election election;
+    private final Quorum quorum;
+    private final Runnable onNumbered;
+
+    /** @param onNumbered asks for an early heartbeat, which carries the new number */
+    LeaderAdmissions(NodeContext node, Replica replica, Election election, Quorum quorum, Runnable onNumbered) {
+        this.node = node;
+        this.replica = replica;
+        this.election = election;
+        this.quorum = quorum;
+        this.onNumbered = onNumbered;
+    }
+
+    /** A claim of good standing counts only under the node's latest admission. */
+    boolean showsStanding(ReportDecoder report) {
+        return report.standing() != 0
+                && report.admission() >= election.state().admissions().of(report.sender());
+    }
+
+    /** After {@link Quorum#onReport}. */
+    void onReport(ReportDecoder report) {
+        int sender = report.sender();
+        quorum.onSaved(sender, report.incarnation(), report.admissionsSaved());
+        // A report from before a provisional admission may come late, and would pass the node off as confirmed.
+        if (report.standing() != 0) {
+            numberVouched(sender, report.incarnation(), Vouching.of(report.vouching()), report.admission());
+        }
+        numberAdmission(sender);
+    }
+
+    /** Does for the leader itself what a report and a heartbeat do for a follower. */
+    void advanceOwn() {
+        if (election.isSaved()) {
+            quorum.onSaved(node.id(), 0, election.state().admissions().latest());
+        }
+        if (!replica.hasStanding()
+                && replica.durable() >= quorum.admitAt(node.id())
+                && election.gainStandingOnceSaved()) {
+            replica.gainStanding();
+        }
+        quorum.onOwnProgress(replica.hasStanding(), replica.durable());
+        numberAdmission(node.id());
+        if (election.vouching() != Vouching.NONE) {
+            CrashVector admissions = election.state().admissions();
+            numberVouched(node.id(), 0, election.vouching(), admissions.of(node.id()));
+            election.onOwnNumber(admissions, quorum.admitAt(node.id()) != Quorum.UNSET);
+            quorum.onVouching(node.id(), 0, election.vouching());
+        }
+    }
+
+    /** The heartbeat has been begun in that wire. */
+    void write(HeartbeatEncoder heartbeat, Wire wire, int follower) {
+        heartbeat.admitAt(quorum.admitAt(follower)).isProvisional(Wire.flag(quorum.isProvisional(follower)));
+        for (int member = 0; member < node.members().size(); member++) {
+            wire.out()
+                    .putLong(
+                            wire.extend(Long.BYTES),
+                            election.state().admissions().of(member));
+        }
+    }
+
+    private void numberAdmission(int peer) {
+        if (quorum.needsNumber(peer)) {
+            quorum.onNumbered(peer, election.admit(peer));
+            onNumbered.run();
+        }
+    }
+
+    /** A node keeps the number that it was given since it was vouched for, unless this leader does not know of it. */
+    private void numberVouched(int peer, long incarnation, Vouching vouching, long itsNumber) {
+        if (quorum.onVouching(peer, incarnation, vouching)) {
+            long known = election.state().admissions().of(peer);
+            boolean needsNew = vouching == Vouching.UNNUMBERED || itsNumber > known;
+            quorum.onNumbered(peer, needsNew ? election.admit(peer) : itsNumber);
+            onNumbered.run();
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.kestrel.server.replication;
+
+import io.kestrel.consensus.Election;
+import io.kestrel.server.ingress.ConnectedKeys;
+import io.kestrel.server.ingress.SequencerPipe;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.wire.HeartbeatDecoder;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A follower's judgment of a leader that is alive: whether it serves. It does not while its log waits to be committed and it
+ * gives this follower nothing to do, or while most of the publishers that reach this follower do not reach it.
+ *
+ * <p>A follower that finds so only starts and grants trials (pre-votes), and goes on following. So the leader is replaced just if
+ * a majority finds the same and can talk without it. Slow disks or links, a catch-up or a lack of room keep the followers busy,
+ * and so unseat nobody. Times are the leader's, as heartbeats may have waited through a pause.
+ */
+final class LeaderHealth {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderHealth.class);
+    private static final long MIN_PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final int PATIENCE_TIMEOUTS = 10;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final NodeContext node;
+    private final Election election;
+    private final SequencerPipe[] sequencerPipes;
+    private final int leader;
+    private final long patienceNs;
+
+    private long commit = -1;
+    private long received = -1;
+    private long idleSinceNs = NEVER;
+    private boolean isFailing;
+
+    LeaderHealth(NodeContext node, Election election, SequencerPipe[] sequencerPipes) {
+        this.node = node;
+        this.election = election;
+        this.sequencerPipes = sequencerPipes;
+        this.leader = election.leader();
+        this.patienceNs =
+                Math.max(MIN_PATIENCE_NS, PATIENCE_TIMEOUTS * node.settings().electionTimeoutNs());
+    }
+
+    /** Tells the election that the leader is alive, and whether it serves. */
+    void onSignOfLife(long nowNs) {
+        if (isFailing) {
+            election.onFailingLeader(nowNs);
+        } else {
+            election.onLeader(leader, nowNs);
+        }
+    }
+
+    /** @param isHeldUp whether this follower waits for its own disk, or for room */
+    void onHeartbeat(HeartbeatDecoder heartbeat, long nowReceived, boolean isHeldUp, long nowNs) {
+        boolean wasFailing = isFailing;
+        // Publishers are counted by their keys, so that no single one outweighs another.
+        int keys = ConnectedKeys.count(sequencerPipes, nowNs);
+        boolean hasMoved = heartbeat.commit() != commit || nowReceived != received;
+        boolean isStuck = heartbeat.end() > heartbeat.commit() && !hasMoved && !isHeldUp;
+        boolean isDeserted = keys > 2 * heartbeat.keysInTouch();
+        commit = heartbeat.commit();
+        received = nowReceived;
+        idleSinceNs = isStuck || isDeserted ? Math.min(idleSinceNs, heartbeat.timeNs()) : NEVER;
+        isFailing = idleSinceNs <= heartbeat.timeNs() - patienceNs;
+        if (isFailing && !wasFailing) {
+            LOG.warn(
+                    "Node {} is alive but does not serve, so node {} asks for another leader: {} bytes of its log wait to be"
+                            + " committed, and publishers with {} keys reach it, against {} here; check its disk and its links",
+                    leader,
+                    node.id(),
+                    heartbeat.end() - heartbeat.commit(),
+                    heartbeat.keysInTouch(),
+                    keys);
+        }
+        onSignOfLife(nowNs);
+    }
+}

@@ -1,0 +1,159 @@
+package io.kestrel.server.replication;
+
+import io.kestrel.consensus.LogEnd;
+import io.kestrel.server.peer.PeerChannel;
+import io.kestrel.server.replica.Replica;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.wire.MatchDecoder;
+import io.kestrel.transport.wire.ProbeEncoder;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes a follower's log a prefix of its leader's, by asking where the two part. Only the latest answer counts. */
+final class LogMatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(LogMatcher.class);
+    /** Time for a leader whose own copy is damaged to find that out, and for other sources to be tried. */
+    private static final long UNJOINED_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private final NodeContext node;
+    private final Replica replica;
+    private final PeerChannel peers;
+    private final CatchUp catchUp;
+    private final int leader;
+    private final int epoch;
+
+    private long token;
+    private boolean probeOwed = true;
+    /** Where the log ended when it was taken to match without the leader's word; negative if it was not. */
+    private long assumedEnd = -1;
+
+    private long refutedEnd = -1;
+    private long unjoinedSinceNs = Long.MAX_VALUE;
+    private boolean hasWarned;
+    private boolean hasRefused;
+
+    LogMatcher(NodeContext node, Replica replica, PeerChannel peers, CatchUp catchUp, int leader, int epoch) {
+        this.catchUp = catchUp;
+        this.node = node;
+        this.replica = replica;
+        this.peers = peers;
+        this.leader = leader;
+        this.epoch = epoch;
+        this.token = node.host().random().nextLong();
+    }
+
+    /** A probe that was lost is sent again. */
+    void onHeartbeat() {
+        probeOwed = true;
+    }
+
+    void probe() {
+        if (probeOwed) {
+            probeOwed = false;
+            peers.wire
+                    .begin(new ProbeEncoder())
+                    .sender(node.id())
+                    .epoch(epoch)
+                    .token(token)
+                    .lastEpoch(replica.replicatedState.epochs().last());
+            peers.send(leader);
+        }
+    }
+
+    /**
+     * Each round drops the epochs that the leader lacks. Returns true once both logs end in one that they share.
+     *
+     * @param leaderMayBeOld its log has yet to be compared with the cold tier, so nothing committed is given up on its word
+     */
+    boolean cutTo(MatchDecoder match, boolean leaderMayBeOld, long nowNs) {
+        if (!replica.isSettled() || match.token() != token) {
+            return false;
+        }
+        catchUp.keepToStream(match.streamId());
+        LogEnd own = replica.replicatedState.epochs().through(match.sharedEpoch(), replica.end());
+        // The leader has forgotten the epochs in which this log ends, so only the checksum chain can show that the two
+        // join. What this node knows to be committed is in every leader's log.
+        boolean isForgotten = match.sharedEpoch() == 0
+                && replica.commit() <= match.sharedEnd()
+                && replica.commit() > replica.oldest()
+                && replica.commit() >= replica.terms.floor()
+                && replica.end() != refutedEnd;
+        own = isForgotten ? replica.committedEnd() : own;
+        long shared = Math.min(own.position(), match.sharedEnd());
+        if (leaderMayBeOld && shared < replica.commit() && replica.commit() > replica.oldest()) {
+            if (!hasWarned) {
+                LOG.warn(
+                        "Node {} has more committed than its leader shows, which may be an old copy; it keeps its log, and"
+                                + " waits until the leader's has been compared with the cold tier",
+                        node.id());
+            }
+            hasWarned = true;
+            return false;
+        }
+        if (match.sharedEpoch() != 0 && shared < replica.provenCommit()) {
+            refuse(shared);
+            return false;
+        }
+        boolean empty = replica.logEnd().equals(LogEnd.EMPTY);
+        // Recovery believes its first segment to be committed, which is wrong if the disk lost the writes to it.
+        boolean wasMisled = !replica.hasStanding() && shared < replica.commit();
+        boolean isOfUse = !empty && !own.equals(LogEnd.EMPTY) && !wasMisled;
+        long start = isOfUse && shared >= match.oldest() ? match.oldest() : catchUp.freshStart(match, nowNs);
+        if (start == CatchUp.UNDECIDED) {
+            return false;
+        }
+        take(match);
+        long supplied = Math.min(start, match.oldest());
+        if (empty ? replica.end() < supplied || replica.end() > start : !isOfUse || shared < supplied) {
+            replica.restartAt(start);
+        } else if (!empty && shared < replica.end()) {
+            // The leader's end is a batch's end in this log too only if both mean the same epoch.
+            replica.truncateTo(own.epoch() == match.sharedEpoch() ? shared : own.position());
+            return false;
+        }
+        assumedEnd = isForgotten ? replica.end() : -1;
+        return true;
+    }
+
+    /** What came next does not join the log. Returns true if the match rested on that, and so must be made again. */
+    boolean isRefuted() {
+        boolean isRefuted = replica.end() == assumedEnd && !replica.logEnd().equals(LogEnd.EMPTY);
+        refutedEnd = isRefuted ? assumedEnd : refutedEnd;
+        probeOwed |= isRefuted;
+        if (!isRefuted && !replica.hasJoined() && replica.provenCommit() > 0) {
+            unjoinedSinceNs = Math.min(unjoinedSinceNs, node.nowNs());
+            if (node.nowNs() - unjoinedSinceNs >= UNJOINED_NS) {
+                refuse(replica.end());
+            }
+        }
+        return isRefuted;
+    }
+
+    /** Whether no peer has what this log needs next. */
+    boolean isOvertaken(MatchDecoder match, long nowNs) {
+        return match.oldest() > replica.end() && catchUp.freshStart(match, nowNs) > replica.end() && take(match);
+    }
+
+    private void refuse(long differsFrom) {
+        if (!hasRefused) {
+            LOG.error(
+                    "Node {} has the stream committed up to position {}, and its leader's differs from position {} at the latest, so the"
+                            + " others run on old copies. It keeps its log, and does not join them. Stop them, keep their folders aside, and"
+                            + " accept the loss with this folder and empty ones; or, to give this folder's messages up, start it on an empty one",
+                    node.id(),
+                    replica.history().positionOf(replica.provenCommit()),
+                    replica.history().positionOf(differsFrom));
+        }
+        hasRefused = true;
+    }
+
+    private boolean take(MatchDecoder match) {
+        if (match.token() != token) {
+            return false;
+        }
+        token++;
+        probeOwed = true;
+        return true;
+    }
+}

@@ -1,0 +1,227 @@
+package io.kestrel.server.replication;
+
+import io.kestrel.log.Counter;
+import io.kestrel.log.History;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.server.peer.PeerChallenges;
+import io.kestrel.server.peer.PeerChannel;
+import io.kestrel.server.replica.NodeStorage;
+import io.kestrel.server.runtime.Leadership;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.ReplayWindow;
+import io.kestrel.transport.SendWindow;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.Worker;
+import io.kestrel.transport.wire.ReplicateEncoder;
+import io.kestrel.transport.wire.WantDecoder;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+
+/**
+ * The thread that sends the leader's log to one follower, straight from the term buffers. It has a socket of its own,
+ * on which that follower says what it has and lacks; what the follower has synced goes to the core.
+ */
+public final class Replicator implements Worker, SendWindow.Source {
+    private static final int BURST_DATAGRAMS = 44;
+    private static final int BURST_BYTES = 62_000;
+    /** Under load the next data brings the commit position soon enough, and costs nothing. */
+    private static final long COMMIT_NOTICE_NS = TimeUnit.MICROSECONDS.toNanos(30);
+    /**
+     * On a full link the data leaves in bursts, a millisecond or two apart. A notice after each commit would take 3% of a link of
+     * 4 MiB/s from that data: see journal/heartbeats-and-membership.md.
+     */
+    private static final long FULL_LINK_COMMIT_NOTICE_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** Data that is still unacknowledged after this may have been the last of a burst, and lost. */
+    private static final long TAIL_NOTICE_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** Once nothing has been committed for so long, the majority may be waiting for a follower that trails. */
+    private static final long STALL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final NodeContext node;
+    private final int follower;
+    private final long address;
+    private final NodeStorage storage;
+    private final TermBuffers terms;
+    private final Network network;
+    private final Socket socket;
+    private final Wire wire;
+    private final PeerChallenges challenges;
+    private final ReplayWindow fromFollower = new ReplayWindow();
+
+    private final SendWindow sendWindow = new SendWindow();
+    private final Socket.Listener receiver = this::onDatagram;
+    private final ReplicateEncoder replicate = new ReplicateEncoder();
+    private final WantDecoder want = new WantDecoder();
+
+    private volatile Leadership announced;
+    private Leadership leadership;
+    private History history;
+    private PacketMac seal;
+    private long number;
+    private long incarnation;
+    private long echoNs;
+    /** The follower's number for the flow; 0 if it has asked for none. */
+    private int flow;
+
+    private int payloadBytes;
+    private int burstBytes;
+
+    private long nowNs;
+    private long commit;
+    private long movingUntilNs = Long.MIN_VALUE;
+    private long toldCommit;
+    private long sentNs;
+    private long heardNs;
+
+    public Replicator(NodeContext node, int follower, NodeStorage storage, PeerChallenges challenges, Network network) {
+        this.node = node;
+        this.follower = follower;
+        this.address = node.cluster().peerAddress(follower);
+        this.storage = storage;
+        this.terms = storage.terms;
+        this.network = network;
+        this.socket = node.open(network, node.cluster().replicatorAddress(node.id(), follower));
+        this.wire = new Wire(node.settings().datagramBytes());
+        this.history = storage.history();
+        this.seal = PeerChannel.seal(node, history);
+        this.challenges = challenges;
+        this.number = node.host().random().nextLong();
+    }
+
+    /** For the core; null when it stops leading, which it says before it touches the log as a follower. */
+    void announce(Leadership current) {
+        announced = current;
+        network.wake();
+    }
+
+    @Override
+    public String name() {
+        return "replicator-" + follower;
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public int doWork() {
+        nowNs = node.nowNs();
+        if (announced != leadership) {
+            leadership = announced;
+            if (leadership != null && leadership.history.id() != history.id()) {
+                history = leadership.history;
+                seal = PeerChannel.seal(node, history);
+            }
+            incarnation = 0;
+            echoNs = Long.MIN_VALUE;
+            flow = 0;
+        }
+        int bytes = flow > 0 ? transmit() : 0;
+        socket.receive(receiver);
+        return bytes + (flow > 0 ? transmit() : 0);
+    }
+
+    @Override
+    public long patienceNs() {
+        long dueNs = flow > 0 ? noticeDueNs() : Long.MAX_VALUE;
+        return dueNs <= nowNs ? 0 : Math.min(dueNs, nowNs + IDLE_NS) - nowNs;
+    }
+
+    /** Bytes that were copied after the reign had ended may be another leader's, and must not leave under this epoch. */
+    @Override
+    public int send(long position, int maxBytes) {
+        wire.begin(replicate)
+                .sender(node.id())
+                .epoch(leadership.epoch)
+                .position(position)
+                .commit(commit);
+        int bytes = Math.min(maxBytes, payloadBytes);
+        if ((bytes > 0 && !terms.copy(position, wire.out(), wire.extend(bytes), bytes)) || announced != leadership) {
+            return 0;
+        }
+        wire.send(socket, address, seal, number++, challenges.of(follower));
+        toldCommit = commit;
+        sentNs = nowNs;
+        return bytes;
+    }
+
+    private int transmit() {
+        long latest = leadership.commit();
+        movingUntilNs = latest > commit ? nowNs + STALL_NS : movingUntilNs;
+        commit = latest;
+        int bytes = 0;
+        if (sendWindow.needsRepair()) {
+            bytes = sendWindow.repair(burstBytes, this);
+            node.counters().add(Counter.REPAIR_BYTES_SENT, bytes);
+        }
+        // A follower that trails is not held by the commit window, and would keep the queue of a full link long for
+        // all.
+        long end = nowNs < movingUntilNs
+                ? Math.min(leadership.end(), sendWindow.acknowledged() + leadership.maxInFlightBytes)
+                : leadership.end();
+        bytes += sendWindow.advance(end, burstBytes, this);
+        if (nowNs >= noticeDueNs()) {
+            send(sendWindow.sent(), 0);
+        }
+        socket.flush();
+        return bytes;
+    }
+
+    /** A datagram without bytes says how far the log has been sent and committed; more rarely, the longer in vain. */
+    private long noticeDueNs() {
+        if (toldCommit < Math.min(commit, sendWindow.sent())) {
+            return sentNs + (node.link().isFull(nowNs) ? FULL_LINK_COMMIT_NOTICE_NS : COMMIT_NOTICE_NS);
+        }
+        return sendWindow.acknowledged() < sendWindow.sent()
+                ? sentNs + Math.max(TAIL_NOTICE_NS, sentNs - heardNs)
+                : Long.MAX_VALUE;
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        int type = wire.open(buffer, offset, length);
+        if (type != Wire.MALFORMED && type != WantDecoder.TEMPLATE_ID && wire.isFromLaterVersion()) {
+            return;
+        }
+        if (type != WantDecoder.TEMPLATE_ID || !wire.bears(seal) || !wire.readTrailer() || !wire.read(want)) {
+            node.counters().increment(Counter.MALFORMED_DATAGRAMS);
+        } else if (want.sender() == follower
+                && challenges.isFresh(wire, fromFollower, nowNs)
+                && leadership != null
+                && want.epoch() == leadership.epoch) {
+            onWant();
+        }
+    }
+
+    private void onWant() {
+        if (want.incarnation() != incarnation) {
+            if (want.echoNs() <= echoNs) {
+                return;
+            }
+            incarnation = want.incarnation();
+            flow = 0;
+        }
+        echoNs = Math.max(echoNs, want.echoNs());
+        if (want.flow() > flow && !storage.isWithheldFrom(want.received())) {
+            flow = want.flow();
+            sendWindow.restartAt(want.received());
+            wire.begin(replicate);
+            payloadBytes = wire.roomWithin(wire.agreeOn(want.datagramBytes())) - Wire.TRAILER_BYTES;
+            sendWindow.setDatagramBytes(payloadBytes);
+            burstBytes = Math.clamp(BURST_BYTES / payloadBytes, 1, BURST_DATAGRAMS) * payloadBytes;
+        }
+        if (want.flow() == flow) {
+            heardNs = nowNs;
+            sendWindow.onStatus(want.received(), want.window());
+            if (wire.restBytes() > 0) {
+                node.counters().increment(Counter.NAKS_RECEIVED);
+                sendWindow.onGaps(wire, Integer.MAX_VALUE);
+            }
+        }
+    }
+}

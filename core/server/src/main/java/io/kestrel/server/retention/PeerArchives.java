@@ -1,0 +1,224 @@
+package io.kestrel.server.retention;
+
+import io.kestrel.archive.HintFile;
+import io.kestrel.server.runtime.NodeContext;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/** What the peers last said of their archives. For any thread. */
+public final class PeerArchives {
+    /** Peers are asked at least this often, however long the election timeout is. */
+    public static final long MAX_QUERY_GAP_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** Well within the time for which clients and retries wait before they believe that something is missing. */
+    private static final long OVERDUE_NS = 3 * MAX_QUERY_GAP_NS;
+
+    private static final int TICKS_UNTIL_SILENT = 20;
+
+    private final NodeContext node;
+    private final ArchiveStatus[] accounts;
+    private final long[] heardNs;
+    private final long[] retentionsNs;
+    /** As {@link ArchiveStatus#sizeLimits}. */
+    private final long[] sizeLimits;
+
+    private final long startedNs;
+
+    private volatile long agedEnd;
+    private volatile long retentionInForceNs = Long.MAX_VALUE;
+
+    private volatile boolean hasSeenLoss;
+
+    public PeerArchives(NodeContext node) {
+        this.node = node;
+        this.accounts = new ArchiveStatus[node.members().size()];
+        this.heardNs = new long[accounts.length];
+        this.retentionsNs = new long[accounts.length];
+        this.sizeLimits = new long[accounts.length];
+        this.startedNs = node.nowNs();
+    }
+
+    public synchronized void onAccount(ArchiveStatus account) {
+        accounts[account.node()] = account;
+        heardNs[account.node()] = node.nowNs();
+        for (int id = 0; id < account.sizeLimits().size(); id++) {
+            // A node that was wiped may never hear from one that is down.
+            sizeLimits[id] = id == account.node() || sizeLimits[id] == 0
+                    ? account.sizeLimits().get(id)
+                    : sizeLimits[id];
+        }
+    }
+
+    public synchronized long sizeLimitBytes(int id) {
+        return sizeLimits[id];
+    }
+
+    /** For a thread that may wait for the disk: takes this node's size limit, and makes the peers' outlast a restart. */
+    public void reviewSizeLimits(long ownBytes, HintFile<SizeLimits> record) {
+        long[] changed;
+        synchronized (this) {
+            sizeLimits[node.id()] = ownBytes;
+            boolean isChanged = false;
+            for (int id = 0; id < sizeLimits.length; id++) {
+                sizeLimits[id] = sizeLimits[id] == 0 ? record.get().of(id) : sizeLimits[id];
+                isChanged |= sizeLimits[id] != record.get().of(id);
+            }
+            changed = isChanged ? sizeLimits.clone() : null;
+        }
+        if (changed != null) {
+            record.save(new SizeLimits(changed));
+        }
+    }
+
+    /** Some peer has found all before this in the store; negative if none has said so. */
+    public long storedEnd() {
+        return furthest(ArchiveStatus::storedEnd);
+    }
+
+    public boolean anyHoldsLease() {
+        return furthest(ArchiveStatus::uploadLease) > 0;
+    }
+
+    /** The log has gone on in a new history since this node started with it, so the latest record of expiry may be lost. */
+    public void onLossAccepted() {
+        hasSeenLoss = true;
+    }
+
+    public boolean hasSeenLoss() {
+        return hasSeenLoss;
+    }
+
+    /** From {@link io.kestrel.archive.Retention#agedEnd}. */
+    public void setAgedEnd(long position) {
+        agedEnd = position;
+    }
+
+    /** This node's {@code retention}, or its earlier one: see {@link RetentionGrace}. */
+    public long retentionInForceNs() {
+        return retentionInForceNs;
+    }
+
+    void setRetentionInForce(long retentionNs) {
+        retentionInForceNs = retentionNs;
+    }
+
+    /** The shortest retention that a majority would act on. A silent peer counts as keeping everything. */
+    synchronized long majorityRetentionNs() {
+        for (int id = 0; id < retentionsNs.length; id++) {
+            ArchiveStatus peer = live(id);
+            retentionsNs[id] = peer == null ? Long.MAX_VALUE : peer.retentionNs();
+        }
+        retentionsNs[node.id()] = retentionInForceNs;
+        return node.members().majorityAtMost(retentionsNs);
+    }
+
+    public boolean allAnswer() {
+        return IntStream.range(0, accounts.length).allMatch(id -> id == node.id() || live(id) != null);
+    }
+
+    /** This node counts too. */
+    public boolean majorityAnswers() {
+        return node.members().hasMajorityThat(id -> id == node.id() || live(id) != null);
+    }
+
+    /** Whether a peer that answers has that segment on its disk. */
+    public boolean anyHas(long segment) {
+        long end = segment + node.geometry().segmentBytes();
+        return furthest(peer -> peer.oldest() <= segment && peer.commit() >= end ? 1 : 0) > 0;
+    }
+
+    public boolean anyHasLatelyRead(long segment) {
+        return furthest(peer -> peer.latelyRead().contains(segment) ? 1 : 0) > 0;
+    }
+
+    /**
+     * Where a copy of the log should start so as to miss nothing: the first position, up to {@code latest}, that a peer
+     * has and has not found in the store. Only a peer whose log reaches {@code leaderOldest} can lead a copy there.
+     */
+    public long firstUnstored(long leaderOldest, long latest) {
+        long first = latest;
+        for (int id = 0; id < accounts.length; id++) {
+            ArchiveStatus peer = live(id);
+            if (peer != null && peer.commit() >= leaderOldest) {
+                first = Math.min(first, Math.max(peer.oldest(), peer.storedEnd()));
+            }
+        }
+        return first;
+    }
+
+    /**
+     * Where the stream starts as clients see it: all before this is on record as expired, and no node keeps it. A silent
+     * node is taken to have let go what the others have, unless it may keep more by size than any of them. It is negative while too few peers answer for this node to tell, or one that keeps more may just have died.
+     *
+     * @param recordedEnd as {@link io.kestrel.archive.Expiry#end}
+     * @param oldest the oldest position that this node has in any tier
+     */
+    public synchronized long expiredEnd(long recordedEnd, long oldest) {
+        long end = Math.min(recordedEnd, oldest);
+        long doubtedFrom = Long.MAX_VALUE;
+        int answering = 1;
+        long mostKeptBytes = Math.max(sizeLimits[node.id()], furthest(peer -> sizeLimits[peer.node()]));
+        for (int id = 0; id < accounts.length; id++) {
+            ArchiveStatus peer = live(id);
+            answering += peer == null ? 0 : 1;
+            if (peer == null && sizeLimits[id] > mostKeptBytes) {
+                end = Math.min(end, accounts[id] == null ? 0 : accounts[id].oldest());
+            }
+            // What a peer has from before a gap is no start of the stream.
+            long keptFrom = peer == null || peer.commit() < oldest ? Long.MAX_VALUE : peer.oldest();
+            if (node.nowNs() - heardNs[id] < OVERDUE_NS) {
+                end = Math.min(end, keptFrom);
+            } else {
+                doubtedFrom = Math.min(doubtedFrom, keptFrom);
+            }
+            // A node that was given no cold tier cannot see how much its peers keep in theirs.
+            end = peer != null
+                            && peer.storedEnd() >= 0
+                            && !node.settings().cold().exists()
+                    ? 0
+                    : end;
+        }
+        // What is too old has expired whoever still holds it: that node may be unable to read it, and so to let it go.
+        long aged = Math.min(agedEnd, Math.min(recordedEnd, oldest));
+        end = Math.max(end, aged);
+        boolean isTooSoon = answering < accounts.length && node.nowNs() - startedNs < silenceNs();
+        // Age is judged by a majority's clocks and settings, but size by each node alone.
+        boolean needsMajority = recordedEnd < oldest || node.settings().expireBySize();
+        return oldest > 0
+                        && (isTooSoon
+                                || Math.max(doubtedFrom, aged) < end
+                                || (needsMajority && answering < node.members().majoritySize()))
+                ? -1
+                : end;
+    }
+
+    /** No peer that answers has anything before this on its disk; {@link Long#MAX_VALUE} if none answers. */
+    public long oldest() {
+        long oldest = Long.MAX_VALUE;
+        for (int id = 0; id < accounts.length; id++) {
+            ArchiveStatus peer = live(id);
+            oldest = peer == null ? oldest : Math.min(oldest, peer.oldest());
+        }
+        return oldest;
+    }
+
+    /** The greatest value of any peer that answers, or -1. */
+    public long furthest(ToLongFunction<ArchiveStatus> field) {
+        long furthest = -1;
+        for (int id = 0; id < accounts.length; id++) {
+            ArchiveStatus peer = live(id);
+            furthest = peer == null ? furthest : Math.max(furthest, field.applyAsLong(peer));
+        }
+        return furthest;
+    }
+
+    /** Null for this node, and for a peer that has fallen silent. */
+    public synchronized ArchiveStatus live(int id) {
+        return node.nowNs() - heardNs[id] < silenceNs() ? accounts[id] : null;
+    }
+
+    private long silenceNs() {
+        return TICKS_UNTIL_SILENT * node.settings().backgroundTickNs();
+    }
+}

@@ -1,0 +1,20 @@
+package io.kestrel.server.retention;
+
+import io.kestrel.archive.RecordType;
+
+/** The file {@code size-limits}: how many bytes each node was last known to keep under {@code expire_by_size}. */
+public final class SizeLimits {
+    public static final RecordType<SizeLimits> TYPE = new RecordType<>(
+            "size-limits", in -> new SizeLimits(in.nextLongs()), (limits, out) -> out.putLongs(limits.bytesByNode));
+
+    private final long[] bytesByNode;
+
+    SizeLimits(long[] bytesByNode) {
+        this.bytesByNode = bytesByNode;
+    }
+
+    /** 0 if it is not known. */
+    public long of(int node) {
+        return node < bytesByNode.length ? bytesByNode[node] : 0;
+    }
+}

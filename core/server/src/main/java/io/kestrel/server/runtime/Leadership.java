@@ -1,0 +1,63 @@
+package io.kestrel.server.runtime;
+
+import io.kestrel.log.History;
+import io.kestrel.transport.Request;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * One period of this node's leadership, as the lanes and replicators see it. Its positions stop for good when the
+ * period ends, so an answer of this epoch can never be released by a later leader's progress.
+ */
+public final class Leadership {
+    // Each on a cache line of its own: the end moves far more often than the lanes need to hear of.
+    private static final int END = 16;
+    private static final int COMMIT = 32;
+    /** Beside the commit position, as the lanes read both. */
+    private static final int CONFIRMED_NS = 33;
+
+    public final int epoch;
+    public final long streamId;
+    public final History history;
+    private final AtomicLongArray positions = new AtomicLongArray(48);
+    /** The most credit that any session should have. */
+    public volatile int creditCeilingBytes = Request.FIRST_CREDIT_BYTES;
+    /** The most that may be on its way to one follower. */
+    public volatile long maxInFlightBytes = Integer.MAX_VALUE;
+    /** Whether envelopes have lately waited for nothing but the sequencer's own time. */
+    public volatile boolean isSequencerBehind;
+
+    public Leadership(int epoch, long streamId, History history, long end) {
+        this.streamId = streamId;
+        this.history = history;
+        this.epoch = epoch;
+        positions.set(END, end);
+        positions.set(COMMIT, -1);
+        positions.set(CONFIRMED_NS, Long.MIN_VALUE);
+    }
+
+    public long end() {
+        return positions.get(END);
+    }
+
+    /** Negative until this epoch's marker is committed. */
+    public long commit() {
+        return positions.get(COMMIT);
+    }
+
+    /** A majority still followed at or after this time. It is kept up only while a denial waits for that. */
+    public long confirmedNs() {
+        return positions.get(CONFIRMED_NS);
+    }
+
+    public void onConfirmed(long confirmedNs) {
+        positions.setRelease(CONFIRMED_NS, confirmedNs);
+    }
+
+    public void onAppended(long end) {
+        positions.setRelease(END, end);
+    }
+
+    public void onCommitted(long commit) {
+        positions.setRelease(COMMIT, commit);
+    }
+}

@@ -1,0 +1,56 @@
+package io.kestrel.server.sequencer;
+
+import io.kestrel.consensus.ClientRecord;
+import io.kestrel.consensus.LogClock;
+import io.kestrel.consensus.LoggedTime;
+import io.kestrel.transport.Open;
+
+/**
+ * Decides by the log's clock whether a publisher that asks for a client ID, the challenger, began to open before its holder did.
+ * That clock may miss time but adds none, so a challenger that looks newer is newer. In the cases that {@link LogClock} excepts it may
+ * be slightly older, but then both were opening at once, and only one gets the ID.
+ * One that looks older is so only if the clock has missed nothing since the holder began.
+ */
+final class OpeningOrder {
+    enum Challenger {
+        NEWER,
+        OLDER,
+        UNORDERED
+    }
+
+    private final LoggedTime time;
+
+    /** Readings up to this one may be an earlier leader's, and a change of leader loses about one network delay. */
+    private final long inheritedNs;
+
+    OpeningOrder(LoggedTime time) {
+        this.time = time;
+        this.inheritedNs = time.lastNs();
+    }
+
+    /** @param beganNs the latest reading at which the challenger can have begun */
+    Challenger ofOpening(ClientRecord holder, long beganNs) {
+        return compare(beganNs, holder.beganNs());
+    }
+
+    /** To all others a resumed publisher is as old as ever. Only its own resumptions are ordered, by the times in their tokens. */
+    Challenger ofResumption(ClientRecord holder, long token, long beganNs, long nowNs) {
+        long resumedNs = Open.resumedNs(holder.token(), nowNs);
+        boolean hasWrapped = resumedNs > nowNs;
+        // The holder may be this very resumption, under the token of an earlier ticket whose answer was lost.
+        boolean beganTogether = resumedNs == Open.resumedNs(token, nowNs);
+        return !Open.isResumption(holder.token()) || hasWrapped || beganTogether
+                ? Challenger.NEWER
+                : compare(beganNs, resumedNs);
+    }
+
+    private Challenger compare(long challengerNs, long holderNs) {
+        if (challengerNs >= holderNs) {
+            return Challenger.NEWER;
+        }
+        long mayHaveMissedNs = holderNs > inheritedNs ? 0 : LogClock.TOLERANCE_NS;
+        return holderNs >= time.gapNs() && holderNs - challengerNs > mayHaveMissedNs
+                ? Challenger.OLDER
+                : Challenger.UNORDERED;
+    }
+}

@@ -1,0 +1,461 @@
+package io.kestrel.server.sequencer;
+
+import io.kestrel.archive.Retention;
+import io.kestrel.consensus.LeaderClock;
+import io.kestrel.consensus.MajorityClock;
+import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.log.Appender;
+import io.kestrel.log.Bottleneck;
+import io.kestrel.log.CommitTimes;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.log.Frame;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
+import io.kestrel.log.Ring;
+import io.kestrel.server.dedup.RetryLookups;
+import io.kestrel.server.ingress.CommitWindow;
+import io.kestrel.server.ingress.Envelope;
+import io.kestrel.server.ingress.FairQueue;
+import io.kestrel.server.ingress.SequencerPipe;
+import io.kestrel.server.ingress.SessionQueue;
+import io.kestrel.server.link.LinkScheduler;
+import io.kestrel.server.replica.Replica;
+import io.kestrel.server.runtime.Leadership;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Answer;
+import io.kestrel.transport.Pipe;
+import io.kestrel.transport.Request;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2IntHashMap;
+
+/**
+ * Puts the lanes' requests into one order, in batches. The {@link RequestProcessor} rules on each, and its answer goes back at
+ * once, with the position that must be committed before the lane may let it leave.
+ */
+public final class Sequencer {
+    private static final int LANE_BYTES_PER_CYCLE = 32 << 10;
+    /** With more than this waiting in one lane, the sequencer is behind, and the order of arrival is no longer good enough. */
+    private static final int DEEP_LANE_BYTES = 4 * LANE_BYTES_PER_CYCLE;
+
+    /**
+     * The sequencer rests this long for each message of its last batch. Left to spin, it makes batches of two or three at
+     * peak, whose headers and checksums every disk and reader then pays for. A lone message is never held up noticeably.
+     */
+    private static final long REST_PER_MESSAGE_NS = 1000;
+
+    private static final long MAX_REST_NS = 16_000;
+
+    /**
+     * A marker follows each commit after about this time, so that a disk shows by itself how far it is committed. If it is the
+     * last copy, what lies beyond that cannot keep its positions.
+     */
+    private static final long RESTATE_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** For so long, whatever last stopped the sequencer is taken to be the limit. */
+    private static final long HELD_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final Geometry geometry;
+    private final Replica replica;
+    private final ReplicatedState replicatedState;
+    private final SequencerPipe[] sequencerPipes;
+    private final Counters counters;
+    private final RequestProcessor requestProcessor;
+    private final Appender appender;
+    private final Leadership leadership;
+    private final LeaderClock logClock;
+    private final LinkScheduler link;
+    private final CommitWindow window = new CommitWindow();
+    private final FairQueue queue;
+    private final History history;
+    private final int epoch;
+    private final int maxUncommittedBytes;
+    private final int slackBytes;
+    /** For each lane, the highest hold among the replies that it has been given. */
+    private final long[] holds;
+
+    private final boolean[] hasReplied;
+    /** For each lane, how far its replies may go, as last read from its end of the pipe. */
+    private final long[] replyLimits;
+    /** For each lane and slot, the last ticket that was told to begin again. What else it has sent is ignored. */
+    private final Int2IntHashMap[] voided;
+
+    /**
+     * The end of a marker whose commit position was segments old, as after a restart. Once it is committed, another says so.
+     * Otherwise restart after restart could leave the log's word on that so far back that no marker would fit the buffers.
+     */
+    private long restateAt = Long.MAX_VALUE;
+
+    /** The end of what a marker must state to be committed: everything but the markers after this epoch's first. */
+    private long unstatedEnd;
+
+    private long restateDueNs = Long.MAX_VALUE;
+    private long restUntilNs = Long.MIN_VALUE;
+    private Bottleneck heldBy = Bottleneck.NONE;
+    private long heldUntilNs = Long.MIN_VALUE;
+    private int firstLane;
+    private long batchNs;
+    private long deniedNs = Long.MIN_VALUE;
+
+    @SuppressWarnings("UnusedVariable")
+    private int prefetched;
+
+    /** What a sequencer works with that outlasts its epoch. */
+    public record Parts(
+            Replica replica, SequencerPipe[] sequencerPipes, RetryLookups retryLookups, Retention retention) {}
+
+    public Sequencer(
+            NodeContext node,
+            Parts parts,
+            QuorumSpace room,
+            Leadership leadership,
+            MajorityClock stamps,
+            LeaderClock logClock,
+            RequestProcessor.StepDown stepDown) {
+        this.history = parts.replica().history();
+        this.geometry = node.geometry();
+        this.replica = parts.replica();
+        this.replicatedState = replica.replicatedState;
+        this.sequencerPipes = parts.sequencerPipes();
+        this.counters = node.counters();
+        this.leadership = leadership;
+        this.logClock = logClock;
+        this.link = node.link();
+        this.epoch = leadership.epoch;
+        this.queue = new FairQueue(node.settings().keyBytesPerSecond(), geometry.maxPayloadBytes(), node.nowNs());
+
+        this.appender = new Appender(
+                geometry, replica.terms, replica.chain, replicatedState, stamps, logClock::checkpointReadingNs, epoch);
+        appender.setReadings(this::dueReadingNs);
+        this.requestProcessor = new RequestProcessor(
+                node, replica, parts.retryLookups(), parts.retention(), room, appender, logClock, epoch, stepDown);
+
+        this.maxUncommittedBytes = geometry.segmentBytes() / 2;
+
+        this.slackBytes = 3 * geometry.strideBytes();
+        this.holds = new long[sequencerPipes.length];
+        this.hasReplied = new boolean[sequencerPipes.length];
+        this.replyLimits = new long[sequencerPipes.length];
+        this.voided = new Int2IntHashMap[sequencerPipes.length];
+        Arrays.setAll(voided, lane -> new Int2IntHashMap(0));
+    }
+
+    /** Returns false if the disk or the followers must first make room, or the followers must first confirm the time. */
+    public boolean appendMarker() {
+        if (appender.position() >= bufferLimit()) {
+            return false;
+        }
+        CommitTimes.Sample dated = replica.dater.nextForMarker();
+        long ageNs = replica.logClock.bootNs() - dated.timeNs;
+        if (!replicatedState.appendMarker(appender, epoch, replica.markerMac, logClock, dated.end, ageNs)) {
+            return false;
+        }
+
+        unstatedEnd = unstatedEnd == 0 ? replica.end() : unstatedEnd;
+        restateDueNs = dated.end < replica.commit() ? Long.MIN_VALUE : Long.MAX_VALUE;
+        boolean isStale = geometry.segmentStart(replica.end()) - geometry.segmentStart(replica.commit())
+                > geometry.segmentBytes();
+        restateAt = isStale ? Math.min(restateAt, replica.end()) : Long.MAX_VALUE;
+        replica.onAppended();
+        return true;
+    }
+
+    public void setTimestampsUncertain(boolean areUncertain) {
+        appender.setTimestampsUncertain(areUncertain);
+    }
+
+    /** Appends a revocation that the log has lost, if there is one and it fits. Its key is kept out meanwhile. */
+    public int restoreRevocation() {
+        long[] unlogged = replicatedState.revokedKeys().unlogged();
+        if (unlogged.length == 0
+                || !replicatedState.hasRoomForRevocation(true)
+                || appender.position() >= Math.min(bufferLimit(), replica.commit() + maxUncommittedBytes)) {
+            return 0;
+        }
+        long keyId = unlogged[0];
+        replicatedState.appendRevocation(appender, keyId);
+        appender.flush();
+        unstatedEnd = replica.end();
+        replica.onAppended();
+        return 1;
+    }
+
+    /** Takes what the lanes have, as one batch. Returns 0 if there is no reason to call again at once. */
+    public int sequence(long nowNs) {
+        if (nowNs < restUntilNs) {
+            return 1;
+        }
+        if (replica.commit() >= restateAt && !appendMarker()) {
+            return 0;
+        }
+        batchNs = nowNs;
+        long before = replica.end();
+        long limit = Math.min(bufferLimit(), replica.commit() + maxUncommittedBytes);
+        long roomLimit = requestProcessor.beginBatch(nowNs);
+        limit = Math.min(limit, roomLimit);
+        long creditLimit = Math.min(limit, window.limit(replica.commit()));
+        queue.poll(window, nowNs);
+        if (leadership.creditCeilingBytes != queue.ceilingBytes()) {
+            leadership.creditCeilingBytes = queue.ceilingBytes();
+        }
+        long inFlightBytes = window.maxInFlightBytes(before - replica.commit());
+        if (leadership.maxInFlightBytes != inFlightBytes) {
+            link.setPublishersHeld(window.isNarrow());
+            leadership.maxInFlightBytes = inFlightBytes;
+        }
+        int envelopes = 0;
+        firstLane = firstLane + 1 == sequencerPipes.length ? 0 : firstLane + 1;
+        for (int i = 0, lane = firstLane;
+                i < sequencerPipes.length;
+                i++, lane = lane + 1 == sequencerPipes.length ? 0 : lane + 1) {
+            envelopes += drain(lane, creditLimit, nowNs);
+        }
+        envelopes += serveQueue(limit, nowNs);
+        if (!queue.isEmpty()) {
+            Bottleneck ofCommits = link.isFull(nowNs) ? Bottleneck.LINK : Bottleneck.DISK;
+            heldBy = appender.position() >= roomLimit
+                    ? Bottleneck.COLD_STORE
+                    : appender.position() >= creditLimit ? ofCommits : heldBy;
+            heldUntilNs = appender.position() >= creditLimit ? nowNs + HELD_NS : heldUntilNs;
+        }
+        boolean isBehind = queue.isOverloaded(nowNs) && nowNs >= heldUntilNs;
+        if (leadership.isSequencerBehind != isBehind) {
+            leadership.isSequencerBehind = isBehind;
+        }
+        flushLanes();
+        appender.flush();
+        if (replica.end() > before) {
+            unstatedEnd = replica.end();
+            restateIfDue(nowNs);
+            replica.onAppended();
+            window.onAppended(replica.end(), replica.commit(), nowNs);
+            counters.add(Counter.MESSAGES_SEQUENCED, requestProcessor.sequenced());
+            restUntilNs = nowNs + Math.min(MAX_REST_NS, requestProcessor.sequenced() * REST_PER_MESSAGE_NS);
+        } else if (replica.commit() == before) {
+            restateIfDue(nowNs);
+        }
+        return envelopes;
+    }
+
+    /** In the place of {@link #sequence}, while no client's request may be taken. */
+    public void restate(long nowNs) {
+        if (replica.commit() >= restateAt) {
+            appendMarker();
+        } else if (replica.commit() == replica.end()) {
+            restateIfDue(nowNs);
+        }
+    }
+
+    /** Wakes the lanes that hold answers beyond the commit position that they last saw. */
+    public void onCommit(long previousCommit, long commit, long nowNs) {
+        long commitNs = window.onCommitted(commit, link.isFull(nowNs), nowNs);
+        if (commitNs >= 0) {
+            counters.increment(Counter.COMMITS_TIMED);
+            counters.add(Counter.COMMIT_NS, commitNs);
+        }
+        for (int lane = 0; lane < sequencerPipes.length; lane++) {
+            if (holds[lane] > previousCommit) {
+                sequencerPipes[lane].laneNetwork.wake();
+            }
+        }
+    }
+
+    /** When the last denial was ruled, or {@link Long#MIN_VALUE} if a majority has followed since. */
+    public long unconfirmedDenialNs() {
+        return deniedNs < leadership.confirmedNs() ? Long.MIN_VALUE : deniedNs;
+    }
+
+    /** Wakes the lanes, which may hold denials. */
+    public void onConfirmed(long confirmedNs) {
+        if (confirmedNs > leadership.confirmedNs()) {
+            leadership.onConfirmed(confirmedNs);
+            for (SequencerPipe sequencerPipe : sequencerPipes) {
+                sequencerPipe.laneNetwork.wake();
+            }
+        }
+    }
+
+    /** A queue that neither credit nor room explains is the sequencer's own. */
+    public Bottleneck bottleneck(long nowNs) {
+        boolean isHeld = nowNs < heldUntilNs;
+        if (queue.isOverloaded(nowNs) || (isHeld && (window.isNarrow() || heldBy == Bottleneck.COLD_STORE))) {
+            return isHeld ? heldBy : Bottleneck.PROCESSOR;
+        }
+        for (SequencerPipe sequencerPipe : sequencerPipes) {
+            if (sequencerPipe.isLaneSaturated) {
+                return Bottleneck.PROCESSOR;
+            }
+        }
+        return Bottleneck.NONE;
+    }
+
+    public void close() {
+        link.setPublishersHeld(false);
+        queue.close();
+    }
+
+    /** Only together with messages, or when none is under way, so that it seldom costs any of them a sync. */
+    private void restateIfDue(long nowNs) {
+        if (replicatedState.commits().datedEnd() < Math.min(unstatedEnd, replica.commit())) {
+            restateDueNs = Math.min(restateDueNs, nowNs + RESTATE_NS);
+        }
+        if (nowNs >= restateDueNs) {
+            appendMarker();
+        }
+    }
+
+    private long dueReadingNs(long batchPosition) {
+        long readingNs = logClock.upperBoundNs();
+        boolean startsSegment = batchPosition == geometry.segmentStart(batchPosition);
+        return replicatedState.commits().claimReading(batchPosition, startsSegment, readingNs) ? readingNs : -1;
+    }
+
+    private long bufferLimit() {
+        return replica.terms.limit(Math.min(replica.durable(), replica.commit())) - slackBytes;
+    }
+
+    /** Sequences a lane's envelopes where they lie while nobody has to wait, and otherwise moves them to the fair queue. */
+    private int drain(int lane, long creditLimit, long nowNs) {
+        Pipe pipe = sequencerPipes[lane].sequencer;
+        Ring in = pipe.in();
+        int waitingBytes = pipe.readable();
+        if (waitingBytes == 0) {
+            return 0;
+        }
+        boolean isDeep = waitingBytes > DEEP_LANE_BYTES;
+        long stop = pipe.consumed()
+                + (isDeep || !queue.isEmpty() ? waitingBytes : Math.min(waitingBytes, LANE_BYTES_PER_CYCLE));
+        prefetched += in.prefetch(pipe.consumed(), (int) Math.min(stop - pipe.consumed(), LANE_BYTES_PER_CYCLE));
+        int envelopes = 0;
+        for (; pipe.consumed() < stop; envelopes++) {
+            long envelope = pipe.consumed();
+            int bytes = Envelope.bytes(in, envelope);
+            SessionQueue session = sequencerPipes[lane].queue(Envelope.slot(in, envelope));
+            boolean mayBypass = !isDeep
+                    && appender.position() < creditLimit
+                    && queue.mayBypass(session, Envelope.keyId(in, envelope), nowNs);
+            if (!isCurrent(lane, in, envelope) || (mayBypass && answer(lane, in, envelope))) {
+                session.onTaken(bytes);
+            } else {
+                queue.add(session, in, envelope, nowNs);
+            }
+            pipe.consume(bytes);
+        }
+        return envelopes;
+    }
+
+    private int serveQueue(long limit, long nowNs) {
+        int envelopes = 0;
+        for (long leftBytes = (long) LANE_BYTES_PER_CYCLE * sequencerPipes.length;
+                leftBytes > 0 && appender.position() < limit;
+                envelopes++) {
+            SessionQueue session = queue.next(window.reserveUsed(appender.position(), replica.commit()));
+            if (session == null) {
+                break;
+            }
+            Ring in = session.ring();
+            if (isCurrent(session.lane(), in, session.head()) && !answer(session.lane(), in, session.head())) {
+                break;
+            }
+            leftBytes -= Envelope.bytes(in, session.head());
+            queue.onServed(nowNs);
+        }
+        return envelopes;
+    }
+
+    private void flushLanes() {
+        for (int lane = 0; lane < sequencerPipes.length; lane++) {
+            sequencerPipes[lane].sequencer.flush(0);
+            if (hasReplied[lane]) {
+                hasReplied[lane] = false;
+                if (holds[lane] <= replica.commit()) {
+                    sequencerPipes[lane].laneNetwork.wake();
+                }
+            }
+        }
+    }
+
+    /** Only here is the order known, so only here can it be sure that nothing follows its key's revocation. */
+    private boolean isCurrent(int lane, Ring in, long envelope) {
+        return Envelope.epoch(in, envelope) == epoch
+                && voided[lane].get(Envelope.slot(in, envelope)) != Envelope.ticket(in, envelope)
+                && !isRevoked(in, envelope);
+    }
+
+    /** Returns false, having done nothing, if the lane has no room for as many replies as the envelope may need. */
+    private boolean answer(int lane, Ring in, long envelope) {
+        Pipe pipe = sequencerPipes[lane].sequencer;
+        long repliesEnd = pipe.written()
+                + (long) (Envelope.bytes(in, envelope) / Request.HEADER_BYTES) * SequencerPipe.REPLY_BYTES;
+        if (repliesEnd > replyLimits[lane]) {
+            replyLimits[lane] = pipe.written() + pipe.writable();
+        }
+        if (repliesEnd > replyLimits[lane]) {
+            return false;
+        }
+        if (answerRequests(lane, in, envelope) == Answer.AGAIN) {
+            voided[lane].put(Envelope.slot(in, envelope), Envelope.ticket(in, envelope));
+        }
+        holds[lane] = appender.position();
+        hasReplied[lane] = true;
+        return true;
+    }
+
+    /**
+     * Adjacent frames share one reply, and so do equal refusals. Returns the last answer. It stops at {@link Answer#AGAIN}, because whatever it
+     * sequenced after that would come back as a duplicate, which under load might need the archive in its turn.
+     */
+    private Answer answerRequests(int lane, Ring in, long envelope) {
+        int session = Envelope.slot(in, envelope) * sequencerPipes.length + lane;
+        long end = envelope + Envelope.bytes(in, envelope);
+        Answer run = null;
+        long runValue = 0;
+        long runEnd = 0;
+        int count = 0;
+        long at = envelope + Envelope.HEADER_BYTES;
+        while (at < end && run != Answer.AGAIN && !(run == Answer.DONE && isRevoked(in, envelope))) {
+            int payloadBytes = Request.payloadBytes(in, at);
+            Answer answer = requestProcessor.answer(in, at, payloadBytes, Envelope.keyId(in, envelope), session);
+            long value = requestProcessor.value();
+            if (answer != run || value != runEnd || !mayShareReply(answer)) {
+                reply(lane, in, envelope, run, count, runValue);
+                run = answer;
+                runValue = value;
+                count = 0;
+            }
+            count++;
+            runEnd = answer.isPositioned() ? value + Frame.bytes(payloadBytes) : value;
+            at += Request.bytes(payloadBytes);
+        }
+        reply(lane, in, envelope, run, count, runValue);
+        return run;
+    }
+
+    private static boolean mayShareReply(Answer answer) {
+        return answer.isPositioned() || answer == Answer.FULL || answer == Answer.GAP;
+    }
+
+    private boolean isRevoked(Ring in, long envelope) {
+        return replicatedState.isRevoked(Envelope.keyId(in, envelope));
+    }
+
+    private void reply(int lane, Ring in, long envelope, Answer answer, int count, long answerValue) {
+        if (count > 0) {
+            Pipe pipe = sequencerPipes[lane].sequencer;
+            long at = pipe.written();
+            Envelope.putAddress(pipe.out(), at, Envelope.slot(in, envelope), Envelope.ticket(in, envelope), epoch);
+            answer.put(
+                    pipe.out(),
+                    SequencerPipe.answer(at),
+                    count,
+                    answer.isPositioned() ? history.positionOf(answerValue) : answerValue);
+            SequencerPipe.putHold(pipe.out(), at, appender.position());
+            if (answer.isDenial()) {
+                SequencerPipe.putRuledNs(pipe.out(), at, batchNs);
+                deniedNs = batchNs;
+            }
+            pipe.write(SequencerPipe.REPLY_BYTES);
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package io.kestrel.server.status;
+
+import io.kestrel.client.status.NodeState;
+import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.server.peer.PeerChannel;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.TokenBucket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.InquiryDecoder;
+import io.kestrel.transport.wire.StateEncoder;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Answers requests for the node's state. A leader first waits for a majority to answer a heartbeat that left after the
+ * request came, so that one that has been deposed without knowing it cannot pass off an old commit position as the end.
+ */
+public final class StatusService {
+    private static final int MAX_WAITING = 64;
+    /** Checking a key costs the core some microseconds, and anyone can make it do so. */
+    private static final int CHECKS_PER_SECOND = 4000;
+
+    /** How a leader proves that its answer is current, as with Raft's read index. */
+    public interface ReadIndex {
+        /** A majority followed this leader at or after the time returned, and its own marker is committed. */
+        long confirmedNs(long nowNs);
+
+        /** Brings the next heartbeat forward. */
+        void seekConfirmation();
+
+        /** A position before which is every message that will ever be stamped before that time; or -1 if that is not settled yet. */
+        long stampedEnd(long stampNs);
+    }
+
+    private record Waiting(long from, long nonce, PacketMac seal, long sinceNs, int bodyBytes, long stampNs) {}
+
+    private final NodeContext node;
+    private final PeerChannel peers;
+    private final NodeStatus nodeStatus;
+    private final ReplicatedState replicatedState;
+    private final long patienceNs;
+    private final TokenBucket checks;
+    private final Queue<Waiting> waiting = new ArrayDeque<>();
+    private final InquiryDecoder inquiry = new InquiryDecoder();
+
+    public StatusService(NodeContext node, PeerChannel peers, NodeStatus nodeStatus, ReplicatedState replicatedState) {
+        this.node = node;
+        this.peers = peers;
+        this.nodeStatus = nodeStatus;
+        this.replicatedState = replicatedState;
+        this.checks = new TokenBucket(CHECKS_PER_SECOND, MAX_WAITING, node.nowNs());
+        this.patienceNs = 8 * node.settings().backgroundTickNs();
+    }
+
+    public boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    /** Takes the open datagram. Returns false if it is malformed or forged. */
+    public boolean onInquiry(long from, long nowNs) {
+        Grant grant = peers.wire.read(inquiry)
+                        && inquiry.clusterId() == node.cluster().id()
+                ? Grant.decode(inquiry.keyId(), inquiry.role(), inquiry.firstClient(), inquiry.lastClient())
+                : null;
+        if (grant == null || replicatedState.isRevoked(grant.keyId())) {
+            return false;
+        }
+        if (checks.available(nowNs) == 0) {
+            return true;
+        }
+        checks.spend(1);
+        PacketMac seal = new PacketMac(Key.proof(node.key().root(), grant));
+        if (!peers.wire.bears(seal)) {
+            return false;
+        }
+        if (waiting.size() < MAX_WAITING) {
+            waiting.add(new Waiting(from, inquiry.nonce(), seal, nowNs, peers.wire.bodyBytes(), inquiry.stampNs()));
+        }
+        return true;
+    }
+
+    /** {@code leader} is null unless this node leads. */
+    public void answer(ReadIndex leader, long nowNs) {
+        long confirmedNs = leader == null ? Long.MIN_VALUE : leader.confirmedNs(nowNs);
+        while (!waiting.isEmpty()) {
+            boolean confirmed = confirmedNs >= waiting.element().sinceNs;
+            if (leader != null && !confirmed && nowNs - waiting.element().sinceNs < patienceNs) {
+                leader.seekConfirmation();
+                return;
+            }
+            Waiting asker = waiting.remove();
+            send(
+                    asker,
+                    nodeStatus.state(confirmed && nodeStatus.leads()),
+                    confirmed ? leader.stampedEnd(asker.stampNs) : -1);
+        }
+    }
+
+    private void send(Waiting asker, NodeState state, long stampedEnd) {
+        Wire wire = peers.wire;
+        StateEncoder out = wire.begin(new StateEncoder())
+                .nonce(asker.nonce)
+                .stampedEnd(stampedEnd)
+                .commit(state.commit())
+                .durable(state.durable())
+                .oldest(state.oldest())
+                .behindBytes(state.behindBytes())
+                .catchUpNs(state.catchUpNs())
+                .node(state.node())
+                .epoch(state.epoch())
+                .leader(state.leader())
+                .role(state.role().ordinal())
+                .confirmed(Wire.flag(state.confirmed()))
+                .disk((byte) state.disk().ordinal())
+                .members(state.members())
+                .streamId(state.streamId())
+                .history(state.history());
+        for (int peer = 0; peer < StateEncoder.differencesLength(); peer++) {
+            out.differences(peer, nodeStatus.differences(peer));
+        }
+        // An answer is never longer than its inquiry, so the smallest MTU leaves out the last counters.
+        int roomBytes = Math.min(wire.room(), asker.bodyBytes - StateEncoder.BLOCK_LENGTH);
+        state.counters().values().stream()
+                .limit(roomBytes / Long.BYTES)
+                .forEach(value -> wire.out().putLong(wire.extend(Long.BYTES), value));
+        wire.send(peers.socket, asker.from, asker.seal);
+    }
+}

@@ -1,0 +1,88 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.Hash;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.IndexSigner;
+import io.kestrel.archive.cold.Packer;
+import io.kestrel.archive.cold.ProvenObjects;
+import io.kestrel.archive.cold.SealCheck;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.log.Memory;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Secret;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+
+/** Makes each thread's reader and packer, which hold all that comes from the cold tier against this node's key and seals. */
+public final class ColdAccess {
+    private final NodeContext node;
+    private final Segments segments;
+    private final LongSupplier streamId;
+    private final LongPredicate askPeers;
+    private final LongConsumer onUnsound;
+    private final ProvenObjects proven = new ProvenObjects();
+
+    /** For a node that is not running yet, and so has no peers and no scrub. */
+    public ColdAccess(NodeContext node, Segments segments, LongSupplier streamId) {
+        this(node, segments, streamId, _ -> false, _ -> {});
+    }
+
+    /**
+     * @param askPeers as for {@link SealCheck}
+     * @param onUnsound is told each segment that some store has failed to supply
+     */
+    public ColdAccess(
+            NodeContext node,
+            Segments segments,
+            LongSupplier streamId,
+            LongPredicate askPeers,
+            LongConsumer onUnsound) {
+        this.node = node;
+        this.segments = segments;
+        this.streamId = streamId;
+        this.askPeers = askPeers;
+        this.onUnsound = onUnsound;
+    }
+
+    public ColdReader newReader(Store store) {
+        return newReader(store, () -> {});
+    }
+
+    /** For one of several threads that serve a replay. It sleeps on that network while another thread checks the same object. */
+    public ColdReader newReplayReader(Store store, Network network) {
+        return newReader(store, () -> network.await(TimeUnit.MILLISECONDS.toNanos(1)));
+    }
+
+    private ColdReader newReader(Store store, Runnable pause) {
+        Memory memory = node.host().memory();
+        SealCheck seals = new SealCheck(
+                newSigner(),
+                proven,
+                segments.catalog(memory)::get,
+                askPeers,
+                node.host().clock(),
+                pause);
+        return new ColdReader(store, node.geometry(), memory, seals, onUnsound);
+    }
+
+    public Packer newPacker(Runnable giveWay) {
+        return newPacker(node.id(), giveWay);
+    }
+
+    /** @param uploader the number in the names of its objects */
+    Packer newPacker(int uploader, Runnable giveWay) {
+        return new Packer(node.geometry(), node.host().memory(), uploader, newSigner(), giveWay);
+    }
+
+    private IndexSigner newSigner() {
+        Secret root = node.key().root();
+        return new IndexSigner(
+                hash -> Hash.parse(root.derive("cold-index", hash.first(), hash.second(), hash.third(), hash.fourth())
+                        .toHex()),
+                streamId);
+    }
+}

@@ -1,0 +1,165 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.SegmentAges;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Deletes from the cold tier what is too old, or what an operator has ordered to expire. It has a thread of its own, so that recycling never waits for a deletion. */
+public final class ColdExpiry {
+    static final long MAX_REVIEW_GAP_NS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ColdExpiry.class);
+    private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
+    private static final int NAMES_PER_SWEEP = 128;
+
+    private final NodeContext node;
+    private final TieringContext parts;
+
+    private final Store store;
+    private final Segments segments;
+    private final ColdReader cold;
+    private final SegmentAges ages;
+    private final List<StoredExpiry> stored;
+    private final ColdStart start;
+    private final ColdJob job;
+
+    private long reviewDueNs = Long.MIN_VALUE;
+    private long warningDueNs = Long.MIN_VALUE;
+    private long reviewedExpiry;
+    private long reviewedOrder;
+    private long reviewedHistory;
+    private int reviewedResets;
+
+    public ColdExpiry(NodeContext node, Network network, TieringContext parts) {
+        StreamReader reader = parts.readers().apply(network);
+        this.node = node;
+        this.parts = parts;
+
+        this.store = parts.store();
+        this.segments = parts.segments();
+        this.cold = parts.newColdReader(node);
+        this.ages = parts.newAges(node, cold, reader);
+        SegmentAges gapAges = parts.newAges(node, cold, reader);
+        this.stored = StoredExpiry.ofEachStore(node, parts, gapAges);
+        this.start = new ColdStart(node, parts, cold, gapAges);
+        this.job = new ColdJob(node, parts.tier(), this::review);
+    }
+
+    /** Takes a step in finding where the store starts and in deleting what is too old. Returns whether there was one. */
+    public boolean advance() {
+        return job.run();
+    }
+
+    /** Returns whether it deleted anything. The disk's start is read first: all before it was in the store by then. */
+    private boolean review() {
+        long expired = segments.expiry().recordedEnd();
+        long ordered = parts.expiryRule().orderedEnd();
+        long history = parts.expiryRule().history();
+        int resets = segments.resets();
+        if (!parts.tier().takeDoubt()
+                && expired == reviewedExpiry
+                && ordered == reviewedOrder
+                && history == reviewedHistory
+                && resets == reviewedResets
+                && node.nowNs() < reviewDueNs) {
+            return false;
+        }
+        reviewedExpiry = expired;
+        reviewedOrder = ordered;
+        reviewedHistory = history;
+        reviewedResets = resets;
+        long oldest = segments.oldest();
+        List<String> names = oldestNames(oldest);
+        long first = ColdReader.firstIn(names);
+        for (StoredExpiry copy : stored) {
+            copy.explainStart(first);
+            start.passInherited(first, copy.end());
+        }
+        start.review(first, oldest);
+        long limit = Math.min(oldest, parts.peers().oldest());
+        boolean deleted = first < limit && expire(names, limit);
+        if (first != Long.MAX_VALUE) {
+            // The store may have been full at the deletion, or been set up after something had expired.
+            stored.forEach(copy -> copy.extendTo(Math.min(segments.expiry().end(), first)));
+        }
+        if (!deleted) {
+            parts.tier()
+                    .setSecondSegmentStart(ages.startOf(
+                            Math.min(first, oldest) + node.geometry().segmentBytes()));
+        }
+        long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
+        reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
+        return deleted;
+    }
+
+    /** The node that uploads also deletes: oldest first, and only once the expiry is on record. What has no index goes when a later index is too old. */
+    private boolean expire(List<String> names, long limit) {
+        if (!parts.lease().mayUpload()) {
+            return false;
+        }
+
+        int deleted = 0;
+        for (int i = 0; i < names.size() && Index.segmentOf(names.get(i)) < limit; i++) {
+            long segment = Index.segmentOf(names.get(i));
+            Index index = Index.isName(names.get(i)) ? cold.index(segment) : null;
+            if (index != null && !ages.mayExpireBefore(index.imprint().end())) {
+                break;
+            }
+            if (index != null) {
+                segments.expiry().extendTo(segment + node.geometry().segmentBytes());
+            }
+            for (; index != null && segment < reviewedExpiry && deleted <= i; deleted++) {
+                stored.forEach(copy -> copy.extendTo(reviewedExpiry));
+                if (!delete(names.get(deleted))) {
+                    return false;
+                }
+            }
+        }
+        return deleted > 0;
+    }
+
+    /**
+     * An object that the store will not delete, as under a legal hold, is no outage. What follows it stays too, as readers
+     * and audits take the first object for the start of the stream, and a gap after that for a loss.
+     */
+    private boolean delete(String name) {
+        try {
+            store.delete(name);
+            return true;
+        } catch (UncheckedIOException e) {
+            if (node.nowNs() >= warningDueNs) {
+                warningDueNs = node.nowNs() + WARNING_GAP_NS;
+                LOG.warn(
+                        "{} has expired, but stays in the cold tier with all that follows it: {}",
+                        name,
+                        e.getMessage());
+            }
+            return false;
+        }
+    }
+
+    /** Nothing expires while a store of the list is down, but readers of the others must still learn what has expired before. */
+    private List<String> oldestNames(long oldest) {
+        try {
+            return cold.oldestNames(NAMES_PER_SWEEP);
+        } catch (UncheckedIOException e) {
+            long first = cold.copies().size() > 1 ? cold.firstWithinReach() : Long.MAX_VALUE;
+            if (first != Long.MAX_VALUE) {
+                long expiredEnd = Math.min(Math.min(first, oldest), parts.keptFrom());
+                segments.expiry().extendTo(expiredEnd);
+                parts.tier().setStart(Math.max(parts.tier().start(), expiredEnd));
+            }
+            throw e;
+        }
+    }
+}

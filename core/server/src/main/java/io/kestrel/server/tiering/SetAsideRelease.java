@@ -1,0 +1,160 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.AsideAges;
+import io.kestrel.archive.AsideCheck;
+import io.kestrel.archive.DigestCatalog;
+import io.kestrel.archive.ReadGate;
+import io.kestrel.archive.SegmentAges;
+import io.kestrel.archive.SegmentDigest;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.SetAside;
+import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.Packer;
+import io.kestrel.archive.cold.StoreReader;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Memory;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Lets go of the files that were set aside, once the cold tier has their segments or they have expired. It has a thread of its own, so that recycling
+ * never waits for its downloads.
+ */
+public final class SetAsideRelease {
+    private final NodeContext node;
+    private final TieringContext parts;
+    private final Segments segments;
+    private final ColdReader cold;
+    private final DigestCatalog catalog;
+    private final StreamReader reader;
+    private final Packer packer;
+    private final SegmentAges ages;
+    private final AsideAges asideAges;
+    private final List<StoredExpiry> stored;
+    private final AsideCheck asideCheck;
+    private final ColdJob releasing;
+
+    private String lastAside = "";
+    /** The store has nothing before this, and age or the record of expiry explains that. */
+    private long expiredEnd;
+
+    private long expiredDueNs = Long.MIN_VALUE;
+
+    public SetAsideRelease(NodeContext node, Network network, TieringContext parts) {
+        Memory memory = node.host().memory();
+        this.node = node;
+        this.parts = parts;
+        this.segments = parts.segments();
+        this.cold = parts.newColdReader(node);
+        this.catalog = segments.catalog(memory);
+        this.reader = parts.readers().apply(network);
+        this.packer = parts.access().newPacker(network::giveWay);
+        this.ages = parts.newAges(node, cold, reader);
+        this.asideAges = new AsideAges(
+                segments,
+                memory.allocate(node.geometry().strideBytes()),
+                parts.newAges(node, cold, reader),
+                parts.expiryRule());
+        this.stored = StoredExpiry.ofEachStore(node, parts, ages);
+        UnsafeBuffer stride = memory.allocate(node.geometry().strideBytes());
+        this.asideCheck = new AsideCheck(segments.aside(), cold::read, node.geometry(), memory, stride);
+        this.releasing = new ColdJob(node, parts.tier(), this::releaseSetAside);
+    }
+
+    /** Takes a step, and returns whether there was one. */
+    public boolean advance() {
+        return releasing.run();
+    }
+
+    /** A file that was set aside goes once every store has a sound copy of its segment. Otherwise the file is uploaded. */
+    private boolean releaseSetAside() {
+        String name = segments.aside().after(lastAside);
+        if (name == null) {
+            asideAges.forget();
+            return false;
+        }
+        boolean isNewRound = name.compareTo(lastAside) <= 0;
+        lastAside = isNewRound ? "" : name;
+        if (isNewRound) {
+            releasing.backOff();
+            return false;
+        }
+        if (name.equals(segments.aside().firstFrom(0))
+                && asideAges.isOldOrEmpty(name, parts.tier().start())) {
+            segments.aside().release(name);
+            asideAges.forget();
+            return true;
+        }
+        if (asideCheck.isOfOtherStream(name)) {
+            return true;
+        }
+        long sound = cold.copies().stream()
+                .filter(store -> hasSoundCopy(store, name))
+                .count();
+        if (sound == cold.copies().size() && asideCheck.mayGo(name)) {
+            parts.guard().confirm();
+            segments.aside().release(name);
+        }
+        return true;
+    }
+
+    /** A store that lacks the file's segment is given it, and is looked at again in the next round. */
+    private boolean hasSoundCopy(StoreReader store, String name) {
+        long segment = SetAside.segmentOf(name);
+        SegmentDigest ours = catalog.get(segment);
+        Index index = store.index(segment);
+        boolean isThere = store.hasObject(index);
+        if (isThere && !index.imprint().equals(cold.seal(segment))) {
+            parts.digester().doubt(segment);
+        } else if (isThere && isIntact(store, index)) {
+            return true;
+        } else if (segment < segments.oldest() && segment < parts.agreedEnd().getAsLong()) {
+            if (ours == null) {
+                parts.digester().doubt(segment);
+            } else if (!mayHaveExpired(segment)) {
+                upload(name, ours, store, index);
+            }
+        }
+        return false;
+    }
+
+    /** An object that cannot be read is not intact, as it may lie on a bad sector. */
+    private boolean isIntact(StoreReader store, Index index) {
+        try {
+            return packer.fetch(store, index);
+        } catch (UncheckedIOException _) {
+            return false;
+        }
+    }
+
+    /** An old backup, or a node that was down, has what the store has since expired. Such a file stays aside until it goes for its age. */
+    private boolean mayHaveExpired(long segment) {
+        if (segment >= expiredEnd || node.nowNs() >= expiredDueNs) {
+            if (!parts.peers().majorityAnswers()) {
+                return true;
+            }
+            long first = cold.first();
+            stored.forEach(copy -> copy.explainStart(first));
+            boolean isOld = first != Long.MAX_VALUE && ages.mayExpireBefore(first);
+            expiredEnd = isOld ? first : Math.min(first, segments.expiry().end());
+            expiredDueNs = node.nowNs() + ColdExpiry.MAX_REVIEW_GAP_NS;
+        }
+        return segment < expiredEnd;
+    }
+
+    /** The file may be short or damaged. A peer may yet upload that segment, and the store is not to blame. */
+    private void upload(String aside, SegmentDigest imprint, StoreReader store, Index existing) {
+        StreamReader file = new StreamReader(
+                parts.terms(), segments.aside().strideSource(aside), node.geometry(), ReadGate.OPEN, reader::commit);
+        if (packer.isAsSealed(imprint, file)) {
+            packer.pack(imprint, file);
+            packer.store(store.store(), existing, () -> {});
+            node.counters().increment(Counter.SEGMENTS_OFFLOADED);
+        }
+    }
+}

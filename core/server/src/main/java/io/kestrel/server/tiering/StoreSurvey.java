@@ -1,0 +1,101 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.server.runtime.NodeContext;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Pages through the stores' listings, and has the scrub look at each segment that one of them lacks. That finds a lost object long
+ * before the scrub's round would, and fills a store that has been added to the list. Only the holder of the upload lease surveys,
+ * so that each segment is copied once. It belongs to one thread.
+ */
+public final class StoreSurvey {
+    /** With two names for each segment, 10 million segments take 14 hours. */
+    private static final int NAMES_PER_PAGE = ScrubSchedule.MAX_WANTED;
+
+    private static final long PAGE_GAP_NS = TimeUnit.SECONDS.toNanos(10);
+
+    private final NodeContext node;
+    private final TieringContext parts;
+    private final List<Store> stores;
+    private final int segmentBytes;
+
+    private long position;
+    private long dueNs;
+
+    public StoreSurvey(NodeContext node, TieringContext parts) {
+        this.node = node;
+        this.parts = parts;
+        this.stores = parts.store().copies();
+        this.segmentBytes = node.geometry().segmentBytes();
+        this.dueNs = node.nowNs();
+    }
+
+    /** Takes a step, and returns whether there was one. Failures are left to the rest of the cold tier's upkeep to report. */
+    public boolean advance() {
+        if (node.nowNs() < dueNs
+                || !parts.lease().mayUpload()
+                || parts.schedule().hasWanted()) {
+            return false;
+        }
+        long end = parts.tier().storedEnd();
+        long from = Math.max(position < end ? position : 0, parts.keptFrom());
+        if (from >= end) {
+            return false;
+        }
+        dueNs = node.nowNs() + PAGE_GAP_NS;
+        try {
+            long reached = surveyPage(from, Math.min(end, from + (long) NAMES_PER_PAGE * segmentBytes));
+            position = reached < end ? reached : 0;
+            return true;
+        } catch (UncheckedIOException _) {
+            return false;
+        }
+    }
+
+    /** Returns how far it got. */
+    private long surveyPage(long from, long limit) {
+        long end = limit;
+        List<Set<Long>> listed = new ArrayList<>();
+        for (Store store : stores) {
+            List<String> names = store.list(Index.stem(from), NAMES_PER_PAGE);
+            long last = names.size() < NAMES_PER_PAGE ? -1 : Index.segmentOf(names.getLast());
+            end = last < 0 ? end : Math.clamp(last, from + segmentBytes, end);
+            listed.add(wholeSegments(names));
+        }
+        boolean isInHole = false;
+        for (long at = from; at < end; at += segmentBytes) {
+            long segment = at;
+            long copies = listed.stream()
+                    .filter(segments -> segments.contains(segment))
+                    .count();
+            // Nothing can mend what no store and no disk has, so one segment of such a hole is enough to report it.
+            if (copies < stores.size()
+                    && (copies > 0 || !isInHole || segment >= parts.segments().oldest())) {
+                parts.schedule().want(segment);
+            }
+            isInHole = copies == 0;
+        }
+        return end;
+    }
+
+    private static Set<Long> wholeSegments(List<String> names) {
+        Set<Long> indexes = new HashSet<>();
+        Set<Long> objects = new HashSet<>();
+        for (String name : names) {
+            if (name.endsWith(Index.OBJECT_SUFFIX)) {
+                objects.add(Index.segmentOf(name));
+            } else if (Index.isName(name)) {
+                indexes.add(Index.segmentOf(name));
+            }
+        }
+        indexes.retainAll(objects);
+        return indexes;
+    }
+}

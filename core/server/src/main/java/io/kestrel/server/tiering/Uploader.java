@@ -1,0 +1,164 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.SegmentDigest;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.ColdTier;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
+import java.io.UncheckedIOException;
+import java.util.function.LongPredicate;
+
+/**
+ * One of the threads that see to it that sealed segments are in the cold tier, each taking one segment at a time. Every
+ * node looks for what its peers have stored, and uploads it if it is missing after all. So it does
+ * with what the {@link ColdScrub} finds damaged. The rest needs the lease.
+ */
+public final class Uploader {
+    private static final int TICKS_BEFORE_RETRY = 10;
+    private static final int TICKS_FOR_PEERS_ANCHOR = 20;
+
+    private final NodeContext node;
+    private final TieringContext parts;
+    private final UploadWindow window;
+    private final ColdTier tier;
+    private final ColdReader cold;
+    private final SegmentCopier copier;
+    private final LongPredicate isWanted;
+
+    private long storedByPeers;
+    private boolean hasJustRead;
+    private boolean isTimingRead;
+    private boolean wasReadSound;
+    private boolean isWriting;
+    private boolean isAlone;
+    private long startedNs;
+    private long dueNs = Long.MIN_VALUE;
+    private long anchorDueNs = Long.MAX_VALUE;
+
+    public Uploader(NodeContext node, Network network, TieringContext parts, UploadWindow window) {
+        this.node = node;
+        this.parts = parts;
+        this.window = window;
+        this.tier = parts.tier();
+        this.cold = parts.newColdReader(node);
+        this.copier = new SegmentCopier(node, network, parts, this::onStored);
+        this.isWanted =
+                segment -> segment < storedByPeers || (parts.lease().mayUpload() && window.mayStart(node.nowNs()));
+    }
+
+    /** Reading and uploading take turns, as room waits for both. */
+    public boolean advance() {
+        if (isTimingRead) {
+            // A reading is timed until the thread is free for its next step, as an UploadTrial is.
+            parts.scrub().timer().onEnded(startedNs, node.nowNs(), wasReadSound);
+            isTimingRead = false;
+        }
+        seekAnchor();
+        if (hasJustRead && storeNext()) {
+            hasJustRead = false;
+            return true;
+        }
+        hasJustRead = readNext();
+        return hasJustRead || storeNext();
+    }
+
+    private boolean readNext() {
+        int resets = parts.segments().resets();
+        long from = Math.max(parts.segments().oldest(), tier.heldEnd(resets));
+        long end = Math.min(parts.retention().dueEnd(), tier.checkedEnd(resets));
+        long segment = parts.scrub().take(from, end, parts.isRoomWanting());
+        if (segment >= 0) {
+            startedNs = node.nowNs();
+            parts.scrub().timer().onBegan(startedNs);
+            isTimingRead = true;
+            wasReadSound = scrub(segment);
+            parts.scrub().giveBack(segment, wasReadSound);
+        }
+        return segment >= 0;
+    }
+
+    /** A node that hears no majority still looks for what its peers have stored, or it could never recycle. */
+    private boolean storeNext() {
+        storedByPeers = Math.min(parts.digester().sealedEnd(), parts.peers().storedEnd());
+        long limit = Math.max(parts.agreedEnd().getAsLong(), storedByPeers);
+        long segment = node.nowNs() < dueNs ? -1 : tier.take(preferredFrom(), limit, isWanted);
+        if (segment < 0) {
+            return false;
+        }
+        startedNs = node.nowNs();
+        isWriting = segment >= storedByPeers;
+        isAlone = isWriting && window.onStarted(startedNs);
+        boolean stored = false;
+
+        try {
+            stored = segment < parts.segments().oldest() || copier.upload(segment, !isWriting, this::endWrite);
+        } catch (UncheckedIOException e) {
+            tier.onFailure(e.getMessage());
+            parts.lease().onUpload(false);
+            window.onFailed();
+        }
+        tier.giveBack(segment, stored);
+        if (isWriting) {
+            window.onEnded(false, isAlone, 0);
+        }
+        dueNs = stored
+                ? Long.MIN_VALUE
+                : node.nowNs() + TICKS_BEFORE_RETRY * node.settings().backgroundTickNs();
+        return stored;
+    }
+
+    /** Returns whether every store now has a sound copy of the segment. */
+    private boolean scrub(long segment) {
+        try {
+            return copier.scrub(segment);
+        } catch (UncheckedIOException e) {
+            tier.onFailure("no sound copy of the segment at position " + segment
+                    + " is known there, so it stays on this disk: " + e.getMessage());
+            return false;
+        }
+    }
+
+    /**
+     * A node usually joins the chain of seals through a peer. After an accepted loss the only peer that has the chain may be lost
+     * before it has passed it on, and without the chain nothing is ever uploaded.
+     */
+    private void seekAnchor() {
+        // A node that is recovering publishes no commit position, and must have the chain from a peer before it has
+        // standing.
+        long segment = parts.terms().commit() > 0 ? parts.digester().missingAnchor() : -1;
+        long laterNs = node.nowNs() + TICKS_FOR_PEERS_ANCHOR * node.settings().backgroundTickNs();
+        anchorDueNs = segment < 0 ? Long.MAX_VALUE : Math.min(anchorDueNs, laterNs);
+        if (node.nowNs() >= anchorDueNs) {
+            anchorDueNs = laterNs;
+            try {
+                SegmentDigest seal = cold.seal(segment);
+                if (seal != null) {
+                    parts.digester().offerAnchor(seal);
+                }
+            } catch (UncheckedIOException e) {
+                tier.onFailure(e.getMessage());
+            }
+        }
+    }
+
+    /** The window counts only writes, so that the next one goes out while this one is read back. */
+    private void endWrite() {
+        if (isWriting) {
+            isWriting = false;
+            parts.lease().onWritten();
+            window.onEnded(true, isAlone, node.nowNs() - startedNs);
+        }
+    }
+
+    /** What is in memory, less the term that is about to be overwritten; but once room runs short, the oldest. */
+    private long preferredFrom() {
+        return parts.retention().isShort()
+                ? 0
+                : parts.terms().floor() + node.geometry().segmentBytes();
+    }
+
+    private void onStored() {
+        window.onStored(node.nowNs() - startedNs);
+        parts.lease().onUpload(true);
+    }
+}

@@ -1,0 +1,26 @@
+package io.kestrel.server.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Settings;
+import io.kestrel.transport.Host;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FeedGroupTest {
+    private static final Settings SETTINGS = Settings.defaults(2);
+    private static final Host HOST = new Host(() -> 0, () -> 0, new SplittableRandom(1), null, null);
+
+    @Test
+    void newReaderPassesOverABusyFeedUnlessAllAreBusy() {
+        FeedGroup ofTwo = new FeedGroup(HOST, SETTINGS, List.of(1L, 2L));
+        assertThat(ofTwo.assignPort()).isEqualTo(1);
+        ofTwo.setBusy(1, true);
+        assertThat(ofTwo.assignPort()).isEqualTo(2);
+        ofTwo.setBusy(2, true);
+        assertThat(IntStream.range(0, 128).map(_ -> ofTwo.assignPort()).filter(port -> port == 1))
+                .hasSize(64);
+    }
+}

@@ -1,0 +1,219 @@
+package io.kestrel.transport;
+
+import io.kestrel.transport.wire.ChallengeDecoder;
+import io.kestrel.transport.wire.HelloEncoder;
+import io.kestrel.transport.wire.RejectDecoder;
+import io.kestrel.transport.wire.WelcomeDecoder;
+import java.util.concurrent.TimeUnit;
+
+/** The client's half of the handshake with one server. It can be run again whenever a session falls silent. */
+public final class Handshake {
+    private static final long FIRST_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(160);
+    /** A cookie is tried this often, and for twice as long as it took to get, which is at least two round trips. */
+    private static final int TRIES_PER_COOKIE = 6;
+
+    private static final long MAX_COOKIE_NS = TimeUnit.SECONDS.toNanos(8);
+
+    private final long id;
+    private final Key key;
+    private final long server;
+    private final Wire wire;
+    private final Socket socket;
+    private final VersionProbe probe;
+    private final HelloEncoder hello = new HelloEncoder();
+    private final ChallengeDecoder challenge = new ChallengeDecoder();
+    private final WelcomeDecoder welcome = new WelcomeDecoder();
+    private final RejectDecoder reject = new RejectDecoder();
+
+    private Secret proof;
+    private PacketMac seal;
+    private byte[] ticket = {};
+    private long pass;
+    private boolean running;
+    private int attempt;
+    private long cookie;
+    private long target;
+    private int windowBytes;
+    private int tries;
+    private long startedNs;
+    private long cookieEndsNs;
+    private long dueNs;
+    private Rejection rejection;
+
+    public Handshake(long id, Key key, Secret proof, long server, Wire wire, Socket socket) {
+        this.id = id;
+        this.key = key;
+        this.proof = proof;
+        this.seal = new PacketMac(proof);
+        this.server = server;
+        this.wire = wire;
+        this.socket = socket;
+        this.probe = new VersionProbe(server, id, socket);
+    }
+
+    public long id() {
+        return id;
+    }
+
+    public int attempt() {
+        return attempt;
+    }
+
+    /** The address to which the next Hello goes. */
+    public long target() {
+        return target;
+    }
+
+    /** Once challenged: the size of window with which the server would share memory. */
+    public int windowBytes() {
+        return windowBytes;
+    }
+
+    /** Does nothing if it is running already. */
+    public void start(long nowNs) {
+        if (!running) {
+            running = true;
+            attempt++;
+            cookie = 0;
+            target = server;
+            tries = 0;
+            startedNs = nowNs;
+            dueNs = nowNs;
+        }
+    }
+
+    /** From now on it proves its key with that secret, and shows that ticket, which may be empty. It must be started again. */
+    public void use(Secret newProof, byte[] newTicket) {
+        proof = newProof;
+        seal = new PacketMac(newProof);
+        ticket = newTicket;
+        running = false;
+    }
+
+    /** For a reader: what a node has given it, to show to one that is out of touch. */
+    public void showPass(long given) {
+        pass = given;
+    }
+
+    /** The old session has spoken after all. Once a cookie has gone back it is too late: the server replaces it. */
+    public void abandon() {
+        running &= cookie != 0;
+        probe.onUnderstood();
+    }
+
+    public boolean isRunning() {
+        return running;
+    }
+
+    /** Whether the server has answered, and the next Hello will open the session. */
+    public boolean isChallenged() {
+        return running && cookie != 0;
+    }
+
+    public long dueNs() {
+        return running ? dueNs : Long.MAX_VALUE;
+    }
+
+    /** What the server last claimed to be wrong, or null. Anyone could have sent it, unless it is REVOKED. */
+    public Rejection rejection() {
+        return rejection;
+    }
+
+    /** Tells whether the server is silent because it speaks another version. It must be given the datagrams that the wire refuses. */
+    public VersionProbe versionProbe() {
+        return probe;
+    }
+
+    public void poll(boolean offersSharedMemory, long nowNs) {
+        if (nowNs < dueNs()) {
+            return;
+        }
+        if (cookie != 0 && tries >= TRIES_PER_COOKIE && nowNs >= cookieEndsNs) {
+            running = false;
+            start(nowNs);
+        }
+        Grant grant = key.grant();
+        wire.begin(hello)
+                .clusterId(key.clusterId())
+                .session(id)
+                .cookie(cookie)
+                .keyId(grant.keyId())
+                .role(grant.role().ordinal())
+                .firstClient(grant.firstClient())
+                .lastClient(grant.lastClient())
+                .attempt(attempt)
+                .shared(Wire.flag(offersSharedMemory))
+                .datagramBytes(wire.datagramBytes())
+                .pass(pass);
+        wire.out().putBytes(wire.extend(ticket.length), ticket);
+        wire.send(socket, target, seal);
+        probe.onRequest(wire, nowNs);
+        dueNs = nowNs + Math.min(MAX_RETRY_NS, FIRST_RETRY_NS << Math.min(tries++, TRIES_PER_COOKIE));
+    }
+
+    /** Takes the open datagram, and returns the new session if it completes the handshake. */
+    public Session onDatagram(int type, long nowNs) {
+        if (!running) {
+            return null;
+        }
+        probe.onUnderstood();
+        if (type == RejectDecoder.TEMPLATE_ID && wire.read(reject)) {
+            Rejection claimed = Rejection.of(reject.reason());
+            boolean counts = claimed == Rejection.REVOKED ? wire.bears(seal) : rejection != Rejection.REVOKED;
+            rejection = counts && claimed != null ? claimed : rejection;
+        } else if (type == ChallengeDecoder.TEMPLATE_ID && wire.read(challenge)) {
+            if (challenge.attempt() == attempt && wire.bears(seal)) {
+                onChallenge(nowNs);
+            }
+        } else if (type == WelcomeDecoder.TEMPLATE_ID && wire.read(welcome)) {
+            if (welcome.attempt() == attempt && wire.bears(seal)) {
+                running = false;
+                rejection = null;
+                return Session.of(
+                        id,
+                        attempt,
+                        welcome.nonce(),
+                        key.grant(),
+                        target,
+                        wire.agreeOn(welcome.datagramBytes()),
+                        wire.commonVersion(),
+                        proof);
+            }
+        }
+        return null;
+    }
+
+    /** Just after {@link #onDatagram} has returned a session: whether the server took up the shared memory. */
+    public boolean sharesMemory() {
+        return welcome.shared() != 0;
+    }
+
+    /** Just after {@link #onDatagram} has returned a session: the server's size of segment, or that one if it did not say. */
+    public int segmentBytesOr(int own) {
+        return welcome.segmentBytes() > 0 ? welcome.segmentBytes() : own;
+    }
+
+    /** Just after {@link #onDatagram} has returned a session: the pass that a node gave, or 0. */
+    public long givenPass() {
+        return ticket.length == 0 ? welcome.pass() : 0;
+    }
+
+    /** A later challenge only renews the cookie, as after the server has restarted. Another port could open a second session. */
+    private void onChallenge(long nowNs) {
+        if (cookie == 0) {
+            windowBytes = challenge.windowBytes();
+            target = Address.withPort(server, challenge.port() & 0xFFFF);
+            tries = 0;
+            dueNs = nowNs;
+            cookieEndsNs = nowNs + Math.min(MAX_COOKIE_NS, 2 * (nowNs - startedNs));
+        }
+        cookie = challenge.cookie();
+    }
+
+    public static boolean handles(int type) {
+        return type == ChallengeDecoder.TEMPLATE_ID
+                || type == WelcomeDecoder.TEMPLATE_ID
+                || type == RejectDecoder.TEMPLATE_ID;
+    }
+}

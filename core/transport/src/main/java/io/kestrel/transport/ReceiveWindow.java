@@ -1,0 +1,169 @@
+package io.kestrel.transport;
+
+import io.kestrel.log.Ring;
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+
+/**
+ * The receiving end of a stream of byte ranges: how far it is whole, which gaps lie beyond, and when to ask for each.
+ * It is handed the time and touches no socket.
+ */
+public final class ReceiveWindow {
+    /** A gap on the wire: its start and its end. */
+    public static final int GAP_BYTES = 2 * Long.BYTES;
+
+    private static final int MAX_GAPS = 64;
+    private static final int MAX_GAPS_PER_NAK = 16;
+    private static final long MIN_RETRY_NS = 500_000;
+    private static final long MAX_RETRY_NS = 200_000_000;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** The first {@link #gapCount}, in order of position. The rest are spares. */
+    private final Gap[] gaps = new Gap[MAX_GAPS];
+
+    private int gapCount;
+    private long highest;
+    private long nakDueNs = NEVER;
+    private long nakDelayNs;
+    private long repairTimeNs = MIN_RETRY_NS;
+
+    private static final class Gap {
+        long from;
+        long to;
+        long dueNs;
+        long firstAskedNs;
+        int asks;
+    }
+
+    public ReceiveWindow() {
+        Arrays.setAll(gaps, i -> new Gap());
+    }
+
+    public void restartAt(long position) {
+        gapCount = 0;
+        highest = position;
+        nakDueNs = NEVER;
+    }
+
+    /** How long to keep quiet about a new gap, so that many receivers with the same loss do not all speak at once. */
+    public void delayNaks(long delayNs) {
+        nakDelayNs = delayNs;
+    }
+
+    public boolean hasGaps() {
+        return gapCount > 0;
+    }
+
+    /** Everything before this has arrived. */
+    public long received() {
+        return gapCount == 0 ? highest : gaps[0].from;
+    }
+
+    /**
+     * Stores what is new of a range. The caller vouches that the ring is free up to {@code limit}. Returns whether the
+     * range was taken.
+     */
+    public boolean accept(
+            long position, DirectBuffer buffer, int offset, int length, Ring ring, long limit, long nowNs) {
+        long received = received();
+        if (position < 0 || position > limit) {
+            return false;
+        }
+        long from = Math.max(position, received);
+        long to = Math.min(position + length, limit);
+        if (to <= from || !onSent(from, nowNs)) {
+            return false;
+        }
+        ring.put(from, buffer, offset + (int) (from - position), (int) (to - from));
+        if (from < highest) {
+            fill(from, to, nowNs);
+        }
+        highest = Math.max(highest, to);
+        return true;
+    }
+
+    /** The sender says how far it has sent, which reveals a loss with nothing behind it. */
+    public boolean onSent(long position, long nowNs) {
+        if (position > highest) {
+            if (gapCount == MAX_GAPS) {
+                return false;
+            }
+            Gap gap = gaps[gapCount++];
+            gap.from = highest;
+            gap.to = position;
+            gap.dueNs = nowNs + nakDelayNs;
+            gap.asks = 0;
+            nakDueNs = Math.min(nakDueNs, gap.dueNs);
+            highest = position;
+        }
+        return true;
+    }
+
+    /** When {@link #writeGaps} next has something to say. */
+    public long nakDueNs() {
+        return gapCount == 0 ? NEVER : nakDueNs;
+    }
+
+    /** Adds the gaps that are due to the datagram, and returns how many. */
+    public int writeGaps(Wire wire, long nowNs) {
+        if (nowNs < nakDueNs()) {
+            return 0;
+        }
+        int written = 0;
+        nakDueNs = NEVER;
+        for (int i = 0; i < gapCount; i++) {
+            Gap gap = gaps[i];
+            if (gap.dueNs <= nowNs && written < MAX_GAPS_PER_NAK) {
+                int at = wire.extend(GAP_BYTES);
+                wire.out().putLong(at, gap.from);
+                wire.out().putLong(at + Long.BYTES, gap.to);
+                written++;
+                gap.firstAskedNs = gap.asks == 0 ? nowNs : gap.firstAskedNs;
+                long waitNs = Math.max(MIN_RETRY_NS, 2 * repairTimeNs) << Math.min(gap.asks++, 8);
+                gap.dueNs = nowNs + nakDelayNs + Math.min(MAX_RETRY_NS, waitNs);
+            }
+            nakDueNs = Math.min(nakDueNs, gap.dueNs);
+        }
+        return written;
+    }
+
+    private void fill(long from, long to, long nowNs) {
+        for (int i = gapCount - 1; i >= 0; i--) {
+            Gap gap = gaps[i];
+            if (to <= gap.from || from >= gap.to) {
+                continue;
+            }
+            if (gap.asks == 1) {
+                // Only a gap that was asked for once says which request was answered.
+                repairTimeNs += (Math.min(nowNs - gap.firstAskedNs, MAX_RETRY_NS) - repairTimeNs) / 8;
+            } else if (gap.asks > 1) {
+                repairTimeNs = Math.min(MAX_RETRY_NS / 8, repairTimeNs + repairTimeNs / 16);
+                gap.dueNs = Math.min(gap.dueNs, nowNs + nakDelayNs + 2 * repairTimeNs);
+                nakDueNs = Math.min(nakDueNs, gap.dueNs);
+            }
+            if (from <= gap.from && to >= gap.to) {
+                System.arraycopy(gaps, i + 1, gaps, i, --gapCount - i);
+                gaps[gapCount] = gap;
+            } else if (from <= gap.from) {
+                gap.from = to;
+            } else if (to >= gap.to) {
+                gap.to = from;
+            } else if (gapCount < MAX_GAPS) {
+                split(i, from, to);
+            }
+        }
+    }
+
+    private void split(int index, long from, long to) {
+        Gap lower = gaps[index];
+        Gap upper = gaps[gapCount];
+        System.arraycopy(gaps, index + 1, gaps, index + 2, gapCount++ - index - 1);
+        gaps[index + 1] = upper;
+        upper.from = to;
+        upper.to = lower.to;
+        upper.dueNs = lower.dueNs;
+        upper.firstAskedNs = lower.firstAskedNs;
+        upper.asks = lower.asks;
+        lower.to = from;
+    }
+}

@@ -1,0 +1,160 @@
+package io.kestrel.transport;
+
+import io.kestrel.log.Ring;
+import io.kestrel.transport.wire.PieceDecoder;
+import io.kestrel.transport.wire.PieceEncoder;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A pipe over UDP. Every datagram carries its sender's progress in both directions, so no separate acknowledgments are
+ * needed. Only the asking end keeps timers: when it waits too long it probes, and the reply reveals losses either way.
+ */
+public final class UdpPipe extends Pipe implements SendWindow.Source {
+    private static final int FROM_ASKER = 1;
+    private static final int PROBE = 2;
+    /** The sender has heard nothing since its last probe. */
+    private static final int UNANSWERED = 4;
+
+    private static final int BURST_BYTES = 64 << 10;
+
+    private final Session session;
+    private final Wire wire;
+    private final Socket socket;
+    private final int direction;
+    private final int fullBytes;
+    private final SendWindow sendWindow = new SendWindow();
+    private final ReceiveWindow receiveWindow = new ReceiveWindow();
+    private final PieceEncoder encoder = new PieceEncoder();
+    private final PieceDecoder decoder = new PieceDecoder();
+
+    private boolean replyOwed;
+    private boolean probeOwed;
+    private boolean isUnanswered;
+    private long inTouchNs = Long.MIN_VALUE;
+    private long toldConsumed;
+    private int paceToAskUs;
+    private long paceNs;
+    private long nextSendNs = Long.MIN_VALUE;
+    private long nowNs;
+
+    public UdpPipe(Session session, Wire wire, Socket socket, Ring out, Ring in, boolean asks) {
+        super(out, in);
+        this.session = session;
+        this.wire = wire;
+        this.socket = socket;
+        this.direction = asks ? FROM_ASKER : 0;
+        wire.begin(encoder);
+        this.fullBytes = wire.roomWithin(session.datagramBytes());
+        sendWindow.onStatus(0, out.capacity());
+    }
+
+    @Override
+    public int writable() {
+        return (int) (sendWindow.acknowledged() + out().capacity() - written());
+    }
+
+    @Override
+    public int readable() {
+        return (int) (receiveWindow.received() - consumed());
+    }
+
+    /** Takes the open datagram, whose seal has been checked. Returns false if it is malformed. */
+    public boolean onPiece(long atNs) {
+        if (!wire.read(decoder)
+                || (decoder.flags() & FROM_ASKER) == direction
+                || decoder.received() > sendWindow.sent()) {
+            return false;
+        }
+        sendWindow.onStatus(decoder.received(), decoder.window());
+        sendWindow.onGaps(wire, decoder.gaps());
+        if (sendWindow.acknowledged() == written()) {
+            out().rewindTo(written());
+        }
+        if (readable() == 0 && !receiveWindow.hasGaps()) {
+            in().rewindTo(consumed());
+        }
+        long limit = consumed() + in().capacity();
+        long before = receiveWindow.received();
+        if (wire.restBytes() > 0) {
+            receiveWindow.accept(decoder.position(), wire.in(), wire.restOffset(), wire.restBytes(), in(), limit, atNs);
+        } else {
+            receiveWindow.onSent(Math.min(decoder.position(), limit), atNs);
+        }
+        if ((decoder.flags() & UNANSWERED) == 0 && (!receiveWindow.hasGaps() || receiveWindow.received() > before)) {
+            inTouchNs = atNs;
+        }
+        isUnanswered = false;
+        replyOwed |= (decoder.flags() & PROBE) != 0;
+        paceNs = TimeUnit.MICROSECONDS.toNanos(decoder.paceUs());
+        return true;
+    }
+
+    /** When the other end last showed that it hears this one, and that what it sends gets through. */
+    public long inTouchNs() {
+        return inTouchNs;
+    }
+
+    /** Asks the other end to answer at once. */
+    public void probe() {
+        probeOwed = true;
+    }
+
+    /** Asks the other end to leave this long between datagrams that are not full. */
+    public void askForPace(int paceUs) {
+        paceToAskUs = paceUs;
+    }
+
+    /** When {@link #flush} next has something to do without further input. */
+    public long dueNs() {
+        long dueNs = sendWindow.sendable(written()) > 0 ? nextSendNs : Long.MAX_VALUE;
+        return sendWindow.needsRepair() ? Long.MIN_VALUE : Math.min(dueNs, receiveWindow.nakDueNs());
+    }
+
+    /** Whether one {@link #flush} was not enough. */
+    public boolean hasBacklog() {
+        return sendWindow.needsRepair() || sendWindow.sendable(written()) > 0;
+    }
+
+    @Override
+    public boolean flush(long atNs) {
+        nowNs = atNs;
+        int bytes = sendWindow.needsRepair() ? sendWindow.repair(BURST_BYTES, this) : 0;
+        int waiting = sendWindow.sendable(written());
+        if (waiting > 0 && (atNs >= nextSendNs || waiting >= fullBytes)) {
+            int whole = atNs >= nextSendNs ? waiting : waiting - waiting % fullBytes;
+            bytes += sendWindow.advance(written(), Math.min(whole, BURST_BYTES), this);
+            nextSendNs = atNs + paceNs;
+        }
+        boolean windowOpened = consumed() - toldConsumed >= in().capacity() / 4;
+        if (replyOwed || probeOwed || windowOpened || atNs >= receiveWindow.nakDueNs()) {
+            begin(sendWindow.sent(), direction | (probeOwed ? PROBE : 0))
+                    .gaps((byte) receiveWindow.writeGaps(wire, atNs));
+            isUnanswered |= probeOwed;
+            replyOwed = false;
+            probeOwed = false;
+            session.send(wire, socket);
+            return true;
+        }
+        return bytes > 0;
+    }
+
+    @Override
+    public int send(long position, int maxBytes) {
+        begin(position, direction).gaps((byte) receiveWindow.writeGaps(wire, nowNs));
+        int bytes = Math.min(maxBytes, wire.roomWithin(session.datagramBytes()));
+        out().get(position, wire.out(), wire.extend(bytes), bytes);
+        session.send(wire, socket);
+        return bytes;
+    }
+
+    private PieceEncoder begin(long position, int flags) {
+        toldConsumed = consumed();
+        return wire.begin(encoder)
+                .session(session.id())
+                .position(position)
+                .received(receiveWindow.received())
+                .window(in().capacity() - readable())
+                .paceUs((short) paceToAskUs)
+                .flags((byte) (flags | (isUnanswered ? UNANSWERED : 0)));
+    }
+}

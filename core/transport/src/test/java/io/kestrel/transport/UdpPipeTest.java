@@ -1,0 +1,165 @@
+package io.kestrel.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.Ring;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+/** Two ends of a pipe, with their real {@link ReceiveWindow} and {@link SendWindow}. All times are virtual. */
+class UdpPipeTest {
+    private static final long STEP_NS = 100_000;
+    private static final long PROBE_GAP_NS = 5_000_000;
+    private static final int MAX_STEPS = 200_000;
+
+    @Property(tries = 30)
+    void bytesArriveWholeAndInOrderBothWaysThroughLossRepeatsAndReordering(
+            @ForAll long seed, @ForAll @IntRange(max = 30) int lossPercent) {
+        Pair pair = new Pair(seed, 16 << 10);
+        for (Link link : List.of(pair.there, pair.back)) {
+            link.loss = lossPercent / 100.0;
+            link.duplication = 0.1;
+            link.jitterNs = 1_000_000;
+        }
+
+        pair.transfer(100_000, 30_000);
+    }
+
+    @Test
+    void lostLastDatagramIsRepairedEvenIfItsRepairIsLostToo() {
+        Pair pair = new Pair(1, 16 << 10);
+        pair.there.doomed = 1;
+        pair.asker.write(1);
+        pair.asker.out().buffer().putByte(0, byteAt(0));
+        pair.step();
+        for (int i = 0; !pair.asker.hasBacklog(); i++) {
+            assertThat(i).as("steps until the loss is reported").isLessThan(MAX_STEPS);
+            pair.step();
+        }
+        pair.there.doomed = 1;
+
+        pair.transfer(1, 0);
+
+        assertThat(pair.there.doomed).isZero();
+    }
+
+    @Test
+    void senderWaitsForAReaderThatDoesNotConsume() {
+        Pair pair = new Pair(1, 16 << 10);
+        for (int i = 0; i < 1000; i++) {
+            pair.asker.write(pair.asker.writable());
+            pair.step();
+        }
+
+        assertThat(pair.answerer.readable()).isEqualTo(16 << 10);
+        assertThat(pair.asker.written()).isEqualTo(32 << 10);
+    }
+
+    @Test
+    void senderBacksOffOnASlowLinkAndStillFillsIt() {
+        Pair pair = new Pair(1, 256 << 10);
+        pair.there.nsPerByte = 200;
+        pair.there.queueNs = 6_000_000;
+        pair.there.delayNs = 1_000_000;
+        pair.transfer(2 << 20, 0);
+        long overflowedAtFirst = pair.there.overflowedBytes;
+        long startNs = pair.nowNs;
+
+        pair.transfer(6 << 20, 0);
+
+        assertThat(overflowedAtFirst).isPositive();
+        assertThat(pair.there.overflowedBytes - overflowedAtFirst).isLessThan(1 << 20);
+        assertThat(pair.nowNs - startNs).isLessThan(2L * (4 << 20) * pair.there.nsPerByte);
+    }
+
+    @Test
+    void endRejectsItsOwnDatagramWhenItIsReflected() {
+        Pair pair = new Pair(1, 16 << 10);
+        pair.asker.write(8);
+        pair.asker.flush(0);
+
+        pair.wire.open(new UnsafeBuffer(pair.there.last), 0, pair.there.last.length);
+
+        assertThat(pair.asker.onPiece(0)).isFalse();
+    }
+
+    private static byte byteAt(long position) {
+        return (byte) (position * 0x9E37_79B9_7F4A_7C15L >>> 56);
+    }
+
+    private static final class Pair {
+        final Wire wire = new Wire(1472);
+        final Link there;
+        final Link back;
+        final UdpPipe asker;
+        final UdpPipe answerer;
+        long nowNs;
+
+        Pair(long seed, int ringBytes) {
+            Grant grant = new Grant(1, Grant.Role.PUBLISH, 1, 1);
+            Session session = Session.of(
+                    1,
+                    1,
+                    1,
+                    grant,
+                    0,
+                    wire.datagramBytes(),
+                    VersionRange.CURRENT.newest(),
+                    Secret.random(new SplittableRandom(seed)));
+            there = new Link(seed);
+            back = new Link(seed + 1);
+            asker = new UdpPipe(session, wire, there, ring(ringBytes), ring(ringBytes), true);
+            answerer = new UdpPipe(session, wire, back, ring(ringBytes), ring(ringBytes), false);
+        }
+
+        /** Runs until each end has read, and checked, up to that position. */
+        void transfer(long requestsEnd, long answersEnd) {
+            for (int i = 0; answerer.consumed() < requestsEnd || asker.consumed() < answersEnd; i++) {
+                assertThat(i).as("steps").isLessThan(MAX_STEPS);
+                use(asker, requestsEnd);
+                use(answerer, answersEnd);
+                step();
+            }
+        }
+
+        void step() {
+            nowNs += STEP_NS;
+            there.nowNs = nowNs;
+            back.nowNs = nowNs;
+            if (nowNs % PROBE_GAP_NS == 0) {
+                asker.probe();
+            }
+            asker.flush(nowNs);
+            answerer.flush(nowNs);
+            deliver(there, answerer);
+            deliver(back, asker);
+        }
+
+        private void deliver(Link link, UdpPipe to) {
+            link.receive((_, buffer, offset, length) -> {
+                wire.open(buffer, offset, length);
+                assertThat(to.onPiece(nowNs)).isTrue();
+            });
+        }
+
+        private static void use(Pipe pipe, long end) {
+            for (; pipe.written() < end && pipe.writable() > 0; pipe.write(1)) {
+                pipe.out().buffer().putByte(pipe.out().offset(pipe.written()), byteAt(pipe.written()));
+            }
+            for (; pipe.readable() > 0; pipe.consume(1)) {
+                if (pipe.in().buffer().getByte(pipe.in().offset(pipe.consumed())) != byteAt(pipe.consumed())) {
+                    throw new AssertionError("wrong byte at " + pipe.consumed());
+                }
+            }
+        }
+
+        private static Ring ring(int bytes) {
+            return new Ring(new UnsafeBuffer(new byte[bytes]));
+        }
+    }
+}

@@ -1,6 +1,0 @@
-/**
- * The controller of a node's link. {@link io.kestrel.server.egress.LinkRate} learns from delay what the link carries, and
- * {@link io.kestrel.server.egress.LinkScheduler} gives what publishers leave of that to the other kinds of traffic, by
- * strict priority. See docs/flow-control.md.
- */
-package io.kestrel.server.egress;

@@ -1,5 +1,0 @@
-/**
- * Who may use a node's disk, and when. The {@link io.kestrel.server.storage.DiskScheduler} admits every read of the
- * archive, so that the log's own writes come first.
- */
-package io.kestrel.server.storage;

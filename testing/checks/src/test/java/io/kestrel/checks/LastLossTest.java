@@ -1,0 +1,77 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.log.History;
+import io.kestrel.server.replica.StartMode;
+import io.kestrel.sim.world.Folder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** With no cold tier, only the operator's note outlives the loss of every disk of a later history. */
+class LastLossTest extends LossScenario {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void folderWithMessagesThatWereGivenUpFoundsNoHistory(int flagged) {
+        begin(1, false);
+        Folder shorter = site(0).backUp();
+        writer.publish(50).program.kill();
+        cluster.world.runFor(SECOND);
+        Folder withGivenUp = site(0).backUp();
+        restore(shorter, 0, History.ORIGINAL);
+        cluster.writer(2).publish(10).program.kill();
+
+        restore(withGivenUp, flagged, site(0).begunHistory());
+
+        cluster.world.runFor(15 * SECOND);
+        assertThat(site(flagged).lastWords).contains("node 0 holds messages that were given up");
+        assertThat(cluster.hasLeader()).isFalse();
+    }
+
+    /** Hosts whose clocks start from the same date at each boot give each restore nearly the same time. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void backupThatIsRestoredAgainUnderAClockThatWentBackGetsLaterPositions(int flagged) {
+        begin(1, false);
+        writer.program.kill();
+        Folder backup = site(0).backUp();
+        cluster.world.runFor(10 * SECOND);
+        restore(backup, 0, History.ORIGINAL);
+        Disaster.Writer first = cluster.writer(2).publish(10);
+        first.program.kill();
+        cluster.sites.forEach(site -> site.host.jumpWallClock(-5 * SECOND));
+
+        restore(backup, flagged, site(0).begunHistory());
+
+        assertThat(cluster.writer(3).publish(1).acknowledged.firstKey()).isGreaterThan(first.acknowledged.lastKey());
+    }
+
+    @Test
+    @Assumption("A record of each loss and move survives")
+    void folderWithMessagesThatWereGivenUpFoundsNoHistoryThoughTheNoteIsGone() {
+        begin(1, false);
+        Folder shorter = site(0).backUp();
+        writer.publish(50).program.kill();
+        cluster.world.runFor(SECOND);
+        Folder withGivenUp = site(0).backUp();
+        restore(shorter, 0, History.ORIGINAL);
+        cluster.awaitHealthy();
+
+        restore(withGivenUp, 0, History.ORIGINAL);
+
+        assertThat(cluster.world.runUntil(cluster::hasLeader, 15 * SECOND)).isFalse();
+    }
+
+    private void restore(Folder onNodeZero, int flagged, History noted) {
+        cluster.sites.forEach(Site::wipe);
+        site(0).comeBackWith(onNodeZero);
+        for (Site site : cluster.sites) {
+            site.start(
+                    cluster.cluster,
+                    site.id == flagged ? StartMode.ACCEPT_LOSS.withRecords(false, noted) : StartMode.NORMAL);
+        }
+    }
+}

@@ -1,0 +1,202 @@
+package io.kestrel.checks;
+
+import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.archive.cold.Index;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.log.From;
+import io.kestrel.server.audit.ManualExpiry;
+import io.kestrel.server.integrity.ArchiveStatusClient;
+import io.kestrel.server.replica.StartMode;
+import io.kestrel.server.retention.ExpiryOrder;
+import io.kestrel.sim.world.Folder;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What {@code kestrel expire} does, in a cluster whose retention is infinite. */
+class ManualExpiryTest {
+    private static final long CUT = 20L * SEGMENT_BYTES;
+
+    private Disaster cluster;
+    private Disaster.Writer writer;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void planChangesNothingAndItsOrderDeletesExactlyWhatItShows(boolean hasColdTier) {
+        start(hasColdTier);
+
+        ManualExpiry.Plan plan = plan(From.position(CUT + 1000));
+        cluster.world.runFor(11 * SECOND);
+
+        assertThat(List.of(plan.start(), plan.end(), plan.bytes())).containsExactly(0L, CUT, CUT);
+        assertThat(plan.from().orElseThrow()).isBefore(plan.until().orElseThrow());
+        requireStreamStartsAt(0);
+
+        assertThat(carryOut(plan)).isEmpty();
+        cluster.world.runFor(2 * SECOND);
+
+        requireStreamStartsAt(CUT);
+        assertThat(cluster.bucket.objects().keySet().stream().map(Index::segmentOf))
+                .noneMatch(segment -> segment >= 0 && segment < CUT);
+        assertThat(cluster.reader(From.number(1)).awaitOrError(0).error).contains("has expired");
+    }
+
+    @Test
+    void timeExpiresOnlyWhatWasStampedBeforeIt() {
+        start(true);
+        long lastOld = writer.acknowledged.lastKey();
+        Instant between = now().minusMillis(500);
+        writer.publish(1000);
+
+        ManualExpiry.Plan plan = plan(From.time(between));
+
+        assertThat(plan.end()).isEqualTo(lastOld / SEGMENT_BYTES * SEGMENT_BYTES);
+        assertThat(plan.until().orElseThrow()).isBefore(between);
+        assertThat(plan(From.time(Instant.EPOCH)).bytes()).isZero();
+    }
+
+    @Test
+    void placesThatTheStreamHasNotReachedAreRefused() {
+        start(false);
+
+        assertThatThrownBy(() -> plan(From.position(1000 * CUT))).hasMessageContaining("has no position");
+        assertThatThrownBy(() -> plan(From.time(now().plusSeconds(60)))).hasMessageContaining("in the future");
+    }
+
+    @Test
+    void orderFreesDisksThatAreFull() {
+        start(false);
+        cluster.sites.forEach(site -> site.drive.fill(0));
+        fillUp();
+
+        carryOut(plan(From.time(now())));
+        cluster.world.runFor(SECOND);
+
+        assertThat(cluster.writer(3).publish(1000).acknowledged).hasSize(1000);
+    }
+
+    @Test
+    void nodeThatWasDownWithAFullDiskTakesTheOrderFromPeersThatHaveRestarted() {
+        start(false);
+        Site absent = cluster.sites.getLast();
+        absent.kill();
+        absent.drive.fill(0);
+        cluster.awaitHealthy();
+        writer.publish(1000);
+        cluster.world.runFor(SECOND);
+        ManualExpiry.Plan plan = plan(From.time(now()));
+        assertThat(carryOut(plan)).containsExactly(absent.id);
+
+        cluster.sites.forEach(Site::start);
+        cluster.world.runFor(5 * SECOND);
+
+        assertThat(absent.state().commit()).isGreaterThan(writer.acknowledged.lastKey());
+        assertThat(absent.drive.folder().names()).noneMatch(name -> name.endsWith(".aside"));
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() == plan.end());
+        requireStreamStartsAt(plan.end());
+    }
+
+    @Test
+    void nodesIgnoreAnOrderFromAnotherRoleOrForAnotherStreamOrBeyondTheEnd() {
+        start(false);
+        ExpiryOrder order = plan(From.position(CUT)).order();
+
+        List.of(Grant.Role.SUBSCRIBE, Grant.Role.RELAY, Grant.Role.PUBLISH).forEach(role -> send(role, order));
+        send(Grant.Role.ADMIN, new ExpiryOrder(order.streamId() + 1, order.history(), CUT));
+        send(Grant.Role.ADMIN, new ExpiryOrder(order.streamId(), order.history() + 1, CUT));
+        send(Grant.Role.ADMIN, new ExpiryOrder(order.streamId(), order.history(), 1000 * CUT));
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() == 0);
+
+        send(Grant.Role.ADMIN, order);
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() == CUT);
+    }
+
+    /** The node that has the order returns only after the others have gone on from an older backup, at the same offsets. */
+    @Test
+    void orderFromBeforeAnAcceptedLossExpiresNothingOfTheNewHistory() {
+        cluster = new Disaster(1, 3, false);
+        writer = cluster.writer(1).publish(100);
+        cluster.world.runFor(SECOND);
+        Folder backup = cluster.sites.getFirst().backUp();
+        writer.publish(3000);
+        carryOut(plan(From.position(CUT)));
+        cluster.sites.forEach(Site::kill);
+        cluster.sites.get(0).comeBackWith(backup);
+        cluster.sites.get(1).wipe();
+        cluster.sites.get(0).start(cluster.cluster, StartMode.acceptLossIn(0));
+        cluster.sites.get(1).start();
+        cluster.awaitHealthy();
+        writer = cluster.writer(2).publish(3000);
+
+        cluster.sites.get(2).start();
+        cluster.world.runFor(5 * SECOND);
+
+        assertThat(cluster.sites.subList(0, 2)).allMatch(site -> site.state().oldest() == 0);
+
+        long middle = writer.acknowledged.firstKey() + CUT;
+        ManualExpiry.Plan plan = plan(From.position(middle));
+        carryOut(plan);
+        cluster.world.runFor(SECOND);
+
+        assertThat(plan.end()).isBetween(middle - SEGMENT_BYTES, middle);
+        requireStreamStartsAt(plan.end());
+    }
+
+    private void start(boolean hasColdTier) {
+        cluster = new Disaster(1, 3, hasColdTier);
+        writer = cluster.writer(1).publish(3000);
+        cluster.world.runFor(SECOND);
+    }
+
+    private void fillUp() {
+        Disaster.Writer filler = cluster.writer(2);
+        for (int i = 0; i < 100 && filler.failures.isEmpty(); i++) {
+            filler.publish(20);
+        }
+        assertThat(filler.failures).isNotEmpty();
+        filler.program.kill();
+    }
+
+    private void send(Grant.Role role, ExpiryOrder order) {
+        Host host = cluster.outside.start("sender").host();
+        new ArchiveStatusClient(host, host.networks().get(), cluster.cluster, cluster.key(role, 0), _ -> {})
+                .order(order);
+        cluster.world.runFor(SECOND);
+    }
+
+    private ManualExpiry.Plan plan(From before) {
+        try (ManualExpiry expiry = connect()) {
+            return expiry.plan(before);
+        }
+    }
+
+    private List<Integer> carryOut(ManualExpiry.Plan plan) {
+        try (ManualExpiry expiry = connect()) {
+            return expiry.carryOut(plan);
+        }
+    }
+
+    private ManualExpiry connect() {
+        Host host = ExpiringAuditTest.blocking(cluster.outside.start("expire"), cluster.world);
+        return new ManualExpiry(host, cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), 5 * SECOND);
+    }
+
+    private Instant now() {
+        return Instant.EPOCH.plusNanos(cluster.outside.furthestWallTimeNs());
+    }
+
+    private void requireStreamStartsAt(long position) {
+        Disaster.Reader reader = cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey());
+        assertThat(reader.error).isNull();
+        assertThat(reader.delivered.firstKey()).isEqualTo(writer.acknowledged.ceilingKey(position));
+        assertThat(reader.delivered).isEqualTo(writer.acknowledged.tailMap(position));
+    }
+}

@@ -1,0 +1,122 @@
+package io.kestrel.checks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Failure;
+import io.kestrel.client.Publisher;
+import io.kestrel.client.status.NodeState;
+import io.kestrel.log.Counter;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Grant;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A retry whose first copy has left memory is looked up in the archive, and its connection waits for that. */
+class OldRetryTest {
+    private static final int MESSAGES = 300;
+
+    private final Rig rig = new Rig();
+    private Sender sender;
+
+    @BeforeEach
+    void publishMoreThanMemoryHolds() {
+        sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(MESSAGES);
+    }
+
+    @Test
+    void retryThatTimesOutStopsHoldingUpItsConnection() {
+        holdArchiveReaders(3600 * World.SECOND);
+        retry(1);
+        retry(2);
+        rig.await("both have timed out", () -> sender.failures.size() == 2);
+
+        sender.publish(10);
+
+        assertThat(sender.failures).containsExactly(Failure.TIMED_OUT, Failure.TIMED_OUT);
+        assertThat(sender.positions).hasSize(MESSAGES + 10);
+    }
+
+    @Test
+    void twinThatLagsStopsHoldingUpItsConnectionOnceItsMessagesTimeOut() {
+        Sender lagging = new Sender(rig, rig.outside, rig.key(Grant.Role.PUBLISH, 2, 3), 2, true).awaitOpen();
+        Publisher neighbour = lagging.connection.publisher(3, lagging);
+        Sender.twin(rig, 2).awaitOpen().publish(20);
+        sender.publish(MESSAGES);
+        holdArchiveReaders(30 * World.SECOND);
+        lagging.publish(20);
+
+        assertThat(neighbour.offer(new UnsafeBuffer(new byte[1]), 0, 1)).isEqualTo(Publisher.Offer.ACCEPTED);
+        rig.await("the neighbour's message is in", () -> lagging.positions.remove(1L) != null);
+        assertThat(lagging.positions).isEmpty();
+        rig.world.runFor(30 * World.SECOND);
+        lagging.publish(10);
+
+        assertThat(lagging.failures).hasSize(20).containsOnly(Failure.TIMED_OUT);
+        assertThat(lagging.positions)
+                .containsOnlyKeys(LongStream.rangeClosed(21, 30).boxed().toList());
+    }
+
+    @Test
+    void messagesBehindARetryAreNotSentOverAndOverWhileItIsLookedUp() {
+        long[] bytes = {0};
+        rig.tap(datagram -> bytes[0] +=
+                Address.withPort(datagram.from(), 0) == rig.outside.address(0) ? datagram.bytes().length : 0);
+        holdArchiveReaders(World.SECOND);
+        long first = sender.positions.remove(1L);
+        retry(1);
+        for (int i = 0; i < 20; i++) {
+            assertThat(sender.offer()).isTrue();
+        }
+
+        rig.await("all are answered", () -> sender.positions.size() == MESSAGES + 20);
+
+        assertThat(sender.positions).containsEntry(1L, first);
+        // The retry itself is repeated every few milliseconds.
+        assertThat(bytes[0]).isLessThan(1000L * Sender.PAYLOAD_BYTES);
+    }
+
+    @Test
+    void retriesOfOneNumberAfterAnotherHaveTheNextRunReadAhead() {
+        sender.publishAs(1).publishAs(2);
+        rig.world.runFor(100 * World.MS);
+        holdArchiveReaders(3600 * World.SECOND);
+
+        sender.publishAs(Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES + 5);
+
+        assertThat(sender.failures).isEmpty();
+    }
+
+    @Test
+    void whatALeaderLookedUpIsForgottenWithItsEpoch() {
+        int leader = rig.leader();
+        sender.publishAs(1);
+        do {
+            int present = rig.leader();
+            rig.programs[present].pause();
+            rig.await(
+                    "another leads",
+                    () -> IntStream.range(0, Rig.NODES)
+                            .anyMatch(
+                                    id -> id != present && rig.nodes[id].state().role() == NodeState.Role.LEADER));
+            rig.programs[present].resume();
+            rig.world.runFor(World.SECOND);
+        } while (rig.leader() != leader);
+
+        sender.publishAs(1);
+
+        assertThat(rig.nodes[leader].counters().get(Counter.ARCHIVE_LOOKUPS)).isEqualTo(2);
+    }
+
+    private void retry(long seq) {
+        UnsafeBuffer same = new UnsafeBuffer(new byte[Sender.PAYLOAD_BYTES]);
+        assertThat(sender.publisher.offer(seq, same, 0, same.capacity())).isEqualTo(Publisher.Offer.ACCEPTED);
+    }
+
+    private void holdArchiveReaders(long durationNs) {
+        rig.holdAtLeader("disk-reader", durationNs);
+    }
+}

@@ -1,0 +1,109 @@
+package io.kestrel.client;
+
+import io.kestrel.client.publish.FenceRequest;
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A {@link Kestrel}'s publishing half in the simulated world, where a caller cannot block, but can see that it is held. */
+public final class PlainClient {
+    /** One thread's calls to a gateway. */
+    public final class Caller {
+        public final List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+
+        private final GatewayState dispatch;
+        private CompletableFuture<Void> hold;
+
+        private Caller(GatewayState dispatch) {
+            this.dispatch = dispatch;
+        }
+
+        public Caller anotherThread() {
+            return new Caller(dispatch);
+        }
+
+        public boolean isHeld() {
+            return hold != null && !hold.isDone();
+        }
+
+        public boolean hasOpened() {
+            return dispatch.hasOpened();
+        }
+
+        public Optional<Failure> endedBy() {
+            return gatewayWorker.endOf(dispatch);
+        }
+
+        public boolean mayFence() {
+            return dispatch.mayFence();
+        }
+
+        public long lastSequenced() {
+            return dispatch.lastSequenced();
+        }
+
+        public void publish(byte[] bytes) {
+            publish(Outcome.NO_SEQ, bytes);
+        }
+
+        public void publish(long seq, byte[] bytes) {
+            PendingMessage pendingMessage = gatewayWorker.post(dispatch, seq, bytes);
+            hold = pendingMessage.hold;
+            outcomes.add(pendingMessage.outcome);
+        }
+
+        public long count(Class<? extends Outcome> kind) {
+            return outcomes.stream()
+                    .filter(outcome -> kind.isInstance(outcome.getNow(null)))
+                    .count();
+        }
+    }
+
+    private final Host host;
+    private final GatewayWorker gatewayWorker;
+
+    public PlainClient(Program program, Cluster cluster, Key key, long timeoutNs) {
+        this(program, program.host(), cluster, key, new Kestrel.Options(Via.UDP, Duration.ofNanos(timeoutNs)));
+    }
+
+    public PlainClient(Program program, Host host, Cluster cluster, Key key, Kestrel.Options options) {
+        this.host = host;
+        gatewayWorker = new GatewayWorker(host, cluster, key, options, new HashSet<>());
+        program.run(gatewayWorker);
+    }
+
+    public Caller gateway(int client) {
+        return open(client, false, 0, FenceRequest.ANEW);
+    }
+
+    public Caller gateway(int client, long firstSeq) {
+        return open(client, false, firstSeq, FenceRequest.ANEW);
+    }
+
+    public Caller resume(Caller earlier) {
+        return open(earlier.dispatch.client, false, 0, earlier.dispatch.resumeCode());
+    }
+
+    /** As {@link Kestrel#takeOver}, or as {@link Kestrel#resume(Holder, long)}. */
+    public Caller replace(Caller holder, int generation, boolean resumes) {
+        int code = resumes ? holder.dispatch.resumeCode() : FenceRequest.ANEW;
+        FenceRequest opening = new FenceRequest(host.clock().nanoTime(), 0, code);
+        opening.onlyGeneration = generation;
+        return new Caller(gatewayWorker.open(holder.dispatch.client, false, opening));
+    }
+
+    public Caller twin(int client) {
+        return open(client, true, 0, FenceRequest.ANEW);
+    }
+
+    private Caller open(int client, boolean twin, long firstSeq, int resumeCode) {
+        return new Caller(
+                gatewayWorker.open(client, twin, new FenceRequest(host.clock().nanoTime(), firstSeq, resumeCode)));
+    }
+}

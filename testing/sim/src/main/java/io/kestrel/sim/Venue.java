@@ -1,0 +1,214 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+
+import io.kestrel.archive.cold.MirroredStore;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.client.Cluster;
+import io.kestrel.log.Counter;
+import io.kestrel.server.relay.Relay;
+import io.kestrel.sim.check.Chronicle;
+import io.kestrel.sim.check.Clocks;
+import io.kestrel.sim.check.CommitHistory;
+import io.kestrel.sim.check.Elections;
+import io.kestrel.sim.check.History;
+import io.kestrel.sim.check.Holder;
+import io.kestrel.sim.check.Vault;
+import io.kestrel.sim.world.Bucket;
+import io.kestrel.sim.world.Fabric;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.RandomStream;
+import io.kestrel.sim.world.TraceLogging;
+import io.kestrel.sim.world.Violation;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** One simulated installation: its hosts, nodes, relays and clients, and the checks that watch them. */
+final class Venue {
+    private static final int CLIENT_HOSTS = 3;
+    private static final int RELAY_PORT = 8000;
+    private static final long AUDIT_GAP_NS = 5 * MS;
+
+    final World world;
+    final Plan plan;
+    final Fabric fabric;
+    /** The cold tier's stores, and the first of them. There is one even if the nodes use none. */
+    final List<Bucket> buckets;
+
+    final Bucket bucket;
+    final StoreRot storeRot;
+    final Key nodeKey;
+    final List<Member> members = new ArrayList<>();
+    final List<Machine> clientHosts = new ArrayList<>();
+    final List<Gateway> gateways = new ArrayList<>();
+    final List<Reader> readers = new ArrayList<>();
+    final Program[] relays;
+    final Chronicle chronicle;
+    final CommitHistory commits;
+    final History history;
+    final Elections elections;
+    final Wiretap wiretap;
+    Cluster cluster;
+
+    private final RandomStream keys;
+    private final RandomStream audits;
+    private BiConsumer<Moment, Member> aim;
+
+    /** Formats and starts the nodes and relays. */
+    Venue(World world, Plan plan) {
+        this.world = world;
+        this.plan = plan;
+        this.fabric = new Fabric(world, plan.networkLatencyNs());
+        this.buckets = IntStream.range(
+                        0, Math.max(1, plan.settings().cold().stores().size()))
+                .mapToObj(_ -> new Bucket(world, plan.interleaving()))
+                .toList();
+        this.bucket = buckets.getFirst();
+        this.storeRot = new StoreRot(this);
+        this.keys = world.stream("keys");
+        this.audits = world.stream("audits");
+        this.nodeKey = Key.found(keys.nextLong(), keys);
+        this.elections = new Elections(plan.nodes());
+        this.relays = new Program[plan.relays()];
+        IntStream.range(0, plan.nodes()).forEach(id -> members.add(new Member(this, id)));
+        IntStream.range(0, CLIENT_HOSTS).forEach(i -> clientHosts.add(fabric.addMachine()));
+        this.cluster = new Cluster(
+                nodeKey.clusterId(),
+                members.stream().map(Member::address).toList(),
+                clientHosts.stream()
+                        .limit(plan.relays())
+                        .map(host -> host.address(RELAY_PORT))
+                        .toList(),
+                plan.settings());
+        List<Holder> disks = members.stream().map(member -> member.holder).toList();
+        this.chronicle = new Chronicle(
+                disks,
+                new Vault(buckets, plan.settings().segmentBytes()),
+                new Clocks(members.stream().map(member -> member.machine).toList()),
+                plan.settings().segmentBytes(),
+                plan::keptFrom);
+        this.commits = new CommitHistory(world, chronicle, plan.nodes());
+        this.history = new History(world, chronicle);
+        this.wiretap = new Wiretap(this);
+        TraceLogging.sendTo(world);
+        world.note("%s", plan);
+        fabric.tap(wiretap::onDatagram);
+        members.forEach(Member::format);
+        members.forEach(Member::start);
+        startRelays();
+        audit();
+    }
+
+    /** Null without a cold tier. */
+    Store connectStores(Program program) {
+        return plan.settings().cold().exists()
+                ? MirroredStore.of(
+                        buckets.stream().map(each -> each.connect(program)).toList())
+                : null;
+    }
+
+    /** Starts those that are not running. Each prefers the one before it, so two make a chain. */
+    void startRelays() {
+        for (int i = 0; i < relays.length; i++) {
+            if (relays[i] == null || !relays[i].isAlive()) {
+                relays[i] = clientHosts.get(i).start("relay " + i);
+                List<Long> addresses = cluster.relays();
+                Key key = key(Grant.Role.RELAY, 0, 0);
+                Relay relay = new Relay(relays[i].host(), cluster, key, addresses.get(i), addresses.subList(0, i));
+                relay.workers().forEach(relays[i]::run);
+                commits.watchRelay(relays[i]);
+            }
+        }
+    }
+
+    Key key(Grant.Role role, int firstClient, int lastClient) {
+        return nodeKey.issue(new Grant(keys.nextLong(), role, firstClient, lastClient));
+    }
+
+    Machine anyHost(RandomStream random) {
+        return random.oneOf(fabric.machines());
+    }
+
+    int majority() {
+        return members.size() / 2 + 1;
+    }
+
+    /** Of the nodes that believe that they lead, the one with the latest epoch. */
+    Optional<Member> leader() {
+        return members.stream()
+                .filter(Member::leads)
+                .max(Comparator.comparingInt(member -> member.state().epoch()));
+    }
+
+    /** The node that has that address among its ports, or null. */
+    Member memberAt(long address) {
+        for (Member member : members) {
+            if (address >= member.address() && address < member.address() + Cluster.PORTS) {
+                return member;
+            }
+        }
+        return null;
+    }
+
+    long count(Counter counter) {
+        return members.stream().mapToLong(member -> member.count(counter)).sum();
+    }
+
+    /** The listener is called from the middle of a worker's cycle, so it may only schedule. Null stops it. */
+    void aim(BiConsumer<Moment, Member> listener) {
+        aim = listener;
+    }
+
+    boolean isAiming() {
+        return aim != null;
+    }
+
+    void announce(Moment moment, Member member) {
+        if (aim != null) {
+            aim.accept(moment, member);
+        }
+    }
+
+    void onLeading(Member member, int epoch) {
+        if (elections.onLeading(member.id, epoch)) {
+            // A leader sends no reports, so it may be in good standing for a while before anything shows that.
+            member.holder.setCounts(true);
+            if (member.standing.isSuperseded()) {
+                throw new Violation("%s leads epoch %d from a host that has been replaced", member, epoch);
+            }
+            announce(Moment.ELECTED, member);
+        }
+    }
+
+    /** Runs the world until that has come about, which it must within the limit. */
+    void await(String what, long limitNs, BooleanSupplier condition) {
+        world.note("waiting until %s", what);
+        if (!world.runUntil(condition, limitNs)) {
+            describe();
+            throw new Violation("no progress: waited %d ms in vain until %s", limitNs / MS, what);
+        }
+    }
+
+    void describe() {
+        members.forEach(member -> world.note("%s", member.describe()));
+        gateways.forEach(gateway -> world.note("%s", gateway));
+        readers.forEach(reader -> world.note("%s", reader));
+    }
+
+    private void audit() {
+        chronicle.audit(audits);
+        members.forEach(Member::checkHealing);
+        gateways.removeIf(gateway -> !gateway.isAlive());
+        readers.removeIf(reader -> !reader.isAlive());
+        world.after(AUDIT_GAP_NS, this::audit);
+    }
+}
