@@ -53,7 +53,8 @@ The checker wrote this fix, and nobody else has checked it yet.
 - `crashes` ended early, as a hand-over failed. The successor logged that it was held up for 150 ms, with an election timeout of 100 ms, and it was voted out.
 
 Both point to the host, but **they stay open** until the check has run on a quiet one. They came again at 3865f327, with a hold-up of 121 ms, and had not shown at 23a175aa.
-Each time the successor had been restarted about 10 s before. No limit was changed.
+Each time the successor had been restarted about 10 s before. At a load average of about 70, five such hand-overs of five succeeded, with no hold-up.
+At 3865f327 the slow starts were in `crashes` and `partitions`. No limit was changed.
 
 ## The 168 cases of earlier bugs
 
