@@ -132,6 +132,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 
 ## The simulator, the model and fuzzing
 
+- [Tests that run side by side](quick-tests.md)
 - [The simulator](simulator.md)
 - [Faults that 100,000 seeds had lacked](simulator-faults.md)
 - [A random stream for each part of the simulator](random-streams.md)

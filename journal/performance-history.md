@@ -14,6 +14,22 @@ had a violation, or a message refused or unacknowledged. To repeat all of it, th
     JAVA_HOME=/path/to/jdk-25 bench/table        # or name cases: bench/table peak freeze
     ./kestrel bench --rate 2000000 --fault 10s:kill-leader --report run.html    # percentile curve and timeline
 
+## File format 2 against 6fb37ca6
+
+Fixes once halved the highest rate unnoticed, so these were timed twice: halfway (d6c58a4b), and after the new layout (e8119bb3). Each sitting is three
+alternating rounds on a 32-core virtual machine, on 2027-01-08. The runs were `./kestrel bench` with `--rate 2000000 --seconds 5`; with `--rate 4000000 --seconds 4
+--warmup 7s` on tmpfs; and with `--rate 2000000 --seconds 4 --fault 2s:kill-leader`. None had a violation or an unanswered message.
+
+| | 6fb37ca6 | d6c58a4b | 6fb37ca6 again | e8119bb3 |
+|---|---|---|---|---|
+| seconds that the cores waited for their host | 4; 2; 0 | 14; 0; 0 | 480; 66; 14 | 130; 59; 40 |
+| peak: p50, ms | 1.66; 1.79; 1.35 | 1.68; 1.30; 1.39 | 24; 2.3; 1.6 | 68; 9.4; 1.7 |
+| peak: p99, ms | 3.7; 4.8; 2.7 | 5.1; 2.7; **63** | 667; 32; 3.3 | **2,586**; 271; 6.5 |
+| held of 4M a second | 1.68M; 2.47M; 2.93M | 2.65M; 2.89M; 2.88M | 1.07M; 2.26M; 2.19M | 1.94M; 2.33M; 2.16M |
+| leader killed: longest wait, ms | 100; 149; 94 | 238; 107; 125 | 4,245; 157; 141 | 146; 172; 298 |
+
+The highest rate has not fallen. The second sitting's host was far too busy to judge the tail, but the new code's p99 at peak was the worse in five pairs of six.
+
 ## Independent measurements of 6fb37ca6
 
 2027-01-08, on 32-core virtual machines (EPYC) that ran nothing else, with all nodes on one disk and loopback. Each table is one sitting of three alternating rounds.
