@@ -33,4 +33,18 @@ A program that saves a bare position, and no ID, cannot be told after a restart.
 
 **A surprise.** The 16 bytes alone, with a constant ID, made two timing tests of the simulator fail on their one seed. In `SlowSequencerTest` the heavy flow fell to 3% of what was offered.
 
+**A subscriber could still be given the wrong stream.** On a busy host, `sub --from 552 --stream OLD` once did not end. Only an offer names a source's stream, and the subscriber acted on it at its next poll.
+If the answer to its search came in the same poll, it took the place, and then replaced the user's ID with the source's. A scripted subscriber that runs only every 5 ms was given the new stream's message, with no error.
+The earlier scripted test had missed it, as its subscriber was never kept waiting. Reading on found three more ways. Each has a test in `StreamIdTest` that failed first.
+
+| how | what the subscriber got | remedy |
+|---|---|---|
+| The offer and the answer came in one poll. | The new stream, for good. | Take no place or byte from a source that has offered another stream, and never replace a known ID. |
+| The offer was lost. | A place, so `Kestrel.subscribe` returned. The error came later. | Take none before the session's first offer. |
+| The last offer came before the node's first commit, and named no stream. | The new stream's first batch. | An offer with no ID and no commit does not count. |
+| A relay turned to the new stream within a session, and its next offer was lost. | The new stream's messages, until the next offer. | The relay ends its sessions when it turns. |
+
+The first three are one rule, `FeedSource.hasOfferedStream`. Only a subscriber that had read no batch was at risk, as checksums chain the later ones.
+The ID could instead go into every search and demand, as the history does. That adds 8 bytes to each demand, and a subscriber without an ID would still have to wait for an offer to learn one.
+
 **Tests.** `StreamIdTest`, `FormattedAgainTest`, `StoreIdentityTest.clusterThatWasFormatted...`, `MissingOrExpiredTest.relayThatHasSeenALoss...` and `DisasterIT.clientsOfAClusterThatIsFormattedAgain...`.

@@ -360,10 +360,11 @@ public final class Subscriber implements AutoCloseable {
 
     /**
      * Reads only the stream with that ID, and fails if the cluster serves another. Call it before the first poll, with the ID that
-     * was saved with the starting position. Otherwise the subscriber keeps to the first stream that it finds.
+     * was saved with the starting position. Otherwise the subscriber keeps to the first stream that it finds. Once it has an ID,
+     * that never changes.
      */
     public void keepToStream(long id) {
-        streamId = id == StreamId.UNKNOWN ? streamId : id;
+        streamId = streamId == StreamId.UNKNOWN ? id : streamId;
         local.keepToStream(streamId);
         if (upstream != null) {
             upstream.keepToStream(streamId);
@@ -425,7 +426,7 @@ public final class Subscriber implements AutoCloseable {
         if (place == null) {
             return 0;
         }
-        keepToStream(upstream.activeStream());
+        keepToStream(upstream.streamOfPlace());
         start(place);
         upstream.follow(ring, place.batch(), nowNs);
         return 1;

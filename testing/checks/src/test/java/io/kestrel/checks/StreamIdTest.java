@@ -1,6 +1,8 @@
 package io.kestrel.checks;
 
+import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
+import static io.kestrel.sim.world.World.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.checks.Disaster.Reader;
@@ -9,19 +11,29 @@ import io.kestrel.checks.Disaster.Writer;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.wire.FoundDecoder;
+import io.kestrel.transport.wire.MessageHeaderDecoder;
+import io.kestrel.transport.wire.OfferDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster that is formatted again uses the same positions for another stream, and nobody takes the one for the other. */
 class StreamIdTest extends LossScenario {
+    private final List<Long> delivered = new ArrayList<>();
+    private final List<String> errors = new ArrayList<>();
+    private Subscriber subscriber;
+
     @Test
     void formattingDrawsANewIdAndAnAcceptedLossKeepsIt() {
         begin(1, false);
@@ -74,23 +86,98 @@ class StreamIdTest extends LossScenario {
         long first = site(0).state().streamId();
         formatAgain();
         long position = cluster.writer(2).publish(10).acknowledged.lastKey();
-        List<Long> delivered = new ArrayList<>();
-        List<String> errors = new ArrayList<>();
-        Program program = cluster.outside.start("subscriber");
-        program.mayDieOf(failure -> errors.add(failure.getMessage()) && failure instanceof KestrelException);
 
-        Rig.subscribe(
-                        program,
-                        cluster.cluster,
-                        cluster.key(Grant.Role.SUBSCRIBE, 0),
-                        From.position(position),
-                        Subscriber.Options.DEFAULTS,
-                        message -> delivered.add(message.position()))
-                .keepToStream(first);
+        subscribe(first, position, List.of());
         cluster.world.runFor(SECOND);
 
-        assertThat(delivered).isEmpty();
-        assertThat(errors).singleElement().asString().contains("formatted again");
+        requireOnlyTheError();
+    }
+
+    /** Such a subscriber reads the source's offer and the answer to its search in one poll. */
+    @Test
+    void subscriberOnABusyHostIsNotGivenTheSecondStreamAtItsSavedPosition() {
+        begin(1, false);
+        long first = site(0).state().streamId();
+        formatAgain();
+        long position = cluster.writer(2).publish(10).acknowledged.lastKey();
+
+        Program busy = subscribe(first, position, List.of(cluster.cluster.feedAddress(0)));
+        for (int turn = 0; turn < 200 && busy.isAlive(); turn++) {
+            busy.pause();
+            cluster.world.runFor(5 * MS);
+            busy.resume();
+            cluster.world.runFor(50 * US);
+        }
+
+        requireOnlyTheError();
+    }
+
+    @Test
+    void subscriberThatMissesTheFirstOffersIsNotGivenTheSecondStreamAtItsSavedPosition() {
+        begin(1, false);
+        long first = site(0).state().streamId();
+        formatAgain();
+        long position = cluster.writer(2).publish(10).acknowledged.lastKey();
+        loseOffersForAWhile(site(0).host, cluster.cluster.feedAddress(0));
+
+        subscribe(first, position, List.of(cluster.cluster.feedAddress(0)));
+        cluster.world.runFor(SECOND);
+
+        requireOnlyTheError();
+        assertThat(subscriber.isLocated()).as("Kestrel.subscribe would have returned").isFalse();
+    }
+
+    /** The subscriber has read no batch, so no checksum ties it to the first stream. */
+    @Test
+    void relayThatHasTurnedToTheSecondStreamDoesNotAnswerALateDemandForTheFirst() {
+        cluster = new Disaster(1, 3, false);
+        cluster.world.runFor(SECOND);
+        long relay = cluster.cluster.relays().getFirst();
+        Program program = subscribe(site(0).state().streamId(), 0, List.of(relay));
+        List<Datagram> demands = new ArrayList<>();
+        cluster.fabric.tap(datagram -> {
+            if (datagram.to() == relay && subscriber.isLocated()) {
+                cluster.fabric.setBlocked(cluster.outside, relay, true);
+                demands.add(datagram);
+            }
+        });
+        cluster.await("it has asked for the stream", () -> !demands.isEmpty());
+        program.pause();
+        assertThat(subscriber.position()).isZero();
+        cluster.fabric.tap(_ -> {});
+        cluster.fabric.setBlocked(cluster.outside, relay, false);
+
+        formatAgain();
+        cluster.writer(2).publish(10);
+        cluster.world.runFor(SECOND);
+        loseOffersForAWhile(cluster.relayHost, relay);
+        demands.forEach(demand -> cluster.fabric.deliver(demand, 0));
+        cluster.world.runFor(10 * MS);
+        program.resume();
+        cluster.world.runFor(3 * SECOND);
+
+        requireOnlyTheError();
+    }
+
+    @Test
+    void subscriberTakesNothingFromANodeWhoseLastOfferNamedNoStreamYet() {
+        begin(1, false);
+        long feed = cluster.cluster.feedAddress(0);
+        subscribe(site(0).state().streamId(), 0, List.of(feed));
+        cluster.await("it has found its place", subscriber::isLocated);
+        cluster.sites.forEach(Site::wipe);
+        cluster.sites.forEach(Site::format);
+        cluster.forgetStream();
+        site(0).start();
+        cluster.world.runFor(SECOND);
+
+        List.of(site(1), site(2)).forEach(Site::start);
+        cluster.await("a leader is elected", cluster::hasLeader);
+        loseOffersForAWhile(site(0).host, feed);
+        cluster.world.runFor(SECOND);
+
+        requireOnlyTheError();
+        assertThat(subscriber.position()).as("it has read no batch").isZero();
     }
 
     @ParameterizedTest
@@ -124,6 +211,43 @@ class StreamIdTest extends LossScenario {
         assertThat(site(2).state().streamId()).isEqualTo(first);
         assertThat(site(2).state().leader()).isNegative();
         assertThat(cluster.trace).anyMatch(line -> line.contains("Refusing node 2: its folder is of stream"));
+    }
+
+    private Program subscribe(long stream, long position, List<Long> feeds) {
+        Program program = cluster.outside.start("subscriber");
+        program.mayDieOf(failure -> errors.add(failure.getMessage()) && failure instanceof KestrelException);
+        subscriber = Rig.subscribe(
+                program,
+                cluster.cluster,
+                cluster.key(Grant.Role.SUBSCRIBE, 0),
+                From.position(position),
+                new Subscriber.Options(Via.AUTO, feeds, !feeds.isEmpty()),
+                message -> delivered.add(message.position()));
+        subscriber.keepToStream(stream);
+        return program;
+    }
+
+    private void requireOnlyTheError() {
+        assertThat(delivered).isEmpty();
+        assertThat(errors).singleElement().asString().contains("formatted again");
+    }
+
+    /** Everything else that this feed sends reaches the subscriber. */
+    private void loseOffersForAWhile(Machine host, long feed) {
+        cluster.fabric.cut(host, cluster.outside);
+        cluster.fabric.tap(datagram -> {
+            if (datagram.from() == feed && typeOf(datagram) != OfferDecoder.TEMPLATE_ID) {
+                cluster.fabric.deliver(datagram, 50 * US);
+            }
+        });
+        cluster.world.after(50 * MS, () -> {
+            cluster.fabric.tap(_ -> {});
+            cluster.fabric.mend(host, cluster.outside);
+        });
+    }
+
+    private static int typeOf(Datagram datagram) {
+        return new MessageHeaderDecoder().wrap(new UnsafeBuffer(datagram.bytes()), 0).templateId();
     }
 
     private void formatAgain() {

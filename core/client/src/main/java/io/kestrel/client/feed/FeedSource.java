@@ -1,5 +1,6 @@
 package io.kestrel.client.feed;
 
+import io.kestrel.log.StreamId;
 import io.kestrel.transport.CausalClock;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Handshake;
@@ -74,9 +75,9 @@ final class FeedSource {
 
     /** The reader is a relay, and this source takes the stream from it. */
     boolean isDownstream;
-    /** Its last offer was of another history than the reader's. */
+    /** As its last offer named it. */
     long streamId;
-    /** Or of another stream. */
+    /** Its last offer was of another history than the reader's, or of another stream. */
     boolean isOfOtherHistory;
     /** The position that it last failed to read. */
     long stuckAt = -1;
@@ -220,6 +221,14 @@ final class FeedSource {
     /** Until an offer has come in this session, the times in its datagrams cannot be understood. */
     boolean hasOffered() {
         return serial != 0;
+    }
+
+    /**
+     * Whether its places and bytes may be taken for that stream's. Only an offer names the stream, and a source that has published
+     * nothing may not know its own yet.
+     */
+    boolean hasOfferedStream(long id) {
+        return hasOffered() && (streamId != StreamId.UNKNOWN || commit > 0) && !StreamId.differ(streamId, id);
     }
 
     /** Whether it has begun to answer, and has yet to say what it has. */

@@ -56,8 +56,12 @@ final class SeekRequest {
         session.send(wire, socket);
     }
 
-    /** Takes the open datagram, and returns what it says; null if it does not answer the present question. */
-    Place.Result onFound(Wire wire) {
+    /**
+     * Takes the open datagram, and returns what it says; null if it does not answer the present question.
+     *
+     * @param isOfOwnStream its sender is known to serve the reader's stream. No other can end the search.
+     */
+    Place.Result onFound(Wire wire, boolean isOfOwnStream) {
         FoundDecoder found = new FoundDecoder();
         if (from == null || !wire.read(found) || found.request() != request) {
             return null;
@@ -68,7 +72,7 @@ final class SeekRequest {
         boolean othersMayKnow = result == Place.Result.UNAVAILABLE
                 || result == Place.Result.MISSING
                 || (result == Place.Result.EXPIRED && from.kind() == From.Kind.POSITION);
-        if (!othersMayKnow) {
+        if (isOfOwnStream && !othersMayKnow) {
             end(new Place(result, found.batch(), found.position()));
         }
         return result;

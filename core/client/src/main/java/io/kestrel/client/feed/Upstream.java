@@ -71,6 +71,7 @@ public final class Upstream implements AutoCloseable {
     private History latestHistory = History.ORIGINAL;
     private long streamId = StreamId.UNKNOWN;
     private long otherStream = StreamId.UNKNOWN;
+    private long streamOfPlace = StreamId.UNKNOWN;
 
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
@@ -148,9 +149,9 @@ public final class Upstream implements AutoCloseable {
         }
     }
 
-    /** The stream of the source that is in use, as when it has just answered a {@link #seek}. */
-    public long activeStream() {
-        return sourceSelector.active() == null ? StreamId.UNKNOWN : sourceSelector.active().streamId;
+    /** The stream of the source that found the {@link #place}. */
+    public long streamOfPlace() {
+        return streamOfPlace;
     }
 
     /** The stream of the last source to answer that has a leader, if that is not the one that this keeps to; otherwise unknown. */
@@ -566,7 +567,7 @@ public final class Upstream implements AutoCloseable {
     }
 
     private boolean isFlowingFrom(FeedSource source) {
-        return source == sourceSelector.active() && ring != null && source.hasOffered();
+        return source == sourceSelector.active() && ring != null && source.hasOfferedStream(streamId);
     }
 
     private void recordCommit(FeedSource source, long end, long remoteNs) {
@@ -634,7 +635,11 @@ public final class Upstream implements AutoCloseable {
     }
 
     private void onFound(FeedSource source) {
-        Place.Result result = search.onFound(wire);
+        boolean isOfOwnStream = source.hasOfferedStream(streamId);
+        Place.Result result = search.onFound(wire, isOfOwnStream);
+        if (result == Place.Result.FOUND && isOfOwnStream) {
+            streamOfPlace = source.streamId;
+        }
         if (result == Place.Result.UNAVAILABLE || result == Place.Result.MISSING) {
             if (judge().onDeclined(source, result == Place.Result.MISSING)) {
                 search.end(Place.failure(result, 0));

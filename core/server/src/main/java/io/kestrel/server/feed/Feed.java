@@ -7,6 +7,7 @@ import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.History;
+import io.kestrel.log.StreamId;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.freshness.CommitTimeCache;
 import io.kestrel.server.link.LinkScheduler;
@@ -116,6 +117,7 @@ public final class Feed implements Worker {
     private long nowNs;
     private long sweepDueNs;
     private long serial;
+    private long streamId = StreamId.UNKNOWN;
 
     private long sweptCommit;
     private long sweptNs;
@@ -211,7 +213,10 @@ public final class Feed implements Worker {
             receives++;
         }
         searches.poll(nowNs);
-        int bytes = subscriberSessions.takeTurns(terms.commit(), nowNs);
+        // In this order, because a stream's ID is set before its first byte is published.
+        long commit = terms.commit();
+        endSessionsOfEarlierStream();
+        int bytes = subscriberSessions.takeTurns(commit, nowNs);
         strides.serve(nowNs);
         auth.poll(bytes == 0, nowNs);
         socket.flush();
@@ -241,6 +246,15 @@ public final class Feed implements Worker {
         return searches.awaitsConfirmation() || subscriberSessions.anyIsWaiting(terms.commit())
                 ? BUDGET_WAIT_NS
                 : SWEEP_NS;
+    }
+
+    /** A relay may turn to a new stream. A reader that then missed an offer would take the new bytes for the old stream's. */
+    private void endSessionsOfEarlierStream() {
+        long present = terms.streamId();
+        if (StreamId.differ(streamId, present)) {
+            subscriberSessions.closeAll();
+        }
+        streamId = present;
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {

@@ -196,6 +196,12 @@ final class SubscriberSessions implements Acceptor.Sessions {
         return replicatedState.isRevoked(grant.keyId());
     }
 
+    void closeAll() {
+        while (!inTurn.isEmpty()) {
+            close(inTurn.getFirst());
+        }
+    }
+
     void close(SubscriberSession subscriberSession) {
         byId.remove(subscriberSession.session.id());
         inTurn.remove(subscriberSession);

@@ -189,8 +189,8 @@ final class RelayReceiver implements Worker {
         long start = geometry.segmentStart(upstream.place().batch());
         LOG.info("Relaying from position {}", start);
         terms.restartAt(start);
-        if (upstream.activeStream() != StreamId.UNKNOWN) {
-            terms.setStreamId(upstream.activeStream());
+        if (upstream.streamOfPlace() != StreamId.UNKNOWN) {
+            terms.setStreamId(upstream.streamOfPlace());
             upstream.keepToStream(terms.streamId());
         }
         chain.startAt(start);
