@@ -51,7 +51,7 @@ A start took 12 to 24% more processor time than before, in three pairs of runs. 
 |---|---|
 | After a restore, a forger strips an index's signature, reseals the segment and deletes the next index. The forgery was served when this was tried. | The store equals an honest one that was written before a change of key, and has lost that index. Refusing only unsigned indexes gains nothing, as the forger can invent a key's ID. It takes a record outside the store, such as a kept head. |
 | Objects from a drill on snapshots are put back into the real store, and no node has their seals. | They have the real key, stream and names. The chain breaks only after the last of them, and does not show where they begin. Refusing all before a break would let one such object hide the whole store. `verify` finds the break. |
-| A restore takes a drill's history if the real cluster never ran again. | The store equals that of a true restore whose operator skipped `claim-store`. Always asking would close this, and would stop such second restores until the operator answers. |
+| A restore takes a drill's history if the real cluster never ran again. | The store equals that of a true restore whose operator skipped `claim-store`. Always asking would close this, and would stop such second restores until the operator answers. That was [done later](store-ownership.md#a-restore-now-always-asks). |
 | A start after a total power loss needs every listed store. | The store that is down may be the only sign that the disks are old copies. |
 
 ## The tests that had been changed

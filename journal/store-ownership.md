@@ -35,13 +35,27 @@ The shared `history` object had two other jobs.
 |---|---|
 | always the owner | a true restore's operator skipped the hand-over: everything since is given up |
 | always ask | never, but a second `--accept-loss` that works today would stop |
-| the successor, unless its predecessor went on (chosen) | the real cluster never ran again after a drill on the real store |
+| the successor, unless its predecessor went on (chosen at first) | the real cluster never ran again after a drill on the real store |
 
 A predecessor went on if it has a segment beyond the fork, or has left `histories/ID.contested`, which it does within 5 s of serving beside the record. The mark is needed for a quiet cluster, which may not fill a segment for days.
 The restore then stops and names `claim-store --history`. In the case that is left, the drill is the only successor of a dead cluster, and differs from a restore only in the operator's mind. The node warns, and nothing is destroyed, so it can be done again.
 
 **It stopped old copies from before the loss.** After a reboot they look just like the real cluster after a drill. Stopping them and marking their disks was loss-15. Letting them go on would use lost positions again.
 So they lead and serve readers, but take no message until the operator chooses. Nodes that kept their witnesses are no copies, and go on. Once the store is handed over, both kinds stop as before.
+
+## A restore now always asks
+
+The case that was left became the known issue wrong-171: a restore served a drill's messages, with only a warning. The two runs look alike to the program, but an operator is present at every restore, and knows.
+So `HistoryToRestore` now takes only the store's owner, or the history of the node's own folder. If the store has a later one that no claim has settled, the node lists it and stops, before it changes anything.
+
+The price is one more command in a second disaster, for an operator who skipped `claim-store` after the first and ignored the alert since. The restore no longer looks for a predecessor's later segments or for the mark `contested`.
+The mark now serves only rebooted nodes, and has left `store.pml`, whose largest configuration fell from 6.5 to 1.9 million states.
+
+**Not built:** taking a surviving peer's folder as the answer. The node chooses its history before it hears its peers, so that would reorder the founding to save one command.
+
+**What it did to the tests.** 157 of 589 scripted runs failed. One was the known issue, which now passed. The rest accept one loss after another, and never claimed the store.
+Their simulated operator, in `Disaster`, now answers the question as the runbook says, but only with a history that the same cluster ran. No assertion, seed or limit changed. Those runs now go on as a successor of the store's owner.
+`StoreHandOverTest` covers the question itself, with both answers.
 
 ## Claims without a clock
 

@@ -33,7 +33,7 @@
 #define STREAM_ID 1   /* A cluster uses no store whose identity names another stream. */
 #endif
 #ifndef ASKS
-#define ASKS 1        /* A restore takes no successor whose predecessor went on beside it. */
+#define ASKS 1        /* A restore takes no successor that was never handed the store. */
 #endif
 #ifndef MARKS_LEFT
 #define MARKS_LEFT 1  /* No loss is accepted on a store that is marked as left. */
@@ -66,7 +66,7 @@ typedef History {
 
 typedef Store {
     byte object[HISTORIES * LOG];
-    byte recorded, contested;   /* a bit for each history */
+    byte recorded;      /* a bit for each history */
     byte owner, settled;
     bit generation, left
 }
@@ -89,7 +89,7 @@ hidden byte k, p, ok, from, refuses;
 
 /* ---- A running cluster ---- */
 
-/* A cluster that is cut off from the store takes messages too, but contests nothing. */
+/* A cluster that is cut off from the store takes messages too. */
 inline publish(h) {
     history[h].log[history[h].length] = h + 1;
     history[h].length++
@@ -114,8 +114,7 @@ inline chooseHistory(s) {
     for (k : 1 .. latest) {
         if
         :: IN(store[s].recorded, k) && k > from && k > store[s].settled ->
-           WHEN(ASKS && IN(store[s].contested, k), refuses = 1);
-           for (p : 0 .. LOG - 1) { WHEN(ASKS && p >= history[k].start && OBJECT(s, from, p) != 0, refuses = 1) }
+           WHEN(ASKS, refuses = 1);
            from = k
         :: else
         fi
@@ -166,7 +165,7 @@ inline handOver(h) {
 inline move() {
     store[0].left = 1;
     for (p : 0 .. HISTORIES * LOG - 1) { store[STORES - 1].object[p] = store[0].object[p] }
-    store[STORES - 1].recorded = store[0].recorded; store[STORES - 1].contested = store[0].contested;
+    store[STORES - 1].recorded = store[0].recorded;
     store[STORES - 1].owner = store[0].owner; store[STORES - 1].settled = store[0].settled;
     store[STORES - 1].generation = 1; history[store[0].owner].generation = 1;
     present = 1
@@ -221,7 +220,6 @@ end:
     :: STEP(MAY_WRITE(H, S) && history[H].stored < history[H].length, "uploads", upload(H, S))
     :: STEP(MAY_WRITE(H, S) && history[H].expired < history[H].stored, "expires", expire(H, S))
     :: STEP(MAY_WRITE(H, S) && history[H].id != 0, "records itself", store[S].recorded = store[S].recorded | 1 << H)
-    :: STEP(MAY_WRITE(H, S), "contests later histories", store[S].contested = store[S].contested | (store[S].recorded >> H + 1 << H + 1))
 
     :: STEP(IS_NEXT, "a loss is accepted", restore(S, 0))
     :: STEP(IS_NEXT, "a loss is accepted under a wrong clock", restore(S, 1))

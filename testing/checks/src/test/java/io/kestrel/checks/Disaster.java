@@ -40,10 +40,14 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -54,6 +58,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class Disaster {
     static final int SEGMENT_BYTES = 16 << 10;
+    private static final Pattern LATEST_UNCLAIMED_HISTORY = Pattern.compile("(\\d+)], to which it was never handed");
 
     /** What the nodes have logged, among other events. */
     final List<String> trace = new ArrayList<>();
@@ -69,10 +74,14 @@ final class Disaster {
     final Cluster cluster;
     final Program relay;
 
+    /** If false, a restore's question about this cluster's own history is left to the test, as one about a drill's always is. */
+    boolean operatorNamesOwnHistory = true;
+
     private Key nodeKey;
     final Machine relayHost;
     private final Map<Long, String> byPosition = new HashMap<>();
     private final Map<Long, String> byNumber = new HashMap<>();
+    private final Set<Long> ownHistories = new HashSet<>();
     private int payloads;
 
     Disaster(long seed, int nodes, boolean hasColdTier) {
@@ -180,6 +189,9 @@ final class Disaster {
         void start(Cluster file, StartMode mode) {
             kill();
             lastWords = null;
+            sites.stream()
+                    .filter(site -> site.node != null)
+                    .forEach(site -> ownHistories.add(site.state().history()));
             program = host.start("node " + id);
             program.mayDieOf(failure -> {
                 if (failure instanceof ImportNeededException) {
@@ -194,6 +206,26 @@ final class Disaster {
                 node = new Node(program.host(), file, nodeKey, id, drive.mount(program), store, mode);
                 node.workers().forEach(program::run);
             });
+            if (nameOwnHistoryIfAsked(file)) {
+                start(file, mode);
+            }
+        }
+
+        /**
+         * A restore asks about histories that were never handed the store. If this cluster itself ran the latest of them, the
+         * operator names that one, as the runbook says. Returns whether that happened.
+         */
+        private boolean nameOwnHistoryIfAsked(Cluster file) {
+            Matcher asked = LATEST_UNCLAIMED_HISTORY.matcher(String.valueOf(lastWords));
+            long latest = asked.find() ? Long.parseLong(asked.group(1)) : -1;
+            if (!operatorNamesOwnHistory || !ownHistories.contains(latest)) {
+                return false;
+            }
+            Program tool = host.start("claim-store");
+            new StoreClaims(file, connect(file, mounted, tool), tool.host())
+                    .claim(false, new StoreClaims.Heir(latest, true));
+            tool.kill();
+            return true;
         }
 
         void kill() {

@@ -86,30 +86,43 @@ class StoreHandOverTest extends LossScenario {
         assertThat(site(0).lastWords).contains("claim-store --history");
         assertThatThrownBy(() -> cluster.storeCommands().claim(false, new Heir(12345, true)))
                 .hasMessageContaining("no record of history 12345");
-        cluster.storeCommands().claim(false, new Heir(0, true));
-        acceptTheLossOfEveryDisk();
-
-        long next = cluster.writer(8).publish(1).acknowledged.firstKey();
-        SortedMap<Long, String> restored =
-                cluster.reader(From.START).awaitOrError(next).delivered.headMap(next);
-        assertThat(restored).isEqualTo(writer.acknowledged.headMap(restored.lastKey(), true));
-        assertThat(restored.lastKey()).isGreaterThan(writer.acknowledged.lastKey() - 2 * Disaster.SEGMENT_BYTES);
-        assertThat(next)
-                .as("far beyond the drill, whatever the clocks say")
-                .isGreaterThan(drill.historyId() + (1L << 49));
+        requireRestoreOfTheFirstHistoryOnceNamed(drill);
     }
 
     @Test
-    @KnownIssue("wrong-171")
     void restoreAfterADrillAsksWhichHistoryIsRealThoughTheRealClusterNeverRanAgain() {
         beginAndStop();
-        runDrill(Long.MAX_VALUE);
+        Disaster drill = runDrill(Long.MAX_VALUE);
         TraceLogging.sendTo(cluster.world);
         cluster.sites.forEach(Site::wipe);
 
         flag(0);
 
-        assertThat(site(0).lastWords).contains("claim-store --history");
+        assertThat(site(0).lastWords).contains("claim-store --history", Long.toString(drill.historyId()));
+        requireRestoreOfTheFirstHistoryOnceNamed(drill);
+    }
+
+    @Test
+    void secondRestoreAsksIfTheFirstWasNeverHandedTheStoreAndThenKeepsItsMessages() {
+        beginAndStop();
+        cluster.operatorNamesOwnHistory = false;
+        acceptTheLossOfEveryDisk();
+        long history = cluster.historyId();
+        Disaster.Writer later = cluster.writer(2).publish(400);
+        later.program.kill();
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(Site::wipe);
+        Map<String, byte[]> before = Map.copyOf(cluster.bucket.objects());
+
+        flag(0);
+
+        assertThat(site(0).lastWords).contains("claim-store --history", Long.toString(history));
+        assertThat(cluster.bucket.objects()).isEqualTo(before);
+        cluster.storeCommands().claim(false, new Heir(history, true));
+        acceptTheLossOfEveryDisk();
+        long stored = later.acknowledged.lowerKey(later.acknowledged.lastKey() - 2 * Disaster.SEGMENT_BYTES);
+        assertThat(cluster.reader(From.START).awaitOrError(stored).delivered)
+                .containsAllEntriesOf(later.acknowledged.headMap(stored, true));
     }
 
     @Test
@@ -147,6 +160,20 @@ class StoreHandOverTest extends LossScenario {
 
         assertThat(cluster.hasLeader()).isFalse();
         assertThat(cluster.bucket.objects()).isEqualTo(before);
+    }
+
+    private void requireRestoreOfTheFirstHistoryOnceNamed(Disaster drill) {
+        cluster.storeCommands().claim(false, new Heir(0, true));
+        acceptTheLossOfEveryDisk();
+
+        long next = cluster.writer(8).publish(1).acknowledged.firstKey();
+        SortedMap<Long, String> restored =
+                cluster.reader(From.START).awaitOrError(next).delivered.headMap(next);
+        assertThat(restored).isEqualTo(writer.acknowledged.headMap(restored.lastKey(), true));
+        assertThat(restored.lastKey()).isGreaterThan(writer.acknowledged.lastKey() - 2 * Disaster.SEGMENT_BYTES);
+        assertThat(next)
+                .as("far beyond the drill, whatever the clocks say")
+                .isGreaterThan(drill.historyId() + (1L << 49));
     }
 
     private void beginAndStop() {

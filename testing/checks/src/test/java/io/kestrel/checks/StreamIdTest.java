@@ -18,7 +18,6 @@ import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
-import io.kestrel.transport.wire.FoundDecoder;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
 import io.kestrel.transport.wire.OfferDecoder;
 import java.util.ArrayList;
@@ -124,7 +123,9 @@ class StreamIdTest extends LossScenario {
         cluster.world.runFor(SECOND);
 
         requireOnlyTheError();
-        assertThat(subscriber.isLocated()).as("Kestrel.subscribe would have returned").isFalse();
+        assertThat(subscriber.isLocated())
+                .as("Kestrel.subscribe would have returned")
+                .isFalse();
     }
 
     /** The subscriber has read no batch, so no checksum ties it to the first stream. */
@@ -247,7 +248,9 @@ class StreamIdTest extends LossScenario {
     }
 
     private static int typeOf(Datagram datagram) {
-        return new MessageHeaderDecoder().wrap(new UnsafeBuffer(datagram.bytes()), 0).templateId();
+        return new MessageHeaderDecoder()
+                .wrap(new UnsafeBuffer(datagram.bytes()), 0)
+                .templateId();
     }
 
     private void formatAgain() {

@@ -117,7 +117,7 @@ public final class StoredHistories {
         store.delete(FORMAT_1_RECORD);
     }
 
-    /** Notes that an earlier history went on after that one had begun, so that no restore takes it without asking. */
+    /** Notes that an earlier history went on after that one had begun, so that its nodes need not wait for the operator after a reboot. */
     public void contest(long history) {
         store.put(recordName(history) + CONTESTED, memory.allocate(Long.BYTES), 1);
     }
@@ -138,7 +138,7 @@ public final class StoredHistories {
      * The name of the first index of the earlier history that lies beyond what the later one kept of it; or null. A loss is accepted
      * on all that the store has, so the founders of the later history did not see such a segment.
      */
-    public String firstGivenUp(History earlier, History later) {
+    private String firstGivenUp(History earlier, History later) {
         // Where the surviving log ended is known only of the latest loss.
         long parting = later.startAfter(earlier);
         ColdReader cold = HistoryStore.reader(store, geometry, memory, earlier);

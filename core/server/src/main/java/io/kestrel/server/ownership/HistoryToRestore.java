@@ -10,16 +10,12 @@ import io.kestrel.server.runtime.NodeContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.NavigableSet;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Chooses the history in the cold store from which an accepted loss goes on. That is the store's owner, or a successor that was
- * never handed the store. Such a successor may have been a drill, so if its predecessor went on too, only the operator can choose.
+ * Chooses the history in the cold store from which an accepted loss goes on. That is the store's owner, or the folder's own history
+ * if that is later. Any other that was never handed the store may have been a drill or a true restore, so the operator must choose.
  */
 public final class HistoryToRestore {
-    private static final Logger LOG = LoggerFactory.getLogger(HistoryToRestore.class);
-
     private final StoredHistories histories;
     private final StoreIdentity identity;
 
@@ -48,20 +44,12 @@ public final class HistoryToRestore {
         History chosen = identity == null || identity.owner() == StoreIdentity.UNSTATED
                 ? ownerOfFormat1(own, trustsBareRecord)
                 : identity.owner() > own.id() ? recorded(identity.owner()) : own;
-        for (long id : histories.unsettledAfter(chosen.id(), identity)) {
-            History next = recorded(id);
-            if (histories.isContested(id) || histories.firstGivenUp(chosen, next) != null) {
-                throw new KestrelException(
-                        "History " + id + " was never handed the cold store, and history " + chosen.id()
-                                + " went on beside it, so one was a drill or ran on hosts that were given up; name the real one"
-                                + " with `kestrel claim-store --history ID`, and accept the loss again.");
-            }
-            LOG.warn(
-                    "Going on from history {}, which was never handed the cold store. If that was a drill, stop the nodes,"
-                            + " run `kestrel claim-store --history {}`, and accept the loss again on the folders as they were",
-                    id,
-                    chosen.id());
-            chosen = next;
+        NavigableSet<Long> later = histories.unsettledAfter(chosen.id(), identity);
+        if (!later.isEmpty()) {
+            throw new KestrelException(
+                    "After history " + chosen.id() + ", the cold store was used by the histories " + later
+                            + ", to which it was never handed, so each may have been a drill; name the real history with"
+                            + " `kestrel claim-store --history ID`, and accept the loss again.");
         }
         return chosen;
     }
