@@ -29,6 +29,15 @@ alternating rounds on a 32-core virtual machine, on 2027-01-08. The runs were `.
 | leader killed: longest wait, ms | 100; 149; 94 | 238; 107; 125 | 4,245; 157; 141 | 146; 172; 298 |
 
 The highest rate has not fallen. The second sitting's host was far too busy to judge the tail, but the new code's p99 at peak was the worse in five pairs of six.
+So the peak alone was run six more times, at 3d87ba58. The host was busy in the first two rounds, and quiet in the rest.
+
+| ms | 6fb37ca6 | 3d87ba58 |
+|---|---|---|
+| p50 | 7.63; 1.47; 1.39; 1.32; 1.45; 1.39 | 4.77; 2.47; 1.46; 1.40; 1.57; 1.51 |
+| p99 | 65; 3.2; 2.9; 99; 3.1; 4.6 | 60; 13; 3.0; 3.4; 3.5; 14 |
+
+On the quiet host the median is 5 to 9% higher in every pair. That is not traced; the candidates are the datagram's 8 more bytes, and the leader's
+second reading of a clock for each batch. Both builds' p99 jumps tenfold or more from run to run, so a change of its size would not show there.
 
 ## Independent measurements of 6fb37ca6
 

@@ -35,7 +35,7 @@ public final class Unproven {
         return wanted.pollFirst();
     }
 
-    /** A segment that an {@link DigestVerifier} has hashed, and whose digest the peers have yet to confirm; or null. */
+    /** A segment that a {@link DigestVerifier} has hashed, and whose digest the peers have yet to confirm; or null. */
     public HashedSegment nextHashed() {
         return hashed.poll();
     }

@@ -1,6 +1,6 @@
 package io.kestrel.transport;
 
-/** The loss that an {@link SendWindow}'s cuts have failed to lessen, as bytes repaired for each byte delivered. */
+/** The loss that a {@link SendWindow}'s cuts have failed to lessen, as bytes repaired for each byte delivered. */
 final class PathLoss {
     /** While it is tolerated, so is as much overflow, so it must be shown again. */
     private static final int LIFETIME_ROUNDS = 256;
