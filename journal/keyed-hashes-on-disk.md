@@ -60,3 +60,9 @@ So the stream costs 95 µs a MiB where it cost 117, in a thread that no message 
   every node has such bytes after a power loss, and all would wait for each other.
 
 The Spin model is unchanged. A rejected segment is damage that ends a log before its recorded commit, which `CUTS=1` covers.
+
+## Seeking in segments without hashes
+
+`LongHistoryIT` failed with 35 strides read for each seek, against its limit of 29. Each probe of a bisection that met an unproven segment had that segment
+hashed whole, and began the search again. After an upgrade that is 64 MiB for each of some 20 probes. Probes are now only hints, and the two that enclose
+the answer are read again as proven bytes. That costs every search by time or number two more strides. The test passes unchanged.

@@ -11,6 +11,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Finds a place in the stream by bisecting over the strides, each of which starts with its time and message count. */
 public final class Seeker {
+    private static final long NONE = -1;
+
     private final StreamReader reader;
     private final Geometry geometry;
     private final UnsafeBuffer stride;
@@ -112,13 +114,14 @@ public final class Seeker {
     private long lastStrideWhere(Predicate<Batch> holds, long oldest, long commit) {
         long low = oldest;
         long high = geometry.strideStart(commit - 1);
+        long beyond = NONE;
         while (low < high) {
             long middle = geometry.strideEnd(low + (high - low - 1) / 2);
             long probe = middle;
-            int bytes = reader.read(probe, stride);
+            int bytes = reader.readAsHint(probe, stride);
             for (long step = geometry.strideBytes(); bytes == StreamReader.MISSING && probe < high; step *= 2) {
                 probe = Math.min(high, probe + step);
-                bytes = reader.read(probe, stride);
+                bytes = reader.readAsHint(probe, stride);
             }
             if (bytes == StreamReader.MISSING) {
                 high = middle - geometry.strideBytes();
@@ -127,10 +130,22 @@ public final class Seeker {
             } else if (holds.test(batch.wrap(stride, 0))) {
                 low = probe;
             } else {
+                beyond = probe;
                 high = probe - geometry.strideBytes();
             }
         }
-        return low;
+        int lowBytes = low == oldest ? 0 : confirm(low, holds);
+        int beyondBytes = beyond == NONE ? 0 : confirm(beyond, holds.negate());
+        return lowBytes < 0 ? lowBytes : beyondBytes < 0 ? beyondBytes : low;
+    }
+
+    /**
+     * Repeats a probe on proven bytes, and returns a negative result unless they bear it out. Proving hashes a whole segment, so
+     * it is done only for the two probes that enclose the answer. The stream is in order, so those two imply the others.
+     */
+    private int confirm(long probe, Predicate<Batch> expected) {
+        int bytes = reader.read(probe, stride);
+        return bytes < 0 || expected.test(batch.wrap(stride, 0)) ? bytes : StreamReader.UNREADABLE;
     }
 
     /** Leaves {@link #batch} at the stride's first batch that is wanted. */

@@ -86,6 +86,10 @@ public final class StreamReader {
 
     /** Returns how many of the stride's bytes are committed and now in the buffer, or a negative constant. */
     public int read(long stride, UnsafeBuffer into) {
+        return read(stride, into, servesOthers);
+    }
+
+    private int read(long stride, UnsafeBuffer into, boolean mustBeProven) {
         int bytes = Math.clamp(commit() - stride, 0, geometry.strideBytes());
         if (bytes == 0) {
             return UNREADABLE;
@@ -101,7 +105,7 @@ public final class StreamReader {
         if (!knowsEpochsOf(stride)) {
             return stride < strideSource.oldest() ? EXPIRED : UNREADABLE;
         }
-        if (servesOthers && strideSource.withholds(stride)) {
+        if (mustBeProven && strideSource.withholds(stride)) {
             return strideSource.isMissing(stride) ? MISSING : UNREADABLE;
         }
         int pieceBytes = gate.enter();
@@ -127,6 +131,11 @@ public final class StreamReader {
             strideSource.onDamage(stride);
         }
         return strideSource.isMissing(stride) ? MISSING : UNREADABLE;
+    }
+
+    /** As {@link #read}, but a withheld stride is read too. Its bytes may be forged, so no answer may rest on them. */
+    int readAsHint(long stride, UnsafeBuffer into) {
+        return read(stride, into, false);
     }
 
     /**
