@@ -286,6 +286,9 @@ class SoupBinTcpIT {
             }
         }
         cluster.awaitHealthy();
+        // The unanswered messages may still get in. A new publisher fences them, so that none appears during the next
+        // test.
+        cluster.publish(8, "fence\n");
     }
 
     @Test
