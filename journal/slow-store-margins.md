@@ -19,3 +19,24 @@ paying what exceeds 100 ms of debt in instalments (7 of 24 seeds), putting off h
 **Later,** the slowest second missed its floor on two seeds of three. The requests after a large message waited until its padding was paid for too, though that costs the store nothing.
 The throttle's debt is now at most one message. And when the store had just become slow, the holder's first four uploads ended together after about 30 s. It lost the lease to a trial, or as hung, and its successor repeated them.
 A holder's pace now allows for all its streams' uploads, and an object that has been written counts as a sign of life. A moving average of 6 s was tried too, and left a full leader room for too long.
+
+## Two causes of the slow store's shortfall
+
+Once the tests ran on many seeds, the full build failed twice in `SlowStoreScenarioTest`. The suspects were the larger indexes, the scrub and the survey. A trace of every call on one seed cleared them:
+all small calls together take about 2.5% of the slowest store. `SpaceThrottle` was only following room that the uploads had lost. No test's limit or seed has changed.
+
+1. **A false trial moved the lease.** A rival's one byte waited 3.9 s in the store's queue, and its sample then took 2.2 s. `SampleUpload` concluded that a whole segment takes 2.2 s.
+   The rival took the lease and repeated three uploads, which is 11 s of the store's time. The estimate is now never less than the byte took.
+2. **The window measured a slowed store too late.** Writes took about 3.6 s, and `UploadWindow` shrank only on the few above 3.75 s. It reached one upload after a minute,
+   when room was short, and lost about two segments there. It now goes to one at once if queueing among its own streams cannot explain a slowdown.
+
+The table gives shares of the store's speed. Runs were cut off after 70 s, so most cells cover eight seeds.
+
+| change | 4 s for a segment: mean (limit 0.9) | its slowest second (about 0.556) | 0.25 segments a second for each call: mean | its slowest second (0.667) |
+|---|---|---|---|---|
+| none | 0.898 to 0.936 | from 0.541 | 0.930 to 0.973 | from 0.655 |
+| 1 alone | 0.938 to 0.960 | from 0.574 | unchanged | unchanged |
+| 2 alone | unchanged | unchanged | 0.966 to 0.989 | from 0.778 |
+| both | 0.938 to 0.960 | from 0.574 | 0.966 to 0.989 | from 0.778 |
+
+With both, every case of the class met every limit on all its seeds. So slow-6 is no longer listed, and its test must be fast on 14 seeds of 16, like the others. Its slowest second still has only about 4% to spare.

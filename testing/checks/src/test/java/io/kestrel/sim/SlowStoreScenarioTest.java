@@ -72,9 +72,8 @@ class SlowStoreScenarioTest {
         finish();
     }
 
-    /** The share is low because of the known issue slow-6, which shows on about half the seeds. */
     @Test
-    @OnManySeeds(fastOn = 4)
+    @OnManySeeds
     void streamGoesOnSmoothlyOnAStoreThatTakesFourSecondsForASegment() {
         streamGoesOnSmoothlyAtNineTenthsOfTheStoresSpeed(Sharing.ALL_CALLS, 0.5, 0.25);
     }

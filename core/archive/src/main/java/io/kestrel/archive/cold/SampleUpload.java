@@ -26,9 +26,12 @@ public final class SampleUpload {
         this.oneByte = memory.allocate(Long.BYTES);
     }
 
-    /** What a whole segment would take, from the durations of {@link #upload} and {@link #uploadAByte}. */
+    /**
+     * What a whole segment would take, from the durations of {@link #upload} and {@link #uploadAByte}. It is never less than
+     * the byte took, though the part may have been quicker because the store's queue had drained by then.
+     */
     public static long segmentNs(long partNs, long byteNs) {
-        return partNs + (SCALE - 1) * Math.max(0, partNs - byteNs);
+        return byteNs + SCALE * Math.max(0, partNs - byteNs);
     }
 
     /** Returns false if the object does not come back. */

@@ -62,6 +62,12 @@ public final class UploadWindow {
         aloneNs = ranAlone ? durationNs : Math.min(aloneNs, durationNs);
         double slowdown = (double) durationNs / Math.max(aloneNs, SHORT_NS);
         size = Math.clamp(size + (slowdown < GROW_BELOW ? 1 : slowdown > SHRINK_ABOVE ? -1 : 0), 1, streams);
+        if (slowdown >= GROW_BELOW && durationNs > GROW_BELOW * streams * aloneNs) {
+            // Queueing behind the other streams cannot explain this, so the store itself has slowed down. One upload is
+            // timed alone at once. Shrinking step by step would put that off until room is short and publishers feel
+            // it.
+            size = 1;
+        }
         gapNs = (long) Math.max(SHARE_OF_EVEN_GAP * durationNs / size, SHARE_OF_EVEN_CYCLE * cycleNs / streams);
     }
 

@@ -45,6 +45,14 @@ class UploadWindowTest {
     }
 
     @Test
+    void storeThatTurnsSlowIsMeasuredAtOnceSoThatASmallChangeLaterCostsNoUploads() {
+        run(10, _ -> 20);
+        run(60, _ -> 1 / 3.5);
+
+        assertThat(run(39, _ -> 1 / 3.9)).isGreaterThanOrEqualTo(39);
+    }
+
+    @Test
     void afterAFailureOneUploadRunsAlone() {
         run(100, _ -> 1);
         uploads.forEach(_ -> window.onEnded(false, false, STEP_NS));
