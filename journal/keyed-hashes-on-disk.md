@@ -66,3 +66,15 @@ The Spin model is unchanged. A rejected segment is damage that ends a log before
 `LongHistoryIT` failed with 35 strides read for each seek, against its limit of 29. Each probe of a bisection that met an unproven segment had that segment
 hashed whole, and began the search again. After an upgrade that is 64 MiB for each of some 20 probes. Probes are now only hints, and the two that enclose
 the answer are read again as proven bytes. That costs every search by time or number two more strides. The test passes unchanged.
+
+## An attempt to close the rest of wrong-35, which is not merged
+
+Nodes asked each other for the SHA-256 of a range, on the port that answers for seals. A digest serves nothing, so nodes that withhold the same bytes no longer wait for each other.
+In the simulator that closed the damaged segment's window and that of the last 10 ms, and 300 seeds broke no promise. But one of the 11 released clusters in `ReleasedClustersIT` then elected no leader.
+That failure was not traced, so the change was left out. The attempt showed three more ways in which forged bytes are served, and all are still open:
+
+- A start publishes its commit before `TailCheck` exists, so only the batches after that commit are ever withheld. Withholding must begin when the log is loaded.
+- `CommitRecorder` hashes bytes that are withheld, so a second start takes them as proven. The hash must stop where withholding starts.
+- A forged node that is elected sends its last batches to a node that lacked them, and the two outvote the true copy. Only a comparison before it leads would close that.
+
+The window when all nodes have a new key at once could not be reproduced: the early publishing lets the peers compare their bytes.
