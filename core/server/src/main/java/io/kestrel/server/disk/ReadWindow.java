@@ -60,13 +60,16 @@ final class ReadWindow {
     void update(boolean wasFull, long nowNs) {
         long newWrites = latency.writes - writes;
         long ageNs = nowNs - sampledNs;
-        if (newWrites < SAMPLE_WRITES && ageNs < (newWrites > 0 ? LONG_SAMPLE_NS : IDLE_LOG_NS)) {
-            return;
-        }
         long newTotalNs = latency.totalNs - totalNs;
         boolean isAtLimit = latency.limitedNs > sampledNs;
         double slowdown = isAtLimit ? TOLERATED_SLOWDOWN_AT_LIMIT : TOLERATED_SLOWDOWN;
-        double targetNs = latency.overrunNs > sampledNs ? 0 : newWrites * (slowdown * latency.baselineNs + NOISE_NS);
+        double toleratedNs = slowdown * latency.baselineNs + NOISE_NS;
+        // Slow writes are rare writes. Once a few have used up a whole sample's time, the rest cannot change the verdict.
+        boolean isDecided = newWrites >= SAMPLE_WRITES || (newWrites > 0 && newTotalNs > SAMPLE_WRITES * toleratedNs);
+        if (!isDecided && ageNs < (newWrites > 0 ? LONG_SAMPLE_NS : IDLE_LOG_NS)) {
+            return;
+        }
+        double targetNs = latency.overrunNs > sampledNs ? 0 : newWrites * toleratedNs;
         if (newTotalNs > targetNs) {
             double factor = Math.clamp(targetNs / newTotalNs, MAX_DECREASE, MIN_DECREASE);
             bytes = Math.max(bytes * factor, (double) minPieceBytes / MIN_DUTY);

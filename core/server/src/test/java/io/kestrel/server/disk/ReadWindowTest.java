@@ -1,0 +1,41 @@
+package io.kestrel.server.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The window beside a log whose writes usually take a millisecond. */
+class ReadWindowTest {
+    private static final long MS = 1_000_000;
+
+    private final WriteLatency latency = new WriteLatency();
+    private final ReadWindow window = new ReadWindow(latency, 1 << 20, 0);
+    private final double initialBytes = window.bytes();
+
+    @BeforeEach
+    void learnTheBaseline() {
+        for (int write = 1; write <= 4; write++) {
+            latency.record(MS, true, 0, write * MS);
+        }
+        window.update(false, 4 * MS);
+    }
+
+    @Test
+    void oneWriteThatUsesUpAWholeSamplesTimeShrinksTheWindowAtOnce() {
+        latency.record(8 * MS, false, 0, 12 * MS);
+
+        window.update(true, 14 * MS);
+
+        assertThat(window.bytes()).isLessThan(initialBytes / 2);
+    }
+
+    @Test
+    void oneMildlySlowWriteLeavesTheWindowAsItIs() {
+        latency.record(3 * MS, false, 0, 12 * MS);
+
+        window.update(true, 14 * MS);
+
+        assertThat(window.bytes()).isEqualTo(initialBytes);
+    }
+}
