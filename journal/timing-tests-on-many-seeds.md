@@ -46,3 +46,22 @@ The other 594 cases that take `-Drig.seed` were then run on seeds 11 to 14. None
 | `OffloadScenarioTest`, slow paths on a majority | Slow on 1 seed of 16, at a quarter of the limit. | 14 of 16 |
 | two tests that fill 40 segments within 5 s of a founding | On one seed each, nothing was uploaded until a roll call of 3 s had ended. Both take a node away just after the store is adopted. | unchanged |
 | `UnheardCommitTest`, the follower that leads | It asserts who leads without waiting for the election. | unchanged |
+
+## The start of a catch-up on a tight disk
+
+**Problem.** At e8119bb3, `BusyDiskScenarioTest.withoutPriorityTheStreamKeepsItsRate...` was slow on seeds 5, 6 and 16, one more than it may be. A trace of every disk transfer, sync and acknowledgement
+put the whole delay in the first second of the copy. The first guesses were wrong: the `*.hashes` writes were under 1% of a serving disk's bytes, the prover read nothing, and the queues were on the two disks that served the copy, not on the restarted node's.
+
+**Cause.** `ReadWindow` starts at three reads, which raised the log's writes from 3.5 ms to about 20 ms on this disk. It judged a sample only after four writes or 50 ms, so the more the reads hurt, the later it shrank.
+Both serving nodes overshot in turn, for over 100 ms in all.
+
+**Change.** A sample now also ends once its writes have taken longer than four writes may, since the remaining ones could no longer change the verdict. `ReadWindowTest` fails without it. No limit, seed or share has changed.
+
+| by itself | before | after |
+|---|---|---|
+| slow seeds | 5, 6 and 16 | 16 |
+| longest wait on seed 5 | 171 ms | 57 ms |
+| p99 on seed 16, against a limit of 80 ms | 126 ms | 92 ms |
+
+**What is left.** On seed 16 the publisher's unanswered messages fall from 79 to 11 after the overshoot, fewer than its rate needs, and take 200 ms to recover. That fits `SessionQueue` halving the credit and then raising it by a sixteenth at a time,
+but the credit itself was not traced or changed. A smaller first window was not tried. The test of slow-5 is slow on the same seven seeds of 16 with and without this change, so it has declined from four for another reason.

@@ -64,7 +64,8 @@ final class ReadWindow {
         boolean isAtLimit = latency.limitedNs > sampledNs;
         double slowdown = isAtLimit ? TOLERATED_SLOWDOWN_AT_LIMIT : TOLERATED_SLOWDOWN;
         double toleratedNs = slowdown * latency.baselineNs + NOISE_NS;
-        // Slow writes are rare writes. Once a few have used up a whole sample's time, the rest cannot change the verdict.
+        // Slow writes are rare writes. Once a few have used up a whole sample's time, the rest cannot change the
+        // verdict.
         boolean isDecided = newWrites >= SAMPLE_WRITES || (newWrites > 0 && newTotalNs > SAMPLE_WRITES * toleratedNs);
         if (!isDecided && ageNs < (newWrites > 0 ? LONG_SAMPLE_NS : IDLE_LOG_NS)) {
             return;
