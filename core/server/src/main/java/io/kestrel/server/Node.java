@@ -295,7 +295,9 @@ public final class Node implements AutoCloseable {
         workers.add(new TailCopyWorker(tail, tailNetwork));
         workers.add(new CommitRecorder(host.clock(), resources.network(), storage, writer));
         Collections.addAll(workers, feeds);
-        workers.add(new SegmentProver(node, resources.network(), storage, archiveServices.digester));
+        SegmentProver prover = new SegmentProver(node, resources.network(), storage, archiveServices.digester);
+        resources.add(prover::close);
+        workers.add(prover);
     }
 
     private Retention addHousekeeping(

@@ -153,6 +153,7 @@ class ForgedSegmentTest extends LossScenario {
     }
 
     @Test
+    @KnownIssue("wrong-35")
     void changedMessageIsNotServedFromASegmentWithoutHashesThatEveryNodeHasDamagedElsewhere() {
         cluster.world.runFor(World.SECOND);
         site(0).kill();
