@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.client.os.ClusterFile;
+import io.kestrel.client.os.Hosts;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -180,6 +181,8 @@ class ReleasedClustersIT {
         try (FileChannel addresses = FileChannel.open(turn, CREATE, WRITE);
                 FileLock _ = addresses.lock();
                 ProcessCluster cluster = ProcessCluster.in(folder)) {
+            // An interrupted run leaves its witnesses, which would show these folders to be old copies.
+            IoUtil.delete(Hosts.sharedMemoryFolder(cluster.cluster).toFile(), false);
             scenario.run(cluster);
         }
     }

@@ -129,7 +129,7 @@ class BusyDiskScenarioTest {
         finish();
     }
 
-    /** The share is low because of the known issue slow-5, which shows on about one seed in four. */
+    /** The share is low because of the known issue slow-5, which shows on about seven seeds of 16. */
     @Test
     @OnManySeeds(fastOn = 8)
     void diskThatIsOfferedTwiceWhatItCanWriteSpendsNineTenthsOnTheLogDespiteReplays() {
