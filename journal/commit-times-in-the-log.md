@@ -69,3 +69,11 @@ Both real ones came from tied nodes just after all three had been stopped. That 
 
 16 more bytes in each marker, and at most 16 in each 20 ms. The leader reads its clock once more for each batch, about 31 ns. The peak rate was not measured again.
 A restarted node no longer learns the ages of what precedes the segments that it loaded, so a replay's lag there is only known to be over `behind_after`.
+
+## Seeds that still fail
+
+At 6ead5027, 4 of 8,000 new seeds break promise 4, and none breaks another. In 3001308, 3003752 and 3004404 a subscriber gets a message that is 0.8 to 1.9 s
+old with no notice (wrong-180). In 3007654 it is told at a message that is 20 ms old (wrong-181). None is traced.
+
+At bf784dd5, none of 10,000 seeds failed in these ways, so a later change is the likely cause. Two made no progress there, 2004149 and 2006765: every publisher
+was still opening after 5 s. Those are not traced either, and none of the 8,000 shows it.
