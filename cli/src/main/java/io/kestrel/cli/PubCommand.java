@@ -6,6 +6,7 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
+import io.kestrel.log.Topic;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Base64;
@@ -76,6 +77,12 @@ final class PubCommand implements Callable<Integer> {
     @Option(names = "--twin", description = "Share the client ID with twins instead of fencing them. Needs --seq.")
     boolean twin;
 
+    @Option(
+            names = "--topic",
+            paramLabel = "N",
+            description = "Give each message that topic, a number from 0 up, by which subscribers can choose it.")
+    Long topic;
+
     @Option(names = "--base64", description = "Each line is a message in base64, as `sub --json` prints payloads.")
     boolean base64;
 
@@ -92,12 +99,18 @@ final class PubCommand implements Callable<Integer> {
         if (client < 0 || (firstSeq != null && (firstSeq < 1 || firstSeq > Long.MAX_VALUE / 2))) {
             throw new UsageException("Client IDs start at 0 and sequence numbers at 1; correct --client or --seq.");
         }
+        if (topic != null && topic < 0) {
+            throw new UsageException("Topics start at 0; correct --topic.");
+        }
         if (twin && firstSeq == null) {
             throw new UsageException("Twins must agree on their numbers; give --seq too.");
         }
         try (Kestrel kestrel = Kestrel.connect(options.cluster(), options.key(), new Kestrel.Options(via, timeout))) {
             Gateway gateway = twin ? kestrel.twin(client) : kestrel.gateway(client);
-            Thread.ofPlatform().name("stdin").daemon().start(() -> readInput(gateway));
+            Thread.ofPlatform()
+                    .name("stdin")
+                    .daemon()
+                    .start(() -> readInput(topic == null ? gateway : gateway.withTopic(topic)));
             printOutcomes();
         }
         if (failures > 0) {
@@ -118,7 +131,7 @@ final class PubCommand implements Callable<Integer> {
     }
 
     private void publishLines(Gateway gateway) throws IOException, InterruptedException {
-        int maxBytes = options.cluster().settings().geometry().maxPayloadBytes();
+        int maxBytes = options.cluster().settings().geometry().maxPayloadBytes() - (topic == null ? 0 : Topic.BYTES);
         // A line that is cut must still be too long, and in base64 must end with a whole group of four.
         LineReader reader = new LineReader(System.in, base64 ? 4 * (maxBytes / 3 + 2) : maxBytes + 1);
         long numbered = 0;

@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.log.From;
+import io.kestrel.log.Topic;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Base64;
@@ -103,6 +104,9 @@ final class StreamPrinter implements Subscriber.Handler {
         out.ascii("{\"position\":").number(message.position());
         out.ascii(",\"client\":").number(message.client());
         out.ascii(",\"seq\":").number(message.seq());
+        if (message.topic() != Topic.NONE) {
+            out.ascii(",\"topic\":").number(message.topic());
+        }
         out.ascii(",\"time\":").number(message.timeNs());
         if (message.isTimeUncertain()) {
             out.ascii(",\"time_uncertain\":true");
@@ -124,6 +128,9 @@ final class StreamPrinter implements Subscriber.Handler {
         out.ascii(Instant.ofEpochSecond(0, message.timeNs()).toString());
         out.ascii(" client ").number(message.client());
         out.ascii(" seq ").number(message.seq()).character(' ');
+        if (message.topic() != Topic.NONE) {
+            out.ascii("topic ").number(message.topic()).character(' ');
+        }
         out.bytes(PayloadText.of(message.bytes()).getBytes(StandardCharsets.UTF_8));
     }
 

@@ -1,7 +1,6 @@
 package io.kestrel.archive;
 
 import io.kestrel.log.Batch;
-import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
@@ -96,7 +95,7 @@ public final class Seeker {
         for (int offset = 0; offset < bytes; offset += batch.length()) {
             batch.wrap(stride, offset);
             while (batch.nextFrame()) {
-                if (batch.type() == Frame.MESSAGE && ++passed == number) {
+                if (batch.isMessage() && ++passed == number) {
                     return new Place(Place.Result.FOUND, batch.position(), batch.framePosition());
                 }
             }

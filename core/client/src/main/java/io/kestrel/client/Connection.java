@@ -302,8 +302,15 @@ public final class Connection implements AutoCloseable {
     }
 
     boolean enqueue(
-            Publisher owner, long seq, int flags, boolean overdraws, DirectBuffer buffer, int offset, int length) {
-        boolean isAdded = requests.add(owner, seq, flags, overdraws, buffer, offset, length);
+            Publisher owner,
+            long seq,
+            int flags,
+            boolean overdraws,
+            long topic,
+            DirectBuffer buffer,
+            int offset,
+            int length) {
+        boolean isAdded = requests.add(owner, seq, flags, overdraws, topic, buffer, offset, length);
         if (isAdded) {
             touch();
         }

@@ -116,7 +116,7 @@ final class Cursor {
         Batch frames = batch;
         boolean tooEarly = from.kind() == From.Kind.TIME && frames.timeNs() < from.value();
         while (!closed && (heldBack || frames.nextFrame())) {
-            if (frames.type() == Frame.MESSAGE) {
+            if (frames.isMessage()) {
                 message.number += heldBack ? 0 : 1;
                 if (frames.framePosition() >= position && !tooEarly) {
                     heldBack = live && backlog.isStale(frames.position());

@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import io.kestrel.log.Topic;
+
 /**
  * One message of the stream, which the receiver may keep.
  *
@@ -7,6 +9,7 @@ package io.kestrel.client;
  * @param number as {@link Message#number}
  * @param timeNs when the leader sequenced it, in nanoseconds since 1970
  * @param isTimeUncertain as {@link Message#isTimeUncertain}
+ * @param topic as {@link Message#topic}
  */
 public record Delivery(
         long position,
@@ -16,8 +19,10 @@ public record Delivery(
         long seq,
         long timeNs,
         byte[] bytes,
-        boolean isTimeUncertain) {
+        boolean isTimeUncertain,
+        long topic) {
+
     public Delivery(long position, long nextPosition, long number, int client, long seq, long timeNs, byte[] bytes) {
-        this(position, nextPosition, number, client, seq, timeNs, bytes, false);
+        this(position, nextPosition, number, client, seq, timeNs, bytes, false, Topic.NONE);
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.log.Topic;
 import io.kestrel.transport.Open;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,10 +33,24 @@ public final class Gateway {
 
     private final GatewayWorker gatewayWorker;
     private final GatewayState dispatch;
+    private final long topic;
 
     Gateway(GatewayWorker gatewayWorker, GatewayState dispatch) {
+        this(gatewayWorker, dispatch, Topic.NONE);
+    }
+
+    private Gateway(GatewayWorker gatewayWorker, GatewayState dispatch, long topic) {
+        this.topic = topic;
         this.gatewayWorker = gatewayWorker;
         this.dispatch = dispatch;
+    }
+
+    /**
+     * A view of this gateway that gives each message that {@link Topic}, as in {@code results.withTopic(broker).publish(fill)}. All views
+     * share one run of sequence numbers. The topic takes 8 of a message's 64 KiB, and a retry with another topic is refused as a conflict.
+     */
+    public Gateway withTopic(long newTopic) {
+        return new Gateway(gatewayWorker, dispatch, Topic.requireValid(newTopic));
     }
 
     public int client() {
@@ -92,7 +107,7 @@ public final class Gateway {
      * thread, or by {@link Kestrel#close}, so what depends on it must not block.
      */
     public CompletableFuture<Outcome> publishAsync(byte[] bytes) {
-        return gatewayWorker.submit(dispatch, Outcome.NO_SEQ, bytes);
+        return gatewayWorker.submit(dispatch, Outcome.NO_SEQ, topic, bytes);
     }
 
     /** As {@link #publishAsync(byte[])}, under a number from 1 upward. */
@@ -100,6 +115,6 @@ public final class Gateway {
         if (seq < 1) {
             throw new IllegalArgumentException("Sequence numbers start at 1.");
         }
-        return gatewayWorker.submit(dispatch, seq, bytes);
+        return gatewayWorker.submit(dispatch, seq, topic, bytes);
     }
 }

@@ -4,7 +4,6 @@ import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.transport.Open;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -41,7 +40,7 @@ final class GatewayState implements Publisher.Listener {
     private final UnsafeBuffer view = new UnsafeBuffer();
 
     /** By number, the unknown messages that this gateway numbered itself, so that no other process has them on their way. */
-    private final NavigableMap<Long, byte[]> ownUnknown = new TreeMap<>();
+    private final NavigableMap<Long, Content> ownUnknown = new TreeMap<>();
 
     private final UnsentMessages unsent = new UnsentMessages();
 
@@ -179,7 +178,7 @@ final class GatewayState implements Publisher.Listener {
     /** As {@link #failUnsent}, on the dispatcher's thread, for a gateway that may yet send later messages. */
     void turnAway(PendingMessage pendingMessage, String reason) {
         if (twin && pendingMessage.seq != Outcome.NO_SEQ) {
-            unsent.add(pendingMessage.seq, pendingMessage.bytes);
+            unsent.add(pendingMessage.seq, pendingMessage.content());
         }
         failUnsent(pendingMessage, reason);
     }
@@ -187,10 +186,10 @@ final class GatewayState implements Publisher.Listener {
     /** Reports a parcel that was sent as unknown, and sees to it that it gets in, if no other has been promised its number. */
     void giveUp(PendingMessage pendingMessage, String reason) {
         if (twin || !pendingMessage.isAhead) {
-            publisher.keep(pendingMessage.seq, pendingMessage.bytes);
+            publisher.keep(pendingMessage.seq, pendingMessage.content());
         }
         overdue.add(this);
-        if (pendingMessage.wasRefused() && !publisher.resends.needs(pendingMessage.seq, pendingMessage.bytes)) {
+        if (pendingMessage.wasRefused() && !publisher.resends.needs(pendingMessage.seq, pendingMessage.content())) {
             pendingMessage.settle(new Outcome.Refused(pendingMessage.seq, pendingMessage.failure.reason()));
         } else {
             settleAsUnknown(pendingMessage, reason);
@@ -241,7 +240,7 @@ final class GatewayState implements Publisher.Listener {
 
     private void settleAsUnknown(PendingMessage pendingMessage, String reason) {
         if (pendingMessage.wasUnnumbered) {
-            ownUnknown.put(pendingMessage.seq, pendingMessage.bytes);
+            ownUnknown.put(pendingMessage.seq, pendingMessage.content());
         }
         pendingMessage.settle(new Outcome.Unknown(pendingMessage.seq, endReasonOr(reason)));
     }
@@ -251,7 +250,7 @@ final class GatewayState implements Publisher.Listener {
         return (failure == Failure.FENCED || failure == Failure.INTERRUPTED)
                 && pendingMessage.seq > publisher.lastSeqAtDenial
                 && !twin
-                && Arrays.equals(ownUnknown.get(pendingMessage.seq), pendingMessage.bytes);
+                && pendingMessage.content().equals(ownUnknown.get(pendingMessage.seq));
     }
 
     private boolean isRetry(PendingMessage pendingMessage) {
@@ -260,9 +259,10 @@ final class GatewayState implements Publisher.Listener {
 
     /** Returns false if one of them was pushed back. Nobody waits for their outcomes. */
     private boolean sendUnsentBefore(PendingMessage later, boolean overdraws) {
-        for (Map.Entry<Long, byte[]> first;
+        for (Map.Entry<Long, Content> first;
                 publisher.state() == Publisher.State.OPEN && (first = unsent.firstBefore(later.seq)) != null; ) {
-            PendingMessage copy = new PendingMessage(this, first.getKey(), first.getValue(), false, later.calledNs);
+            PendingMessage copy = new PendingMessage(
+                    this, first.getKey(), first.getValue().topic, first.getValue().bytes, false, later.calledNs);
             if (send(copy, overdraws) != Publisher.Offer.ACCEPTED) {
                 return false;
             }
@@ -274,9 +274,11 @@ final class GatewayState implements Publisher.Listener {
         long seq = pendingMessage.seq == Outcome.NO_SEQ ? publisher.nextSeq() : pendingMessage.seq;
         view.wrap(pendingMessage.bytes);
         boolean isAhead = seq > publisher.firstUnsent();
-        Publisher.Offer offer = publisher.send(seq, overdraws, view, 0, view.capacity());
+        Publisher.Offer offer = publisher.send(seq, overdraws, pendingMessage.topic, view, 0, view.capacity());
         if (offer == Publisher.Offer.ENDED && pendingMessage.seq != Outcome.NO_SEQ && publisher.mayOnlyCompare()) {
-            offer = publisher.compare(seq, overdraws, view) ? Publisher.Offer.ACCEPTED : Publisher.Offer.BACK_PRESSURED;
+            offer = publisher.compare(seq, overdraws, pendingMessage.topic, view)
+                    ? Publisher.Offer.ACCEPTED
+                    : Publisher.Offer.BACK_PRESSURED;
         }
         if (offer == Publisher.Offer.ACCEPTED) {
             pendingMessage.seq = seq;
@@ -294,7 +296,7 @@ final class GatewayState implements Publisher.Listener {
             if (pendingMessage.isSettled()) {
                 continue;
             }
-            if (pendingMessage.wasRefused() && !publisher.resends.needs(pendingMessage.seq, pendingMessage.bytes)) {
+            if (pendingMessage.wasRefused() && !publisher.resends.needs(pendingMessage.seq, pendingMessage.content())) {
                 pendingMessage.settle(new Outcome.Refused(pendingMessage.seq, pendingMessage.failure.reason()));
             } else {
                 giveUp(pendingMessage, Failure.UNSETTLED.reason());

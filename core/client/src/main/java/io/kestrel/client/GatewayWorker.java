@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.client.publish.FenceRequest;
+import io.kestrel.log.Topic;
 import io.kestrel.log.os.LentMemory;
 import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Host;
@@ -176,12 +177,13 @@ final class GatewayWorker implements Worker {
     }
 
     /** Any thread. */
-    CompletableFuture<Outcome> submit(GatewayState dispatch, long seq, byte[] bytes) {
-        if (bytes.length < 1 || bytes.length > connection.maxPayloadBytes()) {
-            String reason = "a message has 1 to " + connection.maxPayloadBytes() + " bytes, not " + bytes.length;
+    CompletableFuture<Outcome> submit(GatewayState dispatch, long seq, long topic, byte[] bytes) {
+        int maxBytes = connection.maxPayloadBytes() - Topic.bytes(topic);
+        if (bytes.length < 1 || bytes.length > maxBytes) {
+            String reason = "a message has 1 to " + maxBytes + " bytes, not " + bytes.length;
             return CompletableFuture.completedFuture(new Outcome.Refused(seq, reason));
         }
-        PendingMessage pendingMessage = post(dispatch, seq, bytes);
+        PendingMessage pendingMessage = post(dispatch, seq, topic, bytes);
         if (pendingMessage.hold != null && !owners.contains(Thread.currentThread())) {
             pendingMessage.hold.join();
         }
@@ -189,9 +191,10 @@ final class GatewayWorker implements Worker {
     }
 
     /** Any thread. It never waits. */
-    PendingMessage post(GatewayState dispatch, long seq, byte[] bytes) {
+    PendingMessage post(GatewayState dispatch, long seq, long topic, byte[] bytes) {
         boolean isHeld = dispatch.waitingBytes.addAndGet(PendingMessage.weightBytes(bytes)) > roomBytes;
-        PendingMessage pendingMessage = new PendingMessage(dispatch, seq, bytes.clone(), isHeld, clock.nanoTime());
+        PendingMessage pendingMessage =
+                new PendingMessage(dispatch, seq, topic, bytes.clone(), isHeld, clock.nanoTime());
         if (!handOver(pendingMessage, arriving)) {
             abandon(pendingMessage);
         }

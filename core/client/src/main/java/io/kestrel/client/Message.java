@@ -38,6 +38,11 @@ public final class Message {
         return batch.seq();
     }
 
+    /** The topic that its publisher gave it, or {@link io.kestrel.log.Topic#NONE}. */
+    public long topic() {
+        return batch.topic();
+    }
+
     /** When the leader sequenced it, in nanoseconds since 1970. It never goes back along the stream. */
     public long timeNs() {
         return batch.timeNs();
@@ -53,11 +58,11 @@ public final class Message {
     }
 
     public int offset() {
-        return batch.payloadOffset();
+        return batch.payloadOffset() + batch.topicBytes();
     }
 
     public int length() {
-        return batch.payloadBytes();
+        return batch.payloadBytes() - batch.topicBytes();
     }
 
     /** A copy of the payload. */

@@ -8,6 +8,7 @@ final class PendingMessage {
 
     final GatewayState dispatch;
     final long calledNs;
+    final long topic;
     /** The caller left the number to the gateway. */
     final boolean wasUnnumbered;
     /** How much of the {@link GatewayWorker}'s waiting room it takes, which is no less than it will of the outbox. */
@@ -27,9 +28,10 @@ final class PendingMessage {
     /** How the leader turned it down, while that waits to be reported. */
     Failure failure;
 
-    PendingMessage(GatewayState dispatch, long seq, byte[] bytes, boolean isHeld, long calledNs) {
+    PendingMessage(GatewayState dispatch, long seq, long topic, byte[] bytes, boolean isHeld, long calledNs) {
         this.dispatch = dispatch;
         this.seq = seq;
+        this.topic = topic;
         this.wasUnnumbered = seq == Outcome.NO_SEQ;
         this.bytes = bytes;
         this.weightBytes = weightBytes(bytes);
@@ -39,6 +41,10 @@ final class PendingMessage {
 
     static int weightBytes(byte[] bytes) {
         return bytes.length + OVERHEAD_BYTES;
+    }
+
+    Content content() {
+        return new Content(topic, bytes);
     }
 
     /** Its future is the caller's, who may have cancelled it. */

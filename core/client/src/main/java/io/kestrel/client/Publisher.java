@@ -4,6 +4,7 @@ import io.kestrel.client.publish.Credit;
 import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.OfferedNumbers;
 import io.kestrel.client.publish.Outbox;
+import io.kestrel.log.Topic;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Request;
 import java.util.Optional;
@@ -147,18 +148,28 @@ public final class Publisher {
      * @throws IndexOutOfBoundsException unless the range is inside the buffer. An offer that throws has changed nothing.
      */
     public Offer offer(long seq, DirectBuffer buffer, int offset, int length) {
+        return offer(seq, Topic.NONE, buffer, offset, length);
+    }
+
+    /**
+     * As {@link #offer(long, DirectBuffer, int, int)}, with a {@link Topic}, which takes 8 of the message's 64 KiB. A retry with
+     * another topic is a {@link Failure#CONFLICT}.
+     */
+    public Offer offer(long seq, long topic, DirectBuffer buffer, int offset, int length) {
         if (seq < 1) {
             throw new IllegalArgumentException("Sequence numbers start at 1.");
         }
-        if (length < 1 || length > connection.maxPayloadBytes()) {
-            throw new IllegalArgumentException(
-                    "A message has 1 to " + connection.maxPayloadBytes() + " bytes, not " + length + ".");
+        int maxBytes = connection.maxPayloadBytes() - Topic.bytes(Topic.requireValid(topic));
+        if (length < 1 || length > maxBytes) {
+            throw new IllegalArgumentException("A message has 1 to " + maxBytes + " bytes, not " + length + ".");
         }
         buffer.boundsCheck(offset, length);
         if (state != State.OPEN) {
             return state == State.OPENING ? Offer.OPENING : Offer.ENDED;
         }
-        return seq > nextSeq() && !twin && isReady() ? Offer.SKIPS_AHEAD : send(seq, false, buffer, offset, length);
+        return seq > nextSeq() && !twin && isReady()
+                ? Offer.SKIPS_AHEAD
+                : send(seq, false, topic, buffer, offset, length);
     }
 
     /**
@@ -166,16 +177,16 @@ public final class Publisher {
      *
      * @param overdraws the message needs only room in the outbox, and no credit
      */
-    Offer send(long seq, boolean overdraws, DirectBuffer buffer, int offset, int length) {
+    Offer send(long seq, boolean overdraws, long topic, DirectBuffer buffer, int offset, int length) {
         if (state != State.OPEN) {
             return state == State.OPENING ? Offer.OPENING : Offer.ENDED;
         }
         boolean waitsForResends = !isInStream(seq)
                 && ((resends.isNext(this) && !resends.isPaused(connection.nowNs()))
-                        || resends.hasOther(seq, buffer, offset, length));
+                        || resends.hasOther(seq, topic, buffer, offset, length));
         boolean isNew =
                 seq > highestOffered && (twin ? !offered.has(seq) : seq > highestUnsettled) && !resends.has(seq);
-        if (waitsForResends || !enqueue(seq, isNew ? Outbox.NEW : 0, overdraws, buffer, offset, length)) {
+        if (waitsForResends || !enqueue(seq, isNew ? Outbox.NEW : 0, overdraws, topic, buffer, offset, length)) {
             return Offer.BACK_PRESSURED;
         }
         if (twin) {
@@ -190,14 +201,14 @@ public final class Publisher {
     }
 
     /** Asks whether the stream has those bytes under that number. Returns false if the question must wait. */
-    boolean compare(long seq, boolean overdraws, DirectBuffer bytes) {
-        boolean isSent = connection.enqueue(this, seq, 0, overdraws, bytes, 0, bytes.capacity());
+    boolean compare(long seq, boolean overdraws, long topic, DirectBuffer bytes) {
+        boolean isSent = connection.enqueue(this, seq, 0, overdraws, topic, bytes, 0, bytes.capacity());
         unanswered += isSent ? 1 : 0;
         return isSent;
     }
 
     /** Returns false if the message must wait. */
-    boolean enqueue(long seq, int flags, boolean overdraws, DirectBuffer buffer, int offset, int length) {
+    boolean enqueue(long seq, int flags, boolean overdraws, long topic, DirectBuffer buffer, int offset, int length) {
         boolean isAhead = seq > firstUnsent();
         // A message that is ahead does not advance nextSeq, so no other may take its number until it is answered. Nor
         // may a
@@ -210,7 +221,7 @@ public final class Publisher {
             waits |= isInStream(uncompared.first())
                     || (uncompared.first() <= firstUnsent() && !resends.isPaused(connection.nowNs()));
         }
-        if (!isReady() || waits || !connection.enqueue(this, seq, allFlags, overdraws, buffer, offset, length)) {
+        if (!isReady() || waits || !connection.enqueue(this, seq, allFlags, overdraws, topic, buffer, offset, length)) {
             return false;
         }
         unanswered++;
@@ -224,8 +235,8 @@ public final class Publisher {
     }
 
     /** Sees to it that a message which was sent gets in. */
-    void keep(long seq, byte[] bytes) {
-        resends.add(seq, bytes);
+    void keep(long seq, Content content) {
+        resends.add(seq, content);
         connection.attendTo(this);
     }
 

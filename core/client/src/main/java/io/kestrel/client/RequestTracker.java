@@ -5,6 +5,7 @@ import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.Outbox;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Ring;
+import io.kestrel.log.Topic;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
@@ -105,16 +106,29 @@ final class RequestTracker {
     }
 
     /** With {@code overdraws}, only the outbox's room can keep the message out. */
-    boolean add(Publisher owner, long seq, int flags, boolean overdraws, DirectBuffer buffer, int offset, int length) {
+    boolean add(
+            Publisher owner,
+            long seq,
+            int flags,
+            boolean overdraws,
+            long topic,
+            DirectBuffer buffer,
+            int offset,
+            int length) {
         long nowNs = host.clock().nanoTime();
-        if (overdraws && length <= outbox.roomBytes()) {
-            credit.overdraw(owner.share, length);
-        } else if (!credit.tryAcquire(owner.share, length, outbox.roomBytes(), nowNs)) {
+        int payloadBytes = Topic.bytes(topic) + length;
+        if (overdraws && payloadBytes <= outbox.roomBytes()) {
+            credit.overdraw(owner.share, payloadBytes);
+        } else if (!credit.tryAcquire(owner.share, payloadBytes, outbox.roomBytes(), nowNs)) {
             return false;
         }
-        long at = outbox.add(owner.index, flags, length, nowNs + timeoutNs);
-        Request.putHeader(ring, at, Request.MESSAGE, owner.client(), seq, owner.token, length);
-        ring.put(at + Request.HEADER_BYTES, buffer, offset, length);
+        long at = outbox.add(owner.index, flags, payloadBytes, nowNs + timeoutNs);
+        int type = topic == Topic.NONE ? Request.MESSAGE : Request.TOPIC_MESSAGE;
+        Request.putHeader(ring, at, type, owner.client(), seq, owner.token, payloadBytes);
+        if (topic != Topic.NONE) {
+            ring.putLong(at + Request.HEADER_BYTES, topic);
+        }
+        ring.put(at + Request.HEADER_BYTES + Topic.bytes(topic), buffer, offset, length);
         if (owner.isOnItsWay(seq)) {
             Request.markRepeat(ring, at);
         } else if (seq > owner.uncompared.first()) {
@@ -161,7 +175,7 @@ final class RequestTracker {
         for (int i = 0; i < count && outbox.awaitsAnswer(); i++) {
             long at = outbox.first();
             int type = Request.type(ring, at);
-            if (type == Request.MESSAGE) {
+            if (Request.isMessage(type)) {
                 int frameBytes = Frame.bytes(Request.payloadBytes(ring, at));
                 settleMessage(at, kind, position);
                 position += kind.isPositioned() ? frameBytes : 0;
@@ -177,7 +191,7 @@ final class RequestTracker {
     /** The leader is looking the oldest request up. If that is a message, it has said how far its client has got. */
     void onLookUp(long lastSeq) {
         outbox.awaitLookUp();
-        if (outbox.awaitsAnswer() && Request.type(ring, outbox.first()) == Request.MESSAGE) {
+        if (outbox.awaitsAnswer() && Request.isMessage(Request.type(ring, outbox.first()))) {
             Publisher publisher = publishers.get(outbox.owner(outbox.first()));
             publisher.onLeaderHas(lastSeq);
             // A twin's probe has started the look-up, and need not hold up the connection until that is done.
@@ -223,17 +237,18 @@ final class RequestTracker {
             addOpen(publisher, Open.NO_TICKET);
         }
         publisher.resends.update(publisher, nowNs);
-        for (Map.Entry<Long, byte[]> due; (due = nextResend(publisher, nowNs)) != null; ) {
-            UnsafeBuffer bytes = new UnsafeBuffer(due.getValue());
-            if (!publisher.enqueue(due.getKey(), Outbox.RESENT, true, bytes, 0, bytes.capacity())) {
+        for (Map.Entry<Long, Content> due; (due = nextResend(publisher, nowNs)) != null; ) {
+            UnsafeBuffer bytes = new UnsafeBuffer(due.getValue().bytes);
+            if (!publisher.enqueue(
+                    due.getKey(), Outbox.RESENT, true, due.getValue().topic, bytes, 0, bytes.capacity())) {
                 break;
             }
         }
         return publisher.resends.isEmpty() && publisher.uncompared.isEmpty();
     }
 
-    private static Map.Entry<Long, byte[]> nextResend(Publisher publisher, long nowNs) {
-        Map.Entry<Long, byte[]> forComparison = publisher.uncompared.due(publisher, nowNs);
+    private static Map.Entry<Long, Content> nextResend(Publisher publisher, long nowNs) {
+        Map.Entry<Long, Content> forComparison = publisher.uncompared.due(publisher, nowNs);
         return forComparison != null ? forComparison : publisher.resends.due(publisher, nowNs);
     }
 
@@ -243,7 +258,7 @@ final class RequestTracker {
      * so that one goes to the back of the queue.
      */
     private boolean skipIfInStream(long at) {
-        if (Request.type(ring, at) != Request.MESSAGE) {
+        if (!Request.isMessage(Request.type(ring, at))) {
             return false;
         }
         Publisher publisher = publishers.get(outbox.owner(at));
@@ -268,26 +283,20 @@ final class RequestTracker {
                 }
             }
         }
-        byte[] bytes = payloadOf(at);
-        twin.uncompared.add(seq, bytes, false);
-        twin.keep(seq, bytes);
+        Content content = Content.of(ring, at);
+        twin.uncompared.add(seq, content, false);
+        twin.keep(seq, content);
     }
 
     private void holdBack(Publisher twin, long at) {
         Request.markRepeat(ring, at);
-        twin.uncompared.add(Request.seq(ring, at), payloadOf(at), true);
+        twin.uncompared.add(Request.seq(ring, at), Content.of(ring, at), true);
     }
 
     private void dropFromUncompared(Publisher publisher, long at) {
         if (!publisher.uncompared.isEmpty()) {
-            publisher.uncompared.remove(Request.seq(ring, at), payloadOf(at));
+            publisher.uncompared.remove(Request.seq(ring, at), Content.of(ring, at));
         }
-    }
-
-    private byte[] payloadOf(long at) {
-        byte[] bytes = new byte[Request.payloadBytes(ring, at)];
-        ring.get(at + Request.HEADER_BYTES, new UnsafeBuffer(bytes), 0, bytes.length);
-        return bytes;
     }
 
     private boolean removeSkipped() {
@@ -404,7 +413,7 @@ final class RequestTracker {
             default -> false;
         };
         if (isKept && !outbox.has(at, Outbox.RESENT)) {
-            publisher.keep(Request.seq(ring, at), payloadOf(at));
+            publisher.keep(Request.seq(ring, at), Content.of(ring, at));
         }
     }
 
@@ -473,7 +482,7 @@ final class RequestTracker {
         int count = 0;
         for (; outbox.deadlineNs() <= nowNs; count++) {
             long at = outbox.giveUp();
-            if (Request.type(ring, at) == Request.MESSAGE && !outbox.has(at, Outbox.RESENT)) {
+            if (Request.isMessage(Request.type(ring, at)) && !outbox.has(at, Outbox.RESENT)) {
                 publishers.get(outbox.owner(at)).listener.onFailed(Request.seq(ring, at), failure);
             }
         }

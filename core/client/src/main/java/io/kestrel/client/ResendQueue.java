@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -17,7 +16,7 @@ final class ResendQueue {
     /** Nothing holds back a twin that is ahead of a gap, so it keeps only its latest messages. */
     private static final int MAX_AHEAD_BYTES = 4 << 20;
 
-    private final NavigableMap<Long, byte[]> bySeq = new TreeMap<>();
+    private final NavigableMap<Long, Content> bySeq = new TreeMap<>();
     private long weightBytes;
     private long lastOffered;
     /** It goes alone, as the rest would only be turned down with it. */
@@ -27,9 +26,9 @@ final class ResendQueue {
     private long probeDueNs = Long.MIN_VALUE;
 
     /** The first message to be kept under a number has it. */
-    void add(long seq, byte[] bytes) {
-        if (bySeq.putIfAbsent(seq, bytes) == null) {
-            weightBytes += PendingMessage.weightBytes(bytes);
+    void add(long seq, Content content) {
+        if (bySeq.putIfAbsent(seq, content) == null) {
+            weightBytes += content.weightBytes();
         }
     }
 
@@ -49,19 +48,19 @@ final class ResendQueue {
         return !bySeq.isEmpty() && bySeq.containsKey(seq);
     }
 
-    /** Whether one of them has that number, and other bytes. */
-    boolean hasOther(long seq, DirectBuffer buffer, int offset, int length) {
-        byte[] kept = has(seq) ? bySeq.get(seq) : null;
-        boolean differs = kept != null && kept.length != length;
+    /** Whether one of them has that number, and another topic or other bytes. */
+    boolean hasOther(long seq, long topic, DirectBuffer buffer, int offset, int length) {
+        Content kept = has(seq) ? bySeq.get(seq) : null;
+        boolean differs = kept != null && (kept.topic != topic || kept.bytes.length != length);
         for (int i = 0; kept != null && !differs && i < length; i++) {
-            differs = kept[i] != buffer.getByte(offset + i);
+            differs = kept.bytes[i] != buffer.getByte(offset + i);
         }
         return differs;
     }
 
     /** Whether that message is one of them, or one of them needs it to fill its number. */
-    boolean needs(long seq, byte[] bytes) {
-        return has(seq) ? Arrays.equals(bySeq.get(seq), bytes) : bySeq.higherKey(seq) != null;
+    boolean needs(long seq, Content content) {
+        return has(seq) ? bySeq.get(seq).equals(content) : bySeq.higherKey(seq) != null;
     }
 
     /** Whether the cluster has just said that it has no room for them. */
@@ -90,7 +89,7 @@ final class ResendQueue {
     }
 
     /** What to send now, or null. A twin sends its first now and then, to learn whether the gap before it has been filled. */
-    Map.Entry<Long, byte[]> due(Publisher publisher, long nowNs) {
+    Map.Entry<Long, Content> due(Publisher publisher, long nowNs) {
         long next = publisher.firstUnsent();
         if (has(next)) {
             boolean mayGo = next == turnedDown || publisher.lastSequenced() >= turnedDown;
@@ -104,6 +103,6 @@ final class ResendQueue {
     }
 
     private void removeFirst() {
-        weightBytes -= PendingMessage.weightBytes(bySeq.pollFirstEntry().getValue());
+        weightBytes -= bySeq.pollFirstEntry().getValue().weightBytes();
     }
 }

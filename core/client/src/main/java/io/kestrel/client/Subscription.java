@@ -277,7 +277,8 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
                     m.seq(),
                     m.timeNs(),
                     m.bytes(),
-                    m.isTimeUncertain()));
+                    m.isTimeUncertain(),
+                    m.topic()));
         }
 
         @Override

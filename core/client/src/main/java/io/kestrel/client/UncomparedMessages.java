@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,11 +13,11 @@ import java.util.TreeMap;
  * <p>A message leaves this set when it is sent again as an ordinary one, since the leader then rules on it before those behind it.
  */
 final class UncomparedMessages {
-    private record Copy(long seq, ByteBuffer bytes) {}
+    private record Copy(long seq, Content content) {}
 
     /** For each message, whether it is on its way as a repeat. */
     private final NavigableMap<Copy, Boolean> isOnItsWay =
-            new TreeMap<>(Comparator.comparingLong(Copy::seq).thenComparing(Copy::bytes));
+            new TreeMap<>(Comparator.comparingLong(Copy::seq).thenComparing(Copy::content));
 
     /** The leader has lately failed to look a number up. Until it does so, one message goes now and then as a probe. */
     private boolean isStalled;
@@ -34,12 +33,12 @@ final class UncomparedMessages {
         return isEmpty() ? Long.MAX_VALUE : isOnItsWay.firstKey().seq;
     }
 
-    void add(long seq, byte[] bytes, boolean isSentAsRepeat) {
-        isOnItsWay.put(new Copy(seq, ByteBuffer.wrap(bytes)), isSentAsRepeat);
+    void add(long seq, Content content, boolean isSentAsRepeat) {
+        isOnItsWay.put(new Copy(seq, content), isSentAsRepeat);
     }
 
-    void remove(long seq, byte[] bytes) {
-        isOnItsWay.remove(new Copy(seq, ByteBuffer.wrap(bytes)));
+    void remove(long seq, Content content) {
+        isOnItsWay.remove(new Copy(seq, content));
     }
 
     void removeThrough(long seq) {
@@ -62,13 +61,12 @@ final class UncomparedMessages {
     }
 
     /** What to send for comparison now, or null. A message whose number is still free is for {@link ResendQueue} to send. */
-    @SuppressWarnings("ByteBufferBackingArray") // each buffer wraps a whole array
-    Map.Entry<Long, byte[]> due(Publisher publisher, long nowNs) {
+    Map.Entry<Long, Content> due(Publisher publisher, long nowNs) {
         Map.Entry<Copy, Boolean> first = isOnItsWay.firstEntry();
         if (first == null || first.getValue() || !publisher.isInStream(first()) || (isStalled && nowNs < probeDueNs)) {
             return null;
         }
         probeDueNs = nowNs + ResendQueue.PAUSE_NS;
-        return Map.entry(first(), first.getKey().bytes.array());
+        return Map.entry(first(), first.getKey().content);
     }
 }

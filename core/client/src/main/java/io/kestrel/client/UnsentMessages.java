@@ -13,25 +13,25 @@ final class UnsentMessages {
     /** Nothing holds a twin back during an outage, so only its latest messages are kept. */
     private static final int MAX_BYTES = 4 << 20;
 
-    private final NavigableMap<Long, byte[]> bySeq = new TreeMap<>();
+    private final NavigableMap<Long, Content> bySeq = new TreeMap<>();
     private long weightBytes;
 
-    void add(long seq, byte[] bytes) {
+    void add(long seq, Content content) {
         remove(seq);
-        bySeq.put(seq, bytes);
-        weightBytes += PendingMessage.weightBytes(bytes);
+        bySeq.put(seq, content);
+        weightBytes += content.weightBytes();
         while (weightBytes > MAX_BYTES) {
             remove(bySeq.firstKey());
         }
     }
 
     void remove(long seq) {
-        byte[] removed = bySeq.isEmpty() ? null : bySeq.remove(seq);
-        weightBytes -= removed == null ? 0 : PendingMessage.weightBytes(removed);
+        Content removed = bySeq.isEmpty() ? null : bySeq.remove(seq);
+        weightBytes -= removed == null ? 0 : removed.weightBytes();
     }
 
     /** The message with the lowest number, if that is below the given one; otherwise null. */
-    Map.Entry<Long, byte[]> firstBefore(long seq) {
+    Map.Entry<Long, Content> firstBefore(long seq) {
         return bySeq.isEmpty() || bySeq.firstKey() >= seq ? null : bySeq.firstEntry();
     }
 }

@@ -23,7 +23,7 @@ class CursorTest {
         chain.startAt(geometry.strideBytes());
         Appender appender = new Appender(geometry, terms, chain, null, () -> 0, 1);
         appender.claim(Frame.MESSAGE, 1, 1, 1);
-        appender.claim(Frame.TOPIC_MESSAGE, 1, 2, 9);
+        appender.claim(Frame.CLUSTER_VERSION, 1, 2, 9);
         appender.claim(Frame.MESSAGE, 1, 3, 1);
         appender.flush();
         List<Long> delivered = new ArrayList<>();
@@ -32,7 +32,7 @@ class CursorTest {
 
         assertThatThrownBy(() -> cursor.beginBatch(handler))
                 .isInstanceOf(KestrelException.class)
-                .hasMessageContaining("type 16 (a message with a topic)");
+                .hasMessageContaining("type 19 (the cluster's version)");
         assertThat(cursor.isInBatch()).isTrue();
         assertThatThrownBy(() -> cursor.deliver(handler)).isInstanceOf(KestrelException.class);
         assertThat(delivered).containsExactly(1L);

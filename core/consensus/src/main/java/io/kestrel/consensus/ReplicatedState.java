@@ -138,7 +138,7 @@ public final class ReplicatedState implements Appender.Checkpoints {
     /** @throws UnknownFormatException if the batch has a mandatory record or section of a later release */
     public void apply(Batch batch) {
         while (batch.nextFrame()) {
-            if (batch.type() == Frame.MESSAGE) {
+            if (batch.isMessage()) {
                 clients.onMessage(clients.get(batch.client()), batch.seq(), batch.framePosition());
             } else {
                 applyRecord(batch);
@@ -153,7 +153,7 @@ public final class ReplicatedState implements Appender.Checkpoints {
             state.truncate(batch.position());
         }
         while (batch.nextFrame()) {
-            if (batch.type() == Frame.MESSAGE) {
+            if (batch.isMessage()) {
                 clients.undoMessage(batch);
             } else {
                 commits.undo(batch);

@@ -79,7 +79,7 @@ public final class Appender {
     /** Writes a frame's header and returns its position. The caller then fills in {@link #payloadOffset}. */
     public long claim(int type, int client, long seq, int payloadBytes) {
         reserve(Frame.bytes(payloadBytes), type != Frame.MARKER);
-        messages += type == Frame.MESSAGE ? 1 : 0;
+        messages += Frame.isMessage(type) ? 1 : 0;
         return place(type, client, seq, payloadBytes);
     }
 

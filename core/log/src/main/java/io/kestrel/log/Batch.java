@@ -81,7 +81,7 @@ public final class Batch {
     /** Moves to the next frame that is a message, and returns whether there is one. */
     public boolean skipToMessage() {
         while (nextFrame()) {
-            if (type() == Frame.MESSAGE) {
+            if (isMessage()) {
                 return true;
             }
         }
@@ -90,6 +90,20 @@ public final class Batch {
 
     public int type() {
         return Frame.typeOf(word);
+    }
+
+    public boolean isMessage() {
+        return Frame.isMessage(type());
+    }
+
+    /** The current frame's topic, or {@link Topic#NONE}. */
+    public long topic() {
+        return type() == Frame.TOPIC_MESSAGE ? buffer.getLong(payloadOffset()) : Topic.NONE;
+    }
+
+    /** How much of the current frame's payload is its topic. */
+    public int topicBytes() {
+        return type() == Frame.TOPIC_MESSAGE ? Topic.BYTES : 0;
     }
 
     public int client() {

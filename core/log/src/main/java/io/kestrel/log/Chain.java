@@ -177,7 +177,7 @@ public final class Chain {
         int count = 0;
         batch.wrap(buffer, offset);
         while (batch.nextFrame()) {
-            count += batch.type() == Frame.MESSAGE ? 1 : 0;
+            count += batch.isMessage() ? 1 : 0;
         }
         return batch.frameEnd() <= batch.end() ? count : -1;
     }

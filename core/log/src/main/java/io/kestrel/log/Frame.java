@@ -15,7 +15,7 @@ public final class Frame {
     public static final int HEADER_BYTES = 16;
     public static final int ALIGNMENT = 8;
 
-    /** A client's message: the only type that subscribers see. */
+    /** A client's message without a topic. */
     public static final int MESSAGE = 1;
     /** Its number is a committed position. Its own commit shows that a majority followed this leader after it was appended. */
     public static final int MARKER = 2;
@@ -31,7 +31,7 @@ public final class Frame {
     /** Nothing more is taken from its client's twin whose generation is in the sequence number's place. */
     public static final int SHUT_OUT = 7;
 
-    /** Allotted: a message whose payload starts with 8 bytes for its topic. A message without a topic pays nothing for it. */
+    /** A message whose payload starts with 8 bytes for its topic. A message without a topic pays nothing for it. */
     public static final int TOPIC_MESSAGE = 16;
 
     /** Allotted: a new list of the cluster's members. */
@@ -70,7 +70,7 @@ public final class Frame {
      */
     public static void requireReadable(Batch frame) {
         switch (frame.type()) {
-            case MESSAGE, MARKER, FENCE, REVOCATION, TWIN, SHUT_OUT -> {}
+            case MESSAGE, TOPIC_MESSAGE, MARKER, FENCE, REVOCATION, TWIN, SHUT_OUT -> {}
             case CHECKPOINT -> Checkpoint.requireReadable(frame);
             default -> {
                 if (frame.type() < FIRST_OPTIONAL) {
@@ -82,12 +82,15 @@ public final class Frame {
 
     private static String describe(int type) {
         String name = switch (type) {
-            case TOPIC_MESSAGE -> " (a message with a topic)";
             case MEMBERS, MEMBERS_SETTLED -> " (a change of members)";
             case CLUSTER_VERSION -> " (the cluster's version)";
             default -> "";
         };
         return "a record of type " + type + name;
+    }
+
+    public static boolean isMessage(int type) {
+        return type == MESSAGE || type == TOPIC_MESSAGE;
     }
 
     /** How much of the stream a frame with that payload takes. */

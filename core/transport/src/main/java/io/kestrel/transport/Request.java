@@ -2,6 +2,7 @@ package io.kestrel.transport;
 
 import io.kestrel.log.Frame;
 import io.kestrel.log.Ring;
+import io.kestrel.log.Topic;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 
@@ -25,6 +26,8 @@ public final class Request {
 
     /** Asks the {@link HolderQuery} in {@code seq} about a client ID, and changes nothing. */
     public static final int ASK_HOLDER = 10;
+    /** A message whose payload starts with its {@link Topic}. */
+    public static final int TOPIC_MESSAGE = 16;
 
     /** In a revocation's {@code client}: it may use the reserve, which only a key with the nodes' ID can. */
     public static final int FROM_RESERVE = 1;
@@ -64,6 +67,20 @@ public final class Request {
         return Frame.typeOf(ring.getInt(at) & ~REPEAT);
     }
 
+    public static boolean isMessage(int type) {
+        return type == MESSAGE || type == TOPIC_MESSAGE;
+    }
+
+    /** The type of the frame that stores a message of that type. */
+    public static int frameType(int type) {
+        return type == MESSAGE ? Frame.MESSAGE : Frame.TOPIC_MESSAGE;
+    }
+
+    /** A message's topic, or {@link Topic#NONE}. */
+    public static long topic(Ring ring, long at) {
+        return type(ring, at) == TOPIC_MESSAGE ? ring.getLong(at + HEADER_BYTES) : Topic.NONE;
+    }
+
     /**
      * Marks a message that follows an unanswered one under the same number. The leader only compares it, and never appends
      * it: if there was no room for the first, room that returns a moment later must not go to other bytes. A twin also
@@ -81,10 +98,10 @@ public final class Request {
         return Frame.payloadBytesOf(ring.getInt(at));
     }
 
-    /** Whether the request carries the same bytes as that frame. */
+    /** Whether the request carries the same topic and bytes as that frame. */
     public static boolean hasPayloadOf(Ring in, long request, DirectBuffer frames, int frame) {
         int bytes = payloadBytes(in, request);
-        boolean same = Frame.payloadBytes(frames, frame) == bytes;
+        boolean same = frames.getInt(frame) == Frame.word(frameType(type(in, request)), bytes);
         for (int i = 0; same && i < bytes; i += Long.BYTES) {
             long difference = frames.getLong(frame + Frame.HEADER_BYTES + i) ^ in.getLong(request + HEADER_BYTES + i);
             same = difference << Byte.SIZE * Math.max(0, i + Long.BYTES - bytes) == 0;

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.client.publish.FenceRequest;
+import io.kestrel.log.Topic;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -53,7 +54,7 @@ public final class PlainClient {
         }
 
         public void publish(long seq, byte[] bytes) {
-            PendingMessage pendingMessage = gatewayWorker.post(dispatch, seq, bytes);
+            PendingMessage pendingMessage = gatewayWorker.post(dispatch, seq, Topic.NONE, bytes);
             hold = pendingMessage.hold;
             outcomes.add(pendingMessage.outcome);
         }

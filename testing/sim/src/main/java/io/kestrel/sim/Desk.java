@@ -3,6 +3,8 @@ package io.kestrel.sim;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
+import io.kestrel.log.Topic;
+import io.kestrel.sim.check.Entry;
 import io.kestrel.sim.check.Publishing;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.RandomStream;
@@ -83,7 +85,9 @@ final class Desk {
         } else if (random.chance(0.7)) {
             offer(seq, venue.chronicle.claim(publisher.client(), seq, check).payload());
         } else {
-            offer(seq, freshPayload());
+            byte[] fresh = freshPayload();
+            Entry first = venue.chronicle.claim(publisher.client(), seq, check);
+            offer(seq, first.topic() % 2 == 0 ? withNextTopic(first.payload()) : fresh);
         }
     }
 
@@ -119,7 +123,9 @@ final class Desk {
     }
 
     private void offer(long seq, byte[] payload) {
-        Publisher.Offer result = publisher.offer(seq, new UnsafeBuffer(payload), 0, payload.length);
+        long topic = Entry.topicFor(payload);
+        int start = Topic.bytes(topic);
+        Publisher.Offer result = publisher.offer(seq, topic, new UnsafeBuffer(payload), start, payload.length - start);
         if (result == Publisher.Offer.ACCEPTED) {
             offered.put(seq, payload);
             check.onOffered(seq, payload);
@@ -131,6 +137,12 @@ final class Desk {
     /** What every twin works out for that number. */
     private byte[] resultOf(long seq) {
         return payload(publisher.client() + (seq << 20));
+    }
+
+    private static byte[] withNextTopic(byte[] payload) {
+        byte[] changed = payload.clone();
+        changed[0]++;
+        return changed;
     }
 
     private byte[] freshPayload() {
@@ -146,6 +158,9 @@ final class Desk {
         };
         byte[] payload = new byte[length];
         random.nextBytes(payload);
+        if (length > Topic.BYTES && random.nextBoolean()) {
+            new UnsafeBuffer(payload).putLong(0, random.nextInt(Entry.TOPICS));
+        }
         return payload;
     }
 

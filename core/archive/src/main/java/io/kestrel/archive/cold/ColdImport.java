@@ -5,7 +5,6 @@ import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.log.Batch;
-import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import java.io.IOException;
@@ -114,7 +113,7 @@ public final class ColdImport {
         int end = 0;
         for (int offset = 0; offset < bytes; offset += batch.length()) {
             for (batch.wrap(stride, offset); batch.nextFrame(); ) {
-                end = batch.type() == Frame.MESSAGE ? offset + batch.length() : end;
+                end = batch.isMessage() ? offset + batch.length() : end;
             }
         }
         return end;

@@ -244,7 +244,7 @@ public final class RetryLookup {
                 }
                 if (batch.type() == Frame.TWIN || batch.type() == Frame.FENCE) {
                     twin = batch.type() == Frame.TWIN ? batch.seq() : 0;
-                } else if (batch.type() == Frame.MESSAGE && batch.seq() >= firstSeq) {
+                } else if (batch.isMessage() && batch.seq() >= firstSeq) {
                     if (batch.seq() != firstSeq + count) {
                         return false;
                     }

@@ -3,6 +3,7 @@ package io.kestrel.server.ingress;
 import io.kestrel.client.Settings;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
+import io.kestrel.log.Topic;
 import io.kestrel.server.runtime.Leadership;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
@@ -251,6 +252,11 @@ final class PublisherSession {
         Grant grant = session.grant();
         return switch (Request.type(ring, at)) {
             case Request.MESSAGE -> !empty && Request.seq(ring, at) > 0 && grant.mayPublishAs(Request.client(ring, at));
+            case Request.TOPIC_MESSAGE ->
+                Request.payloadBytes(ring, at) > Topic.BYTES
+                        && Request.topic(ring, at) >= 0
+                        && Request.seq(ring, at) > 0
+                        && grant.mayPublishAs(Request.client(ring, at));
             case Request.OPEN ->
                 Request.payloadBytes(ring, at) == Open.PAYLOAD_BYTES
                         && Request.token(ring, at) != 0

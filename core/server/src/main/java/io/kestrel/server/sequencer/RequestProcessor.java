@@ -152,7 +152,7 @@ public final class RequestProcessor {
         int id = Request.client(in, at);
         long seq = Request.seq(in, at);
         value = 0;
-        if (type != Request.MESSAGE) {
+        if (!Request.isMessage(type)) {
             if (type == Request.ASK_HOLDER) {
                 value = describeHolder(clients.get(id), seq);
                 return Answer.HOLDER;
@@ -184,7 +184,7 @@ public final class RequestProcessor {
             if (token > 0) {
                 clients.appendTwin(appender, client, token, epoch, payloadBytes);
             }
-            value = appender.claim(Frame.MESSAGE, id, seq, payloadBytes);
+            value = appender.claim(Request.frameType(type), id, seq, payloadBytes);
             in.get(at + Request.HEADER_BYTES, terms, appender.payloadOffset(value), payloadBytes);
             clients.onMessage(client, seq, value);
             sequenced++;

@@ -268,7 +268,13 @@ public final class Chronicle {
             if (frame.isMessage()) {
                 long number = entries.size() + 1L;
                 append(new Entry(
-                        frame.position(), number, batch.timeNs(), frame.client(), frame.seq(), frame.payload()));
+                        frame.position(),
+                        number,
+                        batch.timeNs(),
+                        frame.client(),
+                        frame.seq(),
+                        frame.topic(),
+                        frame.payload()));
             } else {
                 fences.onRecord(frame);
             }

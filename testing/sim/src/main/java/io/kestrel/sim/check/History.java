@@ -99,7 +99,7 @@ public final class History {
     private void requireOffered(Entry entry) {
         String objection = "nobody offered it";
         for (Offer offer : offers(entry.client(), entry.seq())) {
-            if (Arrays.equals(offer.payload, entry.payload())) {
+            if (Arrays.equals(offer.payload, entry.payload()) && entry.topic() == Entry.topicFor(offer.payload)) {
                 if (offer.refused) {
                     objection = "it was refused";
                 } else if (entry.seq() > offer.by.lastAllowedSeq) {

@@ -62,7 +62,8 @@ public final class Reading implements Subscriber.Handler {
                 || due.client() != message.client()
                 || due.seq() != message.seq()
                 || due.timeNs() != message.timeNs()
-                || !Arrays.equals(due.payload(), message.bytes())) {
+                || due.topic() != message.topic()
+                || !Arrays.equals(due.bytes(), message.bytes())) {
             throw new Violation(
                     "%s got message %d:%d at %d, which is not the %s that was due",
                     this, message.client(), message.seq(), message.position(), due);

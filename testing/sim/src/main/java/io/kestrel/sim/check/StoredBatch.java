@@ -15,7 +15,13 @@ record StoredBatch(long position, String file, int offset, byte[] bytes) {
 
     record Frame(long position, int type, int client, long seq, byte[] payload) {
         boolean isMessage() {
-            return type == 1;
+            return type == 1 || type == 16;
+        }
+
+        long topic() {
+            return type == 16
+                    ? ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN).getLong()
+                    : -1;
         }
     }
 
