@@ -24,6 +24,9 @@ final class SettingsTable {
 
     private final Map<String, String> values;
 
+    /** By name, the limits that parsing has applied, in words. */
+    private final Map<String, String> limits = new TreeMap<>();
+
     private SettingsTable(Map<String, String> values) {
         this.values = values;
     }
@@ -66,6 +69,13 @@ final class SettingsTable {
         all.put("jitter", Quantities.formatDuration(impairment.jitterNs()));
         all.put("isolation_switch", impairment.isolationSwitch());
         return all;
+    }
+
+    /** The limits of every setting that is a number or a flag, by name. They are noted while the defaults are parsed. */
+    static Map<String, String> limits() {
+        SettingsTable table = new SettingsTable(describe(Settings.defaults(1)));
+        Settings _ = table.settings();
+        return table.limits;
     }
 
     static Settings parse(Map<String, String> given, Settings defaults) {
@@ -156,19 +166,22 @@ final class SettingsTable {
     }
 
     private boolean flag(String name) {
+        limits.put(name, "true or false");
         require(values.get(name).matches("true|false"), complaint(name, "true or false"));
         return values.get(name).equals("true");
     }
 
     private int powerOfTwo(String name, long value) {
+        limits.merge(name, ", a power of two", String::concat);
         require(Long.bitCount(value) == 1, complaint(name, "a power of two"));
         return (int) value;
     }
 
     private long within(String name, long value, long min, long max, LongFunction<String> format) {
+        String range = format.apply(min) + (max == Long.MAX_VALUE ? " upward" : " to " + format.apply(max));
+        limits.put(name, range);
         if (value < min || value > max) {
-            String upTo = max == Long.MAX_VALUE ? " upward" : " to " + format.apply(max);
-            throw new KestrelException(complaint(name, "a value from " + format.apply(min) + upTo));
+            throw new KestrelException(complaint(name, "a value from " + range));
         }
         return value;
     }
