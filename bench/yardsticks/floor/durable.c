@@ -98,7 +98,8 @@ static long take(Writer *w, long *offset, long *bytes) {
         *bytes = (to - from + block - 1) & -block, *offset = (pad ? w->offset : from) % (file_bytes - MOST);
         w->offset += *bytes, w->bytes += *bytes, w->taken = to, w->last_start = t;
         n = w->count++;
-        w->writes[n].end = to, w->writes[n].began = t;
+        w->writes[n].end = to;
+        w->writes[n].began = t;
         must(w->count < WRITES, "too many writes");
     }
     pthread_spin_unlock(&w->lock);

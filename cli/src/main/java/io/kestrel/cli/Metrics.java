@@ -51,6 +51,17 @@ final class Metrics {
             Counter.DISK_READ_WINDOW_BYTES,
             Counter.CLOCK_SKEW_MILLISECONDS);
 
+    /** These have another form here: a series for each resource, and the histograms. */
+    private static final EnumSet<Counter> NOT_LISTED = EnumSet.of(
+            Counter.BOTTLENECK,
+            Counter.REQUEST_P50_NS,
+            Counter.REQUEST_P99_NS,
+            Counter.DISK_P50_NS,
+            Counter.DISK_P99_NS);
+    /** Prometheus wants every time in seconds. The keys are the last words of the counters that have another unit. */
+    private static final Map<String, Double> UNITS_PER_SECOND =
+            Map.of("ns", SECOND_NS, "microseconds", 1e6, "milliseconds", 1e3);
+
     private Metrics() {}
 
     static MultiCollector of(Node node, Watchdog watchdog) {
@@ -58,43 +69,63 @@ final class Metrics {
             NodeState state = node.state();
             Bottleneck bottleneck = Bottleneck.values()[(int) node.counters().get(Counter.BOTTLENECK)];
             return counters(node.counters(), watchdog)
-                    .metricSnapshot(oneOf("role", "role", state.role(), !watchdog.isCoreStuck()))
-                    .metricSnapshot(oneOf("bottleneck", "resource", bottleneck, !watchdog.isCoreStuck()))
-                    .metricSnapshot(gauge("epoch", state.epoch()))
-                    .metricSnapshot(gauge("leader", state.leader()))
-                    .metricSnapshot(gauge("commit_position", (double) state.commit()))
-                    .metricSnapshot(gauge("durable_position", (double) state.durable()))
-                    .metricSnapshot(gauge("oldest_position", (double) state.oldest()))
-                    .metricSnapshot(gauge("behind_bytes", (double) state.behindBytes()))
-                    .metricSnapshot(gauge("catch_up_seconds", state.catchUpNs() / SECOND_NS))
+                    .metricSnapshot(oneOf(
+                            "role", "1 for the node's present role.", "role", state.role(), !watchdog.isCoreStuck()))
+                    .metricSnapshot(oneOf(
+                            "bottleneck", Counter.BOTTLENECK.help(), "resource", bottleneck, !watchdog.isCoreStuck()))
+                    .metricSnapshot(gauge("epoch", "The latest epoch that this node knows of.", state.epoch()))
+                    .metricSnapshot(
+                            gauge("leader", "The ID of the node that this node follows, or -1.", state.leader()))
+                    .metricSnapshot(commitPosition(state.commit()))
+                    .metricSnapshot(gauge(
+                            "durable_position", "How far this node has synced the log.", (double) state.durable()))
+                    .metricSnapshot(gauge("oldest_position", "The oldest position that this node can serve.", (double)
+                            state.oldest()))
+                    .metricSnapshot(
+                            gauge("behind_bytes", "How far this node trails the leader's commit position.", (double)
+                                    state.behindBytes()))
+                    .metricSnapshot(gauge(
+                            "catch_up_seconds",
+                            "How long catching up should still take; 0 if unknown or not needed.",
+                            state.catchUpNs() / SECOND_NS))
                     .build();
         };
     }
 
     static MultiCollector of(Relay relay, Watchdog watchdog, IntSupplier soupSessions) {
         return () -> counters(relay.counters(), watchdog)
-                .metricSnapshot(gauge("relay_current", relay.isCurrent() ? 1 : 0))
-                .metricSnapshot(gauge("commit_position", (double) relay.commit()))
-                .metricSnapshot(gauge("soup_sessions", soupSessions.getAsInt()))
+                .metricSnapshot(gauge(
+                        "relay_current", "1 while the relay is in touch with a leader.", relay.isCurrent() ? 1 : 0))
+                .metricSnapshot(commitPosition(relay.commit()))
+                .metricSnapshot(gauge("soup_sessions", "Open SoupBinTCP sessions.", soupSessions.getAsInt()))
                 .build();
+    }
+
+    private static MetricSnapshot commitPosition(long commit) {
+        return gauge("commit_position", "How far this process knows the stream to be committed.", (double) commit);
     }
 
     private static MetricSnapshots.Builder counters(Counters counters, Watchdog watchdog) {
         MetricSnapshots.Builder all = MetricSnapshots.builder()
-                .metricSnapshot(gauge("stuck_threads", watchdog.stuckThreads()))
+                .metricSnapshot(gauge(
+                        "stuck_threads",
+                        "Threads on the messages' path that have been stuck for 2 s.",
+                        watchdog.stuckThreads()))
                 .metricSnapshot(gauge(
                         "uptime_seconds",
+                        "Time since this process started.",
                         (double) ManagementFactory.getRuntimeMXBean().getUptime() / 1e3));
-        for (Counter counter : EnumSet.complementOf(EnumSet.of(Counter.BOTTLENECK))) {
+        for (Counter counter : EnumSet.complementOf(NOT_LISTED)) {
             String name = counter.name().toLowerCase(Locale.ROOT);
             double value = (double) counters.get(counter);
-            if (GAUGES.contains(counter)) {
-                all.metricSnapshot(gauge(name, value));
-            } else if (name.endsWith("_ns")) {
-                all.metricSnapshot(total(name.replaceFirst("_ns$", "_seconds"), value / SECOND_NS));
-            } else {
-                all.metricSnapshot(total(name, value));
+            int lastWord = name.lastIndexOf('_') + 1;
+            Double unitsPerSecond = UNITS_PER_SECOND.get(name.substring(lastWord));
+            if (unitsPerSecond != null) {
+                name = name.substring(0, lastWord) + "seconds";
+                value /= unitsPerSecond;
             }
+            all.metricSnapshot(
+                    GAUGES.contains(counter) ? gauge(name, counter.help(), value) : total(name, counter.help(), value));
         }
         return addGarbage(all);
     }
@@ -115,19 +146,21 @@ final class Metrics {
                 bytesByName.merge(thread.getThreadName(), bytes, Long::sum);
             }
         }
-        CounterSnapshot.Builder allocated = CounterSnapshot.builder().name(PREFIX + "allocated_bytes");
+        CounterSnapshot.Builder allocated = CounterSnapshot.builder()
+                .name(PREFIX + "allocated_bytes")
+                .help("Heap memory that each thread has allocated.");
         bytesByName.forEach((name, bytes) -> allocated.dataPoint(CounterDataPointSnapshot.builder()
                 .labels(Labels.of("thread", name))
                 .value((double) bytes)
                 .build()));
-        return all.metricSnapshot(total("collections", (double) collections))
-                .metricSnapshot(total("collection_seconds", collectionMs / 1e3))
+        return all.metricSnapshot(total("collections", "Garbage collections.", (double) collections))
+                .metricSnapshot(total("collection_seconds", "Time spent in garbage collections.", collectionMs / 1e3))
                 .metricSnapshot(allocated.build());
     }
 
     /** A series for each value that there is, of which the present one is 1 if it still holds. */
-    private static MetricSnapshot oneOf(String name, String label, Enum<?> present, boolean holds) {
-        GaugeSnapshot.Builder all = GaugeSnapshot.builder().name(PREFIX + name);
+    private static MetricSnapshot oneOf(String name, String help, String label, Enum<?> present, boolean holds) {
+        GaugeSnapshot.Builder all = GaugeSnapshot.builder().name(PREFIX + name).help(help);
         for (Enum<?> each : present.getDeclaringClass().getEnumConstants()) {
             all.dataPoint(GaugeDataPointSnapshot.builder()
                     .labels(Labels.of(label, each.name().toLowerCase(Locale.ROOT)))
@@ -137,16 +170,18 @@ final class Metrics {
         return all.build();
     }
 
-    private static MetricSnapshot gauge(String name, double value) {
+    private static MetricSnapshot gauge(String name, String help, double value) {
         return GaugeSnapshot.builder()
                 .name(PREFIX + name)
+                .help(help)
                 .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
                 .build();
     }
 
-    private static MetricSnapshot total(String name, double value) {
+    private static MetricSnapshot total(String name, String help, double value) {
         return CounterSnapshot.builder()
                 .name(PREFIX + name)
+                .help(help)
                 .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
                 .build();
     }

@@ -5,11 +5,6 @@ import io.kestrel.log.os.Descriptors;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.TokenBucket;
 import io.prometheus.metrics.model.registry.MultiCollector;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.DataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,7 +22,6 @@ import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -147,23 +141,9 @@ final class MetricsServer implements AutoCloseable {
         }
     }
 
-    /** In Prometheus's text format. The library's writer would leave a large array in the old generation at each call. */
     private void answerScrapes() {
         page.clear();
-        for (MetricSnapshot metric : metrics.collect()) {
-            boolean isCounter = metric instanceof CounterSnapshot;
-            String name = metric.getMetadata().getPrometheusName() + (isCounter ? "_total" : "");
-            write("# TYPE " + name + (isCounter ? " counter\n" : " gauge\n"));
-            for (DataPointSnapshot point : metric.getDataPoints()) {
-                String labels = point.getLabels().stream()
-                        .map(label -> label.getName() + "=\"" + label.getValue().replaceAll("[\\\\\"\\n]", "_") + "\"")
-                        .collect(Collectors.joining(","));
-                double value = point instanceof CounterDataPointSnapshot counter
-                        ? counter.getValue()
-                        : ((GaugeDataPointSnapshot) point).getValue();
-                write(name + (labels.isEmpty() ? "" : "{" + labels + "}") + " " + value + "\n");
-            }
-        }
+        metrics.collect().forEach(metric -> MetricsText.write(metric, this::write));
         page.flip();
         for (Call call : new ArrayList<>(scrapes)) {
             call.answer("200 OK", "text/plain; version=0.0.4; charset=utf-8", page.duplicate());

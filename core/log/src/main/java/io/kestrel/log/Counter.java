@@ -2,106 +2,108 @@ package io.kestrel.log;
 
 /** What a node or relay counts. The rare ones also prove to the simulator that it reached them. Append only. */
 public enum Counter {
-    MESSAGES_SEQUENCED,
-    DATAGRAMS_IN,
-    MALFORMED_DATAGRAMS,
-    SYNCS,
-    SYNC_NS,
-    COMMITS_TIMED,
-    COMMIT_NS,
-    ELECTIONS_STARTED,
-    ELECTIONS_WON,
-    UNANIMOUS_ELECTIONS,
-    HANDOVERS,
-    QUORUMS_LOST,
-    WITNESSED_STARTS,
-    RECOVERIES,
-    TRUNCATIONS,
-    RESETS,
-    CATCH_UPS,
-    NAKS_RECEIVED,
-    REPAIR_BYTES_SENT,
-    NAKERS_THROTTLED,
-    DUPLICATES,
-    CONFLICTS,
-    ARCHIVE_LOOKUPS,
-    FENCES,
-    PUBLISHERS_FENCED,
-    REFUSED_FOR_ROOM,
-    SESSIONS_OPENED,
-    SESSIONS_CLOSED,
-    SESSIONS_EXPELLED,
-    SUBSCRIBERS,
-    SUBSCRIBERS_BEHIND,
-    FEED_BYTES_SENT,
-    /** The part of that which came from the archive, peers' catch-ups aside. */
-    REPLAY_BYTES_SENT,
-    ARCHIVE_BYTES_READ,
-    DAMAGED_STRIDES,
-    REPAIRED_STRIDES,
-    SEGMENTS_RECYCLED,
-    ARCHIVE_ROOM_BYTES,
-    ARCHIVE_ROOM_SECONDS,
-    SCRUBBED_BYTES,
-    SEALED_END,
-    FORGED_SEGMENTS,
-    FAILED_OPENS,
-    COLD_START,
-    COLD_END,
-    SEGMENTS_OFFLOADED,
-    COLD_BYTES_WRITTEN,
-    COLD_READS,
-    COLD_FAILURES,
-    CATCH_UPS_HURRIED,
-    SEGMENTS_HASHED_AHEAD,
-    /** This node was in good standing until it heard that another host had been admitted in its place. */
-    SUPERSEDED,
-    WITNESSES_REMADE,
-    /** A batch from the leader did not verify, and was asked for again. */
-    BATCHES_REJECTED,
-    /** On a leader: how far its wall clock is from the majority's. */
-    CLOCK_SKEW_MILLISECONDS,
-    /** To other hosts, with headers. */
-    LINK_BYTES_SENT,
-    /** What the node's link is taken to carry; 0 unless it has lately been full. */
-    LINK_BYTES_PER_SECOND,
-    LINK_QUEUE_MICROSECONDS,
-    /** On a leader: the ordinal of the present {@link Bottleneck}. */
-    BOTTLENECK,
-    /** On a leader: for how long a lack of room has held publishers back, or had them refused. */
-    ROOM_LIMITED_NS,
-    /** 1 on the node that has the lease. */
-    UPLOAD_LEASE_HELD,
-    /** Time that the log's writer spent on writes before or after which a stride or more was waiting: the disk was the limit. */
-    DISK_LIMITED_NS,
-    /** How many bytes of reads may now be outstanding at the disk. */
-    DISK_READ_WINDOW_BYTES,
-    /** This, the next two and {@link #SCRUBBED_BYTES} say what the archive was read for. */
-    CATCH_UP_BYTES_READ,
-    RECLAIM_BYTES_READ,
-    REPLAY_BYTES_READ,
-    /** 1 on a node that was vouched for, or admitted on the word of one, until every other node has saved its admission number. */
-    VOUCHED_UNCONFIRMED,
-    /** How much of the stream is known to be committed beyond the place at which this node's log was found broken. */
-    CUT_OFF_BYTES,
-    /** Datagrams from other nodes that were dropped as duplicates, as replays, or as too late. */
-    STALE_DATAGRAMS,
-    /** 1 on a leader that takes no client's request until it has compared its log with the cold tier. */
-    AWAITING_COLD_CHECK,
-    /** How many segments this node knows of which some cold store has no sound copy, up to 1,024. */
-    COLD_DAMAGED_SEGMENTS,
-    /** Copies that a cold store lacked or had damaged, and that the scrub has put there. */
-    COLD_COPIES_MENDED,
-    /** Read from the cold stores to find damage, by the scrub and before recycling. */
-    COLD_SCRUBBED_BYTES,
-    /** Twins that were shut out for sending other bytes than the stream has. Every node in good standing counts each. */
-    TWINS_SHUT_OUT,
-    /** 1 while the cold store waits for an operator's claim: after an accepted loss, a drill, or the start of a move. */
-    COLD_STORE_AWAITS_CLAIM,
-    /** How much longer than its retention the oldest segment will be kept, for time that the log's clock did not count; 0 if little. */
-    EXPIRY_DELAY_SECONDS,
-    /** While there is such a delay: how far the oldest segment is past its retention, by its timestamps. */
-    EXPIRY_OVERDUE_SECONDS,
-    /** 1 on a leader while no majority's wall clocks agree with its timestamps. */
-    TIMESTAMPS_UNCERTAIN
+    MESSAGES_SEQUENCED("Messages that this node has given a position as leader."),
+    DATAGRAMS_IN("Datagrams that the lanes have received from publishers."),
+    MALFORMED_DATAGRAMS("Datagrams dropped as malformed or forged."),
+    SYNCS("Synced writes of the log."),
+    SYNC_NS("Time spent writing and syncing the log."),
+    COMMITS_TIMED("Commits whose latency this node has measured as leader."),
+    COMMIT_NS("The sum of the timed commits' latencies, from append to commit."),
+    ELECTIONS_STARTED("Elections in which this node stood as a candidate."),
+    ELECTIONS_WON("Elections that this node has won."),
+    UNANIMOUS_ELECTIONS("Elections that this node has won by the vote of every node."),
+    HANDOVERS("Times that this node has begun to hand leadership to another."),
+    QUORUMS_LOST("Times that this node gave up leading because no majority answered."),
+    WITNESSED_STARTS("1 if the witness showed at this start that the disk was current."),
+    RECOVERIES("Times that this node has caught up and gained good standing."),
+    TRUNCATIONS("Times that this node has cut off an uncommitted tail of its log."),
+    RESETS("Times that this node has begun to copy the log afresh."),
+    CATCH_UPS("Times that this node has begun to copy what it missed from a peer."),
+    NAKS_RECEIVED("Requests received to send lost bytes again."),
+    REPAIR_BYTES_SENT("Bytes sent again after a loss."),
+    NAKERS_THROTTLED("Times that a reader used up its allowance of repairs."),
+    DUPLICATES("Retries that were answered as duplicates."),
+    CONFLICTS("Retries whose bytes differed from the first copy."),
+    ARCHIVE_LOOKUPS("Retries whose first copy had to be looked up in an archive."),
+    FENCES("Times that a client ID was handed to a new publisher."),
+    PUBLISHERS_FENCED("Messages turned down because their publisher no longer held the client ID."),
+    REFUSED_FOR_ROOM("Requests refused because the archive had no room."),
+    SESSIONS_OPENED("Publishers' sessions opened."),
+    SESSIONS_CLOSED("Publishers' sessions closed."),
+    SESSIONS_EXPELLED("Publishers' sessions closed for a malformed or forbidden request."),
+    SUBSCRIBERS("Subscribers and relays that are being served over UDP, or from the archive."),
+    SUBSCRIBERS_BEHIND("Readers whose next message is older than behind_after or has left memory."),
+    FEED_BYTES_SENT("Bytes of the stream sent to readers."),
+    REPLAY_BYTES_SENT("Bytes sent to readers from the archive, without peers' catch-ups."),
+    ARCHIVE_BYTES_READ("Bytes read from the archive."),
+    DAMAGED_STRIDES("Strides of the archive that were found damaged or missing."),
+    REPAIRED_STRIDES("Damaged strides that were repaired."),
+    SEGMENTS_RECYCLED("Segments whose files were given up, after expiry or upload."),
+    ARCHIVE_ROOM_BYTES("How much more of the stream this node's archive has room for."),
+    ARCHIVE_ROOM_SECONDS("How long the archive's room will last at the recent rate."),
+    SCRUBBED_BYTES("Bytes read from the archive to find damage."),
+    SEALED_END("The position up to which this node has sealed segments."),
+    FORGED_SEGMENTS("Segments whose checksums were right but whose hash was wrong."),
+    FAILED_OPENS("Times that a segment's file could not be opened."),
+    COLD_START("The oldest position in the cold tier."),
+    COLD_END("The position up to which the cold tier has the stream; 0 without a cold tier."),
+    SEGMENTS_OFFLOADED("Segments that this node has uploaded to the cold tier."),
+    COLD_BYTES_WRITTEN("Bytes that this node has written to the cold tier."),
+    COLD_READS("Reads of the stream that went to the cold tier."),
+    COLD_FAILURES("Calls to the cold tier that failed."),
+    CATCH_UPS_HURRIED("Periods in which a peer's catch-up went before the log's own writes."),
+    SEGMENTS_HASHED_AHEAD("Segments hashed before they left memory, because sealing was behind."),
+    SUPERSEDED("Times that this node lost good standing because another host had been admitted in its place."),
+    WITNESSES_REMADE("Times that the witness was found missing and made again."),
+    BATCHES_REJECTED("Batches from the leader that did not verify, and were asked for again."),
+    CLOCK_SKEW_MILLISECONDS("On a leader: how far its wall clock is from the majority's."),
+    LINK_BYTES_SENT("Bytes sent to other hosts, with headers."),
+    LINK_BYTES_PER_SECOND("What the node's link is taken to carry; 0 unless it has lately been full."),
+    LINK_QUEUE_MICROSECONDS("How long a datagram now waits in the queue of the node's link."),
+    /** The value is the ordinal of a {@link Bottleneck}. */
+    BOTTLENECK("On a leader: which resource holds publishers back."),
+    ROOM_LIMITED_NS("On a leader: for how long a lack of room has held publishers back, or had them refused."),
+    UPLOAD_LEASE_HELD("1 on the node that has the lease to upload to the cold tier."),
+    DISK_LIMITED_NS(
+            "Time spent on writes of the log while a stride or more was waiting, so that the disk was the limit."),
+    DISK_READ_WINDOW_BYTES("How many bytes of reads may now be outstanding at the disk."),
+    CATCH_UP_BYTES_READ("Bytes read from the archive for peers that catch up."),
+    RECLAIM_BYTES_READ("Bytes read from the archive for sealing and uploads."),
+    REPLAY_BYTES_READ("Bytes read from the archive for replays."),
+    VOUCHED_UNCONFIRMED(
+            "1 on a node that was vouched for, or admitted on the word of one, until every other node has saved its admission number."),
+    CUT_OFF_BYTES(
+            "How much of the stream is known to be committed beyond the place at which this node's log was found broken."),
+    STALE_DATAGRAMS("Datagrams from other nodes that were dropped as duplicates, as replays, or as too late."),
+    AWAITING_COLD_CHECK(
+            "1 on a leader that takes no client's request until it has compared its log with the cold tier."),
+    COLD_DAMAGED_SEGMENTS("How many segments this node knows of which some cold store has no sound copy, up to 1,024."),
+    COLD_COPIES_MENDED("Copies that a cold store lacked or had damaged, and that the scrub has put there."),
+    COLD_SCRUBBED_BYTES("Bytes read from the cold stores to find damage, by the scrub and before recycling."),
+    TWINS_SHUT_OUT(
+            "Twins that were shut out for sending other bytes than the stream has. Every node in good standing counts each."),
+    COLD_STORE_AWAITS_CLAIM(
+            "1 while the cold store waits for an operator's claim: after an accepted loss, a drill, or the start of a move."),
+    EXPIRY_DELAY_SECONDS(
+            "How much longer than its retention the oldest segment will be kept, for time that the log's clock did not count; 0 if little."),
+    EXPIRY_OVERDUE_SECONDS(
+            "While there is such a delay: how far the oldest segment is past its retention, by its timestamps."),
+    TIMESTAMPS_UNCERTAIN("1 on a leader while no majority's wall clocks agree with its timestamps."),
+    REQUEST_P50_NS("On a leader: the median time from a request's arrival to its answer, in the last second; or 0."),
+    REQUEST_P99_NS(
+            "On a leader: the p99 of the time from a request's arrival to its answer, in the last second; or 0."),
+    DISK_P50_NS("The median time from an append to its sync, in the last second; or 0."),
+    DISK_P99_NS("The p99 of the time from an append to its sync, in the last second; or 0."),
+    ;
+
+    private final String help;
+
+    Counter(String help) {
+        this.help = help;
+    }
+
+    /** What the value means, for an operator. */
+    public String help() {
+        return help;
+    }
 }
