@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Raft's elections, with a trial round first, for nodes whose disks may have forgotten. {@link Tally} says
- * which votes are enough.
+ * which votes are enough, and {@link VoterState} whether this node's own counts.
  *
  * <p>A vote leaves, and a candidate leads, only once {@link #onSaved} has said that the ballot is on disk.
  */
@@ -54,16 +54,8 @@ public final class Election {
     private final Member member;
     private final Counters counters;
     private final Tally tally;
+    private final VoterState voter;
 
-    private final RandomGenerator random;
-
-    private long incarnation;
-    private HardState state;
-    private boolean saved = true;
-    private boolean standing;
-    private Vouching vouching;
-    private boolean abstains;
-    private boolean retired;
     /** It stood in this epoch, and has neither won it nor heard of a winner. */
     private boolean mayStillWin;
 
@@ -73,7 +65,7 @@ public final class Election {
     private int leader = Ballot.NOBODY;
     private long leaderHeardNs;
     private boolean isLeaderFailing;
-    private long canvassDueNs;
+    private long requestDueNs;
     private VoteRequest voteOwed;
 
     /** What a node knows when it starts. */
@@ -83,11 +75,7 @@ public final class Election {
     public Election(Start start, long timeoutNs, RandomGenerator random, Member member, Counters counters, long nowNs) {
         this.id = start.id;
         this.members = start.members;
-        this.incarnation = start.incarnation;
-        this.state = start.state;
-        this.random = random;
-        this.standing = start.standing;
-        this.vouching = start.vouching;
+        this.voter = new VoterState(start, random, member);
         this.timeoutNs = timeoutNs;
         this.timer = new ElectionTimer(id, members.size(), timeoutNs, random);
         this.member = member;
@@ -96,17 +84,12 @@ public final class Election {
         timer.waitForLeader(nowNs);
     }
 
+    public VoterState voter() {
+        return voter;
+    }
+
     public int epoch() {
-        return state.ballot().epoch();
-    }
-
-    /** The latest state, which is on disk only if {@link #isSaved}. */
-    public HardState state() {
-        return state;
-    }
-
-    public boolean isSaved() {
-        return saved;
+        return voter.state().ballot().epoch();
     }
 
     /** Whether this node leads, or has just heard from a leader. */
@@ -129,49 +112,12 @@ public final class Election {
         return hadMajorityInStanding;
     }
 
-    public long incarnation() {
-        return incarnation;
-    }
-
-    /**
-     * The node has been admitted, and has caught up. The mark against its disk is cleared first, so this returns false,
-     * and must be called again, until that is saved.
-     */
-    public boolean gainStandingOnceSaved() {
-        markDisk(DiskState.INTACT);
-        standing |= saved;
-        return standing;
-    }
-
-    /** The admission by which the node has just gained its standing was provisional. */
-    public void onProvisionalAdmission() {
-        vouching = Vouching.UNCONFIRMED;
-    }
-
-    /** While it abstains, the node neither stands nor votes, so that no election is unanimous. */
-    public void abstain(boolean doesAbstain) {
-        abstains = doesAbstain;
-    }
-
-    /** For a leader: numbers a new admission of that node, and returns the number. */
-    public long admit(int node) {
-        save(state.with(state.admissions().withNext(node, epoch())));
-        return state.admissions().of(node);
-    }
-
     /** Gives up its standing and its leader, and goes on as a new incarnation with that state. */
     public void startOver(HardState next, long nowNs) {
-        incarnation = random.nextLong() | 1;
-        standing = false;
-        vouching = Vouching.NONE;
+        voter.reincarnate();
         voteOwed = null;
         resign(nowNs);
-        save(next);
-    }
-
-    /** The node is about to stop, so it should not win again. */
-    public void retire() {
-        retired = true;
+        voter.save(next);
     }
 
     /** When {@link #tick} next has something to do. */
@@ -179,20 +125,20 @@ public final class Election {
         return switch (phase) {
             case LEADER -> Long.MAX_VALUE;
             case FOLLOWER -> timer.deadlineNs();
-            case TRIAL, CANDIDATE -> Math.min(timer.deadlineNs(), canvassDueNs);
+            case TRIAL, CANDIDATE -> Math.min(timer.deadlineNs(), requestDueNs);
         };
     }
 
     public void tick(long nowNs) {
         if (phase != Phase.LEADER && nowNs >= timer.deadlineNs()) {
-            if (saved && mayStand()) {
+            if (voter.isSaved() && voter.mayStand()) {
                 begin(Phase.TRIAL, nowNs);
             } else {
                 timer.postpone(nowNs);
             }
         }
-        if ((phase == Phase.TRIAL || phase == Phase.CANDIDATE) && nowNs >= canvassDueNs) {
-            voteRequest(nowNs);
+        if ((phase == Phase.TRIAL || phase == Phase.CANDIDATE) && nowNs >= requestDueNs) {
+            requestVotes(nowNs);
         }
     }
 
@@ -243,33 +189,15 @@ public final class Election {
      */
     public void onHeartbeat(CrashVector admissions, long commit, long nowNs) {
         Ballot closed = new Ballot(epoch(), leader, 0);
-        if (!standing && !closed.equals(state.ballot())) {
+        if (!voter.hasStanding() && !closed.equals(voter.state().ballot())) {
             voteOwed = null;
-            save(state.with(closed));
+            voter.save(voter.state().with(closed));
         }
-        if (state.disk() == DiskState.FORMATTED || state.disk() == DiskState.RESTORED) {
-            markDisk(state.disk() == DiskState.FORMATTED && commit == 0 ? DiskState.INTACT : DiskState.LOST);
+        if (voter.state().disk() == DiskState.FORMATTED || voter.state().disk() == DiskState.RESTORED) {
+            voter.markDisk(
+                    voter.state().disk() == DiskState.FORMATTED && commit == 0 ? DiskState.INTACT : DiskState.LOST);
         }
         learn(admissions, nowNs);
-    }
-
-    public Vouching vouching() {
-        return vouching;
-    }
-
-    /**
-     * Before {@link #onHeartbeat}: the leader has heard from this incarnation, so if the node was vouched for, the number
-     * that the leader has for it is its own.
-     *
-     * @param isConfirmed enough of the other nodes have saved that number
-     */
-    public void onOwnNumber(CrashVector admissions, boolean isConfirmed) {
-        if (vouching != Vouching.NONE) {
-            if (admissions.of(id) > state.admissions().of(id)) {
-                save(state.with(state.admissions().merge(admissions)));
-            }
-            vouching = isConfirmed ? Vouching.NONE : Vouching.UNCONFIRMED;
-        }
     }
 
     /** By the leader's own clock, that much time lay between its last two heartbeats to arrive. */
@@ -279,8 +207,8 @@ public final class Election {
         }
     }
 
-    public void onCanvass(VoteRequest voteRequest, long nowNs) {
-        boolean upToDate = takesPart()
+    public void onVoteRequest(VoteRequest voteRequest, long nowNs) {
+        boolean upToDate = voter.takesPart()
                 && !voteRequest.log().isBehind(member.logEnd())
                 && voteRequest.log().position() >= member.missingCommit();
         if (voteRequest.round() == VoteRequest.Round.TRIAL) {
@@ -295,17 +223,20 @@ public final class Election {
             timer.waitForLeader(nowNs);
         }
         onEpoch(voteRequest.epoch(), nowNs);
-        if (!upToDate || voteRequest.epoch() != epoch() || leader != Ballot.NOBODY || !wanted.covers(state.ballot())) {
-            answer(voteRequest, false);
+        if (!upToDate
+                || voteRequest.epoch() != epoch()
+                || leader != Ballot.NOBODY
+                || !wanted.covers(voter.state().ballot())) {
+            voter.answer(voteRequest, false);
             return;
         }
-        if (!wanted.equals(state.ballot())) {
-            save(state.with(wanted));
+        if (!wanted.equals(voter.state().ballot())) {
+            voter.save(voter.state().with(wanted));
             phase = Phase.FOLLOWER;
             timer.waitForLeader(nowNs);
         }
-        if (saved) {
-            answer(voteRequest, true);
+        if (voter.isSaved()) {
+            voter.answer(voteRequest, true);
         } else {
             voteOwed = voteRequest;
         }
@@ -320,7 +251,7 @@ public final class Election {
                 && mayStillWin
                 && vote.round() == VoteRequest.Round.VOTE
                 && vote.askedEpoch() == epoch();
-        if (isLate && vote.granted() && vote.candidateIncarnation() == incarnation && mayStand()) {
+        if (isLate && vote.granted() && vote.candidateIncarnation() == voter.incarnation() && voter.mayStand()) {
             // The voter's disk is slow. Another epoch would only cost it another write, so this one is taken up again.
             startRound(Phase.CANDIDATE, nowNs);
             if (askedEveryoneIn == epoch()) {
@@ -330,7 +261,7 @@ public final class Election {
         boolean current = (phase == Phase.TRIAL || phase == Phase.CANDIDATE)
                 && vote.round() == round()
                 && vote.askedEpoch() == askedEpoch()
-                && vote.candidateIncarnation() == incarnation;
+                && vote.candidateIncarnation() == voter.incarnation();
         if (current && vote.granted()) {
             tally.add(vote);
             advanceIfWon(nowNs);
@@ -339,16 +270,16 @@ public final class Election {
 
     /** The leader has asked this node to succeed it, so there is no need for a trial. */
     public void onTakeOver(long nowNs) {
-        if (standing && saved && mayStand()) {
+        if (voter.hasStanding() && voter.isSaved() && voter.mayStand()) {
             begin(Phase.CANDIDATE, nowNs);
         }
     }
 
     /** The state last handed to {@link Member#save} is on disk. The time that this took counts against nobody. */
     public void onSaved(long nowNs) {
-        saved = true;
+        voter.onSaved();
         if (voteOwed != null) {
-            answer(voteOwed, true);
+            voter.answer(voteOwed, true);
             voteOwed = null;
             timer.waitForLeader(nowNs);
         } else if (phase == Phase.CANDIDATE) {
@@ -385,53 +316,31 @@ public final class Election {
 
     private void onTrial(VoteRequest voteRequest, boolean upToDate, long nowNs) {
         boolean leaderLives = phase == Phase.LEADER || (hasLiveLeader(nowNs) && !isLeaderFailing);
-        answer(voteRequest, saved && upToDate && !leaderLives && voteRequest.epoch() > epoch());
+        voter.answer(voteRequest, voter.isSaved() && upToDate && !leaderLives && voteRequest.epoch() > epoch());
         if (phase == Phase.FOLLOWER && !leaderLives && leader != Ballot.NOBODY) {
             timer.onRival(upToDate, nowNs);
         }
     }
 
     private void learn(CrashVector heard, long nowNs) {
-        if (state.admissions().covers(heard)) {
+        if (voter.state().admissions().covers(heard)) {
             return;
         }
-        HardState merged = state.with(state.admissions().merge(heard));
-        if (standing
-                && vouching != Vouching.UNNUMBERED
-                && heard.of(id) > state.admissions().of(id)) {
+        HardState merged = voter.state().with(voter.state().admissions().merge(heard));
+        if (voter.isSupersededBy(heard)) {
             member.onSuperseded();
             // A number that a later leader did not know of was never completed, and says nothing against this disk.
             boolean mayBeCompleted = heard.epochOf(id) >= member.logEnd().epoch();
             startOver(mayBeCompleted ? merged.with(DiskState.LOST) : merged, nowNs);
         } else {
-            save(merged);
+            voter.save(merged);
         }
-    }
-
-    private void markDisk(DiskState disk) {
-        if (disk != state.disk()) {
-            save(state.with(disk));
-        }
-    }
-
-    private boolean takesPart() {
-        return !abstains && state.disk() != DiskState.RESTORED;
-    }
-
-    /** A history goes on only from the log with which it was started, which its other founders may not have yet. */
-    private boolean mayStand() {
-        LogEnd log = member.logEnd();
-        return !retired
-                && takesPart()
-                && member.missingCommit() == 0
-                && (state.disk() != DiskState.LOST || !log.equals(LogEnd.EMPTY))
-                && !log.isBehind(LogEnd.founding(state.history()));
     }
 
     private void begin(Phase next, long nowNs) {
         if (next == Phase.CANDIDATE) {
             counters.increment(Counter.ELECTIONS_STARTED);
-            enter(new Ballot(epoch() + 1, id, incarnation));
+            enter(new Ballot(epoch() + 1, id, voter.incarnation()));
             mayStillWin = true;
         }
         startRound(next, nowNs);
@@ -441,12 +350,12 @@ public final class Election {
         phase = next;
         tally.clear();
         timer.waitForVotes(nowNs);
-        voteRequest(nowNs);
+        requestVotes(nowNs);
     }
 
-    private void voteRequest(long nowNs) {
-        canvassDueNs = nowNs + timeoutNs / 8;
-        VoteRequest voteRequest = new VoteRequest(id, incarnation, askedEpoch(), member.logEnd(), round());
+    private void requestVotes(long nowNs) {
+        requestDueNs = nowNs + timeoutNs / 8;
+        VoteRequest voteRequest = new VoteRequest(id, voter.incarnation(), askedEpoch(), member.logEnd(), round());
         for (int node = 0; node < members.size(); node++) {
             if (node != id && !tally.has(node)) {
                 member.send(node, voteRequest);
@@ -466,8 +375,9 @@ public final class Election {
     }
 
     private void advanceIfWon(long nowNs) {
-        boolean byMajority = tally.hasMajority(standing, state.admissions());
-        boolean unanimous = tally.isUnanimous(state.disk(), member.hasCommitted());
+        boolean byMajority =
+                tally.hasMajority(voter.hasStanding(), voter.state().admissions());
+        boolean unanimous = tally.isUnanimous(voter.state().disk(), member.hasCommitted());
         if (!byMajority && !unanimous) {
             return;
         }
@@ -476,16 +386,20 @@ public final class Election {
         } else if (!byMajority && !tally.isConfirming()) {
             tally.beginConfirming();
             timer.waitForVotes(nowNs);
-            voteRequest(nowNs);
-        } else if (saved && (byMajority || tally.isConfirmed())) {
+            requestVotes(nowNs);
+        } else if (voter.isSaved() && (byMajority || tally.isConfirmed())) {
             phase = Phase.LEADER;
             leader = id;
             mayStillWin = false;
-            hadMajorityInStanding = tally.isVouchedFor(standing, state.admissions());
+            hadMajorityInStanding =
+                    tally.isVouchedFor(voter.hasStanding(), voter.state().admissions());
             timer.onLeader(id);
             counters.increment(Counter.ELECTIONS_WON);
             counters.add(Counter.UNANIMOUS_ELECTIONS, byMajority ? 0 : 1);
-            markDisk(state.disk() == DiskState.FORMATTED ? DiskState.INTACT : state.disk());
+            voter.markDisk(
+                    voter.state().disk() == DiskState.FORMATTED
+                            ? DiskState.INTACT
+                            : voter.state().disk());
             member.onElected(unanimous ? tally.incarnations() : null);
         }
     }
@@ -496,28 +410,6 @@ public final class Election {
         leader = Ballot.NOBODY;
         voteOwed = null;
         member.onLeaderless();
-        save(state.with(next));
-    }
-
-    private void save(HardState next) {
-        state = next;
-        saved = false;
-        member.save(next);
-    }
-
-    private void answer(VoteRequest voteRequest, boolean granted) {
-        member.send(
-                voteRequest.candidate(),
-                new Vote(
-                        id,
-                        incarnation,
-                        epoch(),
-                        standing,
-                        voteRequest.incarnation(),
-                        voteRequest.epoch(),
-                        voteRequest.round(),
-                        granted,
-                        state.admissions(),
-                        state.disk()));
+        voter.save(voter.state().with(next));
     }
 }

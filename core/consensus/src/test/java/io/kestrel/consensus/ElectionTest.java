@@ -136,9 +136,9 @@ class ElectionTest {
     void savedVoteBindsToOneLifeOfOneCandidate() {
         Hall.Seat voter = hall.seat(true, LOG, new Ballot(5, 1, 101), false);
 
-        voter.election.onCanvass(new VoteRequest(2, 102, 5, LOG, VoteRequest.Round.VOTE), 0);
-        voter.election.onCanvass(new VoteRequest(1, 999, 5, LOG, VoteRequest.Round.VOTE), 0);
-        voter.election.onCanvass(new VoteRequest(1, 101, 5, LOG, VoteRequest.Round.VOTE), 0);
+        voter.election.onVoteRequest(new VoteRequest(2, 102, 5, LOG, VoteRequest.Round.VOTE), 0);
+        voter.election.onVoteRequest(new VoteRequest(1, 999, 5, LOG, VoteRequest.Round.VOTE), 0);
+        voter.election.onVoteRequest(new VoteRequest(1, 101, 5, LOG, VoteRequest.Round.VOTE), 0);
 
         assertThat(hall.settle()).isEqualTo("""
                 0 denies 2 in epoch 5
@@ -193,7 +193,7 @@ class ElectionTest {
         hall.seat(true, LOG, afterAdmissionOf(0));
 
         assertThat(hall.timeOut(replaced)).isEqualTo("1 would grant 0 in epoch 5\n0 is superseded\n0 saves epoch 4\n");
-        assertThat(replaced.election.state().disk()).isEqualTo(DiskState.LOST);
+        assertThat(replaced.election.voter().state().disk()).isEqualTo(DiskState.LOST);
         assertThat(hall.timeOut(replaced)).isEqualTo("1 would grant 0 in epoch 5\n");
     }
 
@@ -204,7 +204,7 @@ class ElectionTest {
         hall.seat(true, underLaterLeader, afterAdmissionOf(0).with(Ballot.blank(5)));
 
         assertThat(hall.timeOut(kept)).contains("0 is superseded");
-        assertThat(kept.election.state().disk()).isEqualTo(DiskState.INTACT);
+        assertThat(kept.election.voter().state().disk()).isEqualTo(DiskState.INTACT);
     }
 
     @Test
@@ -214,8 +214,9 @@ class ElectionTest {
         voter.election.onHeartbeat(CrashVector.NONE, 800, 0);
         hall.settle();
 
-        Hall.Seat restarted = hall.seat(true, LogEnd.EMPTY, voter.election.state());
-        restarted.election.onCanvass(new VoteRequest(2, 102, 5, LOG, VoteRequest.Round.VOTE), 0);
+        Hall.Seat restarted =
+                hall.seat(true, LogEnd.EMPTY, voter.election.voter().state());
+        restarted.election.onVoteRequest(new VoteRequest(2, 102, 5, LOG, VoteRequest.Round.VOTE), 0);
 
         assertThat(hall.settle()).isEqualTo("1 denies 2 in epoch 5\n");
     }

@@ -112,7 +112,7 @@ final class Hall {
         @Override
         public void send(int to, VoteRequest voteRequest) {
             if (to < seats.size()) {
-                mail.add(() -> seats.get(to).election.onCanvass(voteRequest, nowNs));
+                mail.add(() -> seats.get(to).election.onVoteRequest(voteRequest, nowNs));
             }
         }
 

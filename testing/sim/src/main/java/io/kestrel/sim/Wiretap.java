@@ -126,7 +126,7 @@ final class Wiretap {
             case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(sender, venue.memberAt(datagram.to()));
             case ReportDecoder.TEMPLATE_ID -> onReport(sender);
             case VoteDecoder.TEMPLATE_ID -> onVote(sender, venue.memberAt(datagram.to()));
-            case CanvassDecoder.TEMPLATE_ID -> onCanvass(sender);
+            case CanvassDecoder.TEMPLATE_ID -> onVoteRequest(sender);
             case TakeOverDecoder.TEMPLATE_ID -> venue.announce(Moment.HANDED_OVER, sender);
             default -> {}
         }
@@ -181,7 +181,7 @@ final class Wiretap {
         }
     }
 
-    private void onCanvass(Member sender) {
+    private void onVoteRequest(Member sender) {
         venue.announce(Moment.CANVASSED, sender);
         if (voteRequest.wrapAndApplyHeader(view, 0, header).round() == VoteRequest.Round.VOTE.ordinal()) {
             venue.announce(Moment.STOOD, sender);

@@ -154,7 +154,9 @@ public final class LossAcceptance {
         if (!replica.isSettled()) {
             return;
         }
-        if (awaitsStanding && election.state().admissions().of(node.id()) == 0 && election.gainStandingOnceSaved()) {
+        if (awaitsStanding
+                && election.voter().state().admissions().of(node.id()) == 0
+                && election.voter().gainStandingOnceSaved()) {
             replica.gainStanding();
         }
         awaitsStanding = false;
@@ -190,11 +192,11 @@ public final class LossAcceptance {
                 knownEnd,
                 replica.cut(),
                 node.host().wallClock().nanoTime(),
-                election.state().disk(),
+                election.voter().state().disk(),
                 replica.hasStanding(),
                 election.hasLiveLeader(nowNs),
                 offersToAccept,
-                election.state().history(),
+                election.voter().state().history(),
                 founding,
                 accepts ? stored : LogEnd.EMPTY,
                 forkCheck.isOwed(replica.committedEnd()),
@@ -287,8 +289,8 @@ public final class LossAcceptance {
             LOG.warn(
                     "The cluster can go on as it is, so --accept-loss changes nothing; leave it out of the next start");
             setAccepts(false);
-            if (election.state().disk() == DiskState.RESTORED) {
-                election.startOver(election.state().with(DiskState.LOST), nowNs);
+            if (election.voter().state().disk() == DiskState.RESTORED) {
+                election.startOver(election.voter().state().with(DiskState.LOST), nowNs);
             }
         }
         if (accepts && !canGoOn) {
@@ -414,7 +416,7 @@ public final class LossAcceptance {
             LOG.info("Node {} joins the history that starts at position {}", node.id(), next.id());
         }
         boolean hasTheCopy =
-                log.equals(LogEnd.founding(next)) && election.state().disk() == DiskState.RESTORED;
+                log.equals(LogEnd.founding(next)) && election.voter().state().disk() == DiskState.RESTORED;
         // An old copy that has held an election would outrank the founder's log.
         boolean keepsLog = isFounder
                 && (!how.fromStore() || hasTheCopy)
@@ -427,7 +429,7 @@ public final class LossAcceptance {
         } else if (keepsLog && log.epoch() != next.epoch()) {
             replica.keepCopyOfTail(node.host().memory());
         }
-        election.startOver(election.state().in(next, isFounder ? DiskState.INTACT : DiskState.LOST), nowNs);
+        election.startOver(election.voter().state().in(next, isFounder ? DiskState.INTACT : DiskState.LOST), nowNs);
         peers.enter(next);
         // The node forgets its votes in the history that it leaves, so it must not take that invitation again.
         hasHadLeader |= founding.founder(node.id()) == nonce;
@@ -491,11 +493,11 @@ public final class LossAcceptance {
     }
 
     private boolean hasForgottenItsHistory() {
-        return election.state().lacksHistoryOf(replica.logEnd());
+        return election.voter().state().lacksHistoryOf(replica.logEnd());
     }
 
     private void report(History next, Founding how, long endOnceReached) {
-        History old = election.state().history();
+        History old = election.voter().state().history();
         List<Integer> absent = absent(how.founders().subList(0, node.members().size()));
         LOG.warn(
                 "The loss is accepted. The longest copy within reach{} has {} messages that are known to be committed, up to position {}.{} Whatever else was"
@@ -517,7 +519,7 @@ public final class LossAcceptance {
     /** Until it is clear whether there is a loss, no election may hide it. */
     private void setAccepts(boolean doesAccept) {
         accepts = doesAccept;
-        election.abstain(doesAccept);
+        election.voter().abstain(doesAccept);
     }
 
     private static List<Integer> absent(List<Long> nonces) {

@@ -1,56 +1,11 @@
 package io.kestrel.server.replication;
 
-import io.kestrel.archive.Retention;
-import io.kestrel.client.KestrelException;
-import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.Election;
-import io.kestrel.consensus.HardState;
-import io.kestrel.consensus.LeaderClock;
-import io.kestrel.consensus.LogEnd;
-import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Vote;
 import io.kestrel.consensus.VoteRequest;
-import io.kestrel.consensus.VoterClocks;
 import io.kestrel.consensus.Vouching;
-import io.kestrel.log.Counter;
-import io.kestrel.log.DiskState;
-import io.kestrel.server.dedup.RetryLookups;
-import io.kestrel.server.disaster.LossAcceptance;
-import io.kestrel.server.ingress.SequencerPipe;
-import io.kestrel.server.peer.PeerChannel;
-import io.kestrel.server.peer.PeerHandshake;
-import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.replica.ColdTierCheck;
-import io.kestrel.server.replica.NodeStorage;
-import io.kestrel.server.replica.Replica;
-import io.kestrel.server.replica.StartMode;
-import io.kestrel.server.retention.PeerArchives;
-import io.kestrel.server.runtime.NodeContext;
-import io.kestrel.server.status.NodeStatus;
-import io.kestrel.server.status.StatusService;
-import io.kestrel.transport.Network;
-import io.kestrel.transport.Socket;
-import io.kestrel.transport.Wire;
-import io.kestrel.transport.Worker;
-import io.kestrel.transport.wire.AnnouncementDecoder;
-import io.kestrel.transport.wire.CanvassDecoder;
-import io.kestrel.transport.wire.GreetingDecoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
-import io.kestrel.transport.wire.InquiryDecoder;
-import io.kestrel.transport.wire.MatchDecoder;
-import io.kestrel.transport.wire.ProbeDecoder;
-import io.kestrel.transport.wire.ReplicateDecoder;
-import io.kestrel.transport.wire.ReportDecoder;
-import io.kestrel.transport.wire.RevocationsDecoder;
-import io.kestrel.transport.wire.TakeOverDecoder;
-import io.kestrel.transport.wire.VoteDecoder;
-import io.kestrel.transport.wire.WantDecoder;
-import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.random.RandomGenerator;
-import org.agrona.DirectBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides at elections who must compare the log with the cold tier. That comparison is the only sign that every disk is an old
@@ -112,11 +67,10 @@ final class ComparisonDuty {
             firstHeardEpoch = election.epoch();
             firstHeartbeatNs = heartbeat.timeNs();
         }
-        return election.vouching() != Vouching.UNNUMBERED
+        return election.voter().vouching() != Vouching.UNNUMBERED
                 || !coldTierCheck.isOwed()
                 || votedEpoch == election.epoch()
                 || heartbeat.owesComparison() != 0
                 || heartbeat.confirmedNs() > firstHeartbeatNs;
     }
-
 }

@@ -2,20 +2,8 @@ package io.kestrel.server.replication;
 
 import io.kestrel.archive.Retention;
 import io.kestrel.client.KestrelException;
-import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.Election;
-import io.kestrel.consensus.HardState;
-import io.kestrel.consensus.LeaderClock;
-import io.kestrel.consensus.LogEnd;
-import io.kestrel.consensus.MajorityClock;
-import io.kestrel.consensus.Vote;
-import io.kestrel.consensus.VoteRequest;
-import io.kestrel.consensus.VoterClocks;
-import io.kestrel.consensus.Vouching;
-import io.kestrel.log.Counter;
-import io.kestrel.log.DiskState;
 import io.kestrel.server.dedup.RetryLookups;
-import io.kestrel.server.disaster.LossAcceptance;
 import io.kestrel.server.ingress.SequencerPipe;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.peer.PeerHandshake;
@@ -29,28 +17,8 @@ import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.status.NodeStatus;
 import io.kestrel.server.status.StatusService;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Socket;
-import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
-import io.kestrel.transport.wire.AnnouncementDecoder;
-import io.kestrel.transport.wire.CanvassDecoder;
-import io.kestrel.transport.wire.GreetingDecoder;
-import io.kestrel.transport.wire.HeartbeatDecoder;
-import io.kestrel.transport.wire.InquiryDecoder;
-import io.kestrel.transport.wire.MatchDecoder;
-import io.kestrel.transport.wire.ProbeDecoder;
-import io.kestrel.transport.wire.ReplicateDecoder;
-import io.kestrel.transport.wire.ReportDecoder;
-import io.kestrel.transport.wire.RevocationsDecoder;
-import io.kestrel.transport.wire.TakeOverDecoder;
-import io.kestrel.transport.wire.VoteDecoder;
-import io.kestrel.transport.wire.WantDecoder;
-import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.random.RandomGenerator;
-import org.agrona.DirectBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The duty cycle of the one thread that owns the log. In each cycle the {@link PeerDispatcher} reads what the other nodes have sent, and
@@ -89,8 +57,6 @@ public final class ConsensusWorker implements Worker {
     private long nowNs;
 
     private long statusDueNs = Long.MIN_VALUE;
-
-
 
     public ConsensusWorker(
             NodeContext node,
@@ -141,8 +107,8 @@ public final class ConsensusWorker implements Worker {
         if (replica.poll()) {
             election.onSaved(nowNs);
         }
-        if (election.isSaved()) {
-            replica.setVouching(election.vouching());
+        if (election.voter().isSaved()) {
+            replica.setVouching(election.voter().vouching());
         }
         if (roles.leader() != null) {
             roles.requireLogReachesColdTier();
@@ -170,35 +136,16 @@ public final class ConsensusWorker implements Worker {
         return dueNs <= nowNs ? 0 : dueNs - nowNs;
     }
 
-
-
-
-
-
-
-
-
-
-
-
-
     private void attendToOperator() {
         statusDueNs = nowNs + STATUS_GAP_NS;
         Follower follower = roles.follower();
         parts.nodeStatus.update(election, replica, follower == null ? 0 : follower.behindBytes(), catchUp.timeLeftNs());
         statusService.answer(roles.leader(), nowNs);
         if (retiring) {
-            election.retire();
+            election.voter().retire();
             if (roles.leader() != null) {
                 roles.leader().handOver(nowNs);
             }
         }
     }
-
-
-
-
-
-
-
 }

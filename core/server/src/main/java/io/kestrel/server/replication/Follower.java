@@ -134,7 +134,7 @@ final class Follower {
         coldCheck.onHeartbeat(heartbeat);
         admission.onHeartbeat(heartbeat, admissions, nowNs);
         // The admission numbers may just have shown that this node is superseded, which gives it a new incarnation.
-        boolean isForThisProcess = heartbeat.incarnation() == election.incarnation();
+        boolean isForThisProcess = heartbeat.incarnation() == election.voter().incarnation();
         clockSync.onHeartbeat(heartbeat, isForThisProcess);
         if (isForThisProcess) {
             lease.onHeartbeat(heartbeat);
@@ -303,7 +303,7 @@ final class Follower {
                 .begin(report)
                 .sender(node.id())
                 .epoch(epoch)
-                .incarnation(election.incarnation())
+                .incarnation(election.voter().incarnation())
                 .durable(toldDurable)
                 .echoNs(echoNs)
                 .timeNs(node.nowNs())
@@ -325,7 +325,7 @@ final class Follower {
                 .begin(want)
                 .sender(node.id())
                 .epoch(epoch)
-                .incarnation(election.incarnation())
+                .incarnation(election.voter().incarnation())
                 .received(toldReceived)
                 .echoNs(echoNs)
                 .window(stage == Stage.LIVE ? (int) (limit() - toldReceived) : 0)

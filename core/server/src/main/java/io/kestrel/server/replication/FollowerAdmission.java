@@ -50,12 +50,13 @@ final class FollowerAdmission {
     }
 
     void onHeartbeat(HeartbeatDecoder heartbeat, CrashVector admissions, long nowNs) {
-        if (heartbeat.incarnation() == election.incarnation()) {
-            election.onOwnNumber(admissions, heartbeat.admitAt() != Quorum.UNSET && heartbeat.isProvisional() == 0);
+        if (heartbeat.incarnation() == election.voter().incarnation()) {
+            election.voter()
+                    .onOwnNumber(admissions, heartbeat.admitAt() != Quorum.UNSET && heartbeat.isProvisional() == 0);
         }
         election.onHeartbeat(admissions, heartbeat.commit(), nowNs);
         latestNumber = admissions.latest();
-        if (heartbeat.incarnation() == election.incarnation() && heartbeat.admitAt() != Quorum.UNSET) {
+        if (heartbeat.incarnation() == election.voter().incarnation() && heartbeat.admitAt() != Quorum.UNSET) {
             admitAt = heartbeat.admitAt();
             admission = admissions.of(node.id());
             isProvisional = heartbeat.isProvisional() != 0;
@@ -70,16 +71,16 @@ final class FollowerAdmission {
         if (replica.hasStanding()
                 || replica.durable() < admitAt
                 || replica.durable() <= replica.oldest()
-                || admission != election.state().admissions().of(node.id())) {
+                || admission != election.voter().state().admissions().of(node.id())) {
             return false;
         }
         if (!leaderIsAnchored || custody.sealedEnd() >= replica.oldest()) {
-            if (!election.gainStandingOnceSaved()) {
+            if (!election.voter().gainStandingOnceSaved()) {
                 return false;
             }
             if (isProvisional) {
-                election.onProvisionalAdmission();
-                replica.setVouching(election.vouching());
+                election.voter().onProvisionalAdmission();
+                replica.setVouching(election.voter().vouching());
             }
             LOG.info("Node {} has caught up, and is in good standing", node.id());
             node.counters().increment(Counter.RECOVERIES);

@@ -31,7 +31,7 @@ final class LeaderAdmissions {
     /** A claim of good standing counts only under the node's latest admission. */
     boolean showsStanding(ReportDecoder report) {
         return report.standing() != 0
-                && report.admission() >= election.state().admissions().of(report.sender());
+                && report.admission() >= election.voter().state().admissions().of(report.sender());
     }
 
     /** After {@link Quorum#onReport}. */
@@ -47,21 +47,21 @@ final class LeaderAdmissions {
 
     /** Does for the leader itself what a report and a heartbeat do for a follower. */
     void advanceOwn() {
-        if (election.isSaved()) {
-            quorum.onSaved(node.id(), 0, election.state().admissions().latest());
+        if (election.voter().isSaved()) {
+            quorum.onSaved(node.id(), 0, election.voter().state().admissions().latest());
         }
         if (!replica.hasStanding()
                 && replica.durable() >= quorum.admitAt(node.id())
-                && election.gainStandingOnceSaved()) {
+                && election.voter().gainStandingOnceSaved()) {
             replica.gainStanding();
         }
         quorum.onOwnProgress(replica.hasStanding(), replica.durable());
         numberAdmission(node.id());
-        if (election.vouching() != Vouching.NONE) {
-            CrashVector admissions = election.state().admissions();
-            numberVouched(node.id(), 0, election.vouching(), admissions.of(node.id()));
-            election.onOwnNumber(admissions, quorum.admitAt(node.id()) != Quorum.UNSET);
-            quorum.onVouching(node.id(), 0, election.vouching());
+        if (election.voter().vouching() != Vouching.NONE) {
+            CrashVector admissions = election.voter().state().admissions();
+            numberVouched(node.id(), 0, election.voter().vouching(), admissions.of(node.id()));
+            election.voter().onOwnNumber(admissions, quorum.admitAt(node.id()) != Quorum.UNSET);
+            quorum.onVouching(node.id(), 0, election.voter().vouching());
         }
     }
 
@@ -72,13 +72,13 @@ final class LeaderAdmissions {
             wire.out()
                     .putLong(
                             wire.extend(Long.BYTES),
-                            election.state().admissions().of(member));
+                            election.voter().state().admissions().of(member));
         }
     }
 
     private void numberAdmission(int peer) {
         if (quorum.needsNumber(peer)) {
-            quorum.onNumbered(peer, election.admit(peer));
+            quorum.onNumbered(peer, election.voter().admit(peer));
             onNumbered.run();
         }
     }
@@ -86,9 +86,9 @@ final class LeaderAdmissions {
     /** A node keeps the number that it was given since it was vouched for, unless this leader does not know of it. */
     private void numberVouched(int peer, long incarnation, Vouching vouching, long itsNumber) {
         if (quorum.onVouching(peer, incarnation, vouching)) {
-            long known = election.state().admissions().of(peer);
+            long known = election.voter().state().admissions().of(peer);
             boolean needsNew = vouching == Vouching.UNNUMBERED || itsNumber > known;
-            quorum.onNumbered(peer, needsNew ? election.admit(peer) : itsNumber);
+            quorum.onNumbered(peer, needsNew ? election.voter().admit(peer) : itsNumber);
             onNumbered.run();
         }
     }

@@ -1,37 +1,17 @@
 package io.kestrel.server.replication;
 
-import io.kestrel.archive.Retention;
-import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.Election;
-import io.kestrel.consensus.HardState;
-import io.kestrel.consensus.LeaderClock;
-import io.kestrel.consensus.LogEnd;
-import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Vote;
 import io.kestrel.consensus.VoteRequest;
-import io.kestrel.consensus.VoterClocks;
-import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
-import io.kestrel.server.dedup.RetryLookups;
-import io.kestrel.server.disaster.LossAcceptance;
-import io.kestrel.server.ingress.SequencerPipe;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.peer.PeerHandshake;
-import io.kestrel.server.replay.ArchiveReader;
-import io.kestrel.server.replica.ColdTierCheck;
-import io.kestrel.server.replica.NodeStorage;
-import io.kestrel.server.replica.Replica;
-import io.kestrel.server.replica.StartMode;
-import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
-import io.kestrel.server.status.NodeStatus;
 import io.kestrel.server.status.StatusService;
-import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
-import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.AnnouncementDecoder;
 import io.kestrel.transport.wire.CanvassDecoder;
 import io.kestrel.transport.wire.GreetingDecoder;
@@ -45,12 +25,7 @@ import io.kestrel.transport.wire.RevocationsDecoder;
 import io.kestrel.transport.wire.TakeOverDecoder;
 import io.kestrel.transport.wire.VoteDecoder;
 import io.kestrel.transport.wire.WantDecoder;
-import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads the datagrams on the {@link ConsensusWorker}'s socket. It drops what is forged, replayed or of an earlier epoch, and hands each
@@ -71,7 +46,12 @@ final class PeerDispatcher implements Socket.Listener {
     private long nowNs;
     private int dataReceived;
 
-    PeerDispatcher(NodeContext node, PeerChannel peers, PeerHandshake peerHandshake, StatusService statusService, RoleSwitch roles) {
+    PeerDispatcher(
+            NodeContext node,
+            PeerChannel peers,
+            PeerHandshake peerHandshake,
+            StatusService statusService,
+            RoleSwitch roles) {
         this.node = node;
         this.peers = peers;
         this.wire = peers.wire;
@@ -130,7 +110,7 @@ final class PeerDispatcher implements Socket.Listener {
         election.onEpoch(epoch, nowNs);
         if (epoch < election.epoch()) {
             if (type == HeartbeatDecoder.TEMPLATE_ID) {
-roles.send(
+                roles.send(
                         sender,
                         new Vote(
                                 node.id(),
@@ -197,7 +177,7 @@ roles.send(
     private boolean onVoteRequest() {
         VoteRequest voteRequest = peers.readVoteRequest();
         if (voteRequest != null) {
-            election.onCanvass(voteRequest, nowNs);
+            election.onVoteRequest(voteRequest, nowNs);
         }
         return voteRequest != null;
     }
@@ -210,5 +190,4 @@ roles.send(
         roles.onVote(vote);
         return true;
     }
-
 }

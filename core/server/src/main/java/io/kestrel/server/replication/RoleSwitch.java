@@ -1,7 +1,5 @@
 package io.kestrel.server.replication;
 
-import io.kestrel.archive.Retention;
-import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.HardState;
@@ -14,41 +12,17 @@ import io.kestrel.consensus.VoterClocks;
 import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
-import io.kestrel.server.dedup.RetryLookups;
 import io.kestrel.server.disaster.LossAcceptance;
-import io.kestrel.server.ingress.SequencerPipe;
 import io.kestrel.server.peer.PeerChannel;
-import io.kestrel.server.peer.PeerHandshake;
-import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.replica.ColdTierCheck;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.replica.StartMode;
-import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
-import io.kestrel.server.status.NodeStatus;
-import io.kestrel.server.status.StatusService;
-import io.kestrel.transport.Network;
-import io.kestrel.transport.Socket;
-import io.kestrel.transport.Wire;
-import io.kestrel.transport.Worker;
-import io.kestrel.transport.wire.AnnouncementDecoder;
-import io.kestrel.transport.wire.CanvassDecoder;
-import io.kestrel.transport.wire.GreetingDecoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
-import io.kestrel.transport.wire.InquiryDecoder;
-import io.kestrel.transport.wire.MatchDecoder;
-import io.kestrel.transport.wire.ProbeDecoder;
-import io.kestrel.transport.wire.ReplicateDecoder;
-import io.kestrel.transport.wire.ReportDecoder;
-import io.kestrel.transport.wire.RevocationsDecoder;
-import io.kestrel.transport.wire.TakeOverDecoder;
 import io.kestrel.transport.wire.VoteDecoder;
-import io.kestrel.transport.wire.WantDecoder;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
-import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,11 +54,19 @@ final class RoleSwitch implements Election.Member {
     private long nowNs;
     /** When the cycle before this one began. What is read in this one has come since. */
     private long previousNs;
+
     private long leaderlessSinceNs;
     /** Whether one of this epoch's voters in good standing has only the operator's word for its disk. */
     private boolean hasUnconfirmedVoter;
 
-    RoleSwitch(NodeContext node, PeerChannel peers, ConsensusWorker.Parts parts, NodeStorage storage, CatchUp catchUp, StartMode mode, long nowNs) {
+    RoleSwitch(
+            NodeContext node,
+            PeerChannel peers,
+            ConsensusWorker.Parts parts,
+            NodeStorage storage,
+            CatchUp catchUp,
+            StartMode mode,
+            long nowNs) {
         this.node = node;
         this.parts = parts;
         this.replica = parts.replica();
@@ -230,7 +212,12 @@ final class RoleSwitch implements Election.Member {
     @Override
     public void send(int to, Vote vote) {
         comparisonDuty.onVoteSent(vote);
-        peers.send(to, vote, parts.coldTierCheck().isOwed(), election.vouching() != Vouching.NONE, replica.logClock);
+        peers.send(
+                to,
+                vote,
+                parts.coldTierCheck().isOwed(),
+                election.voter().vouching() != Vouching.NONE,
+                replica.logClock);
     }
 
     @Override
@@ -262,7 +249,7 @@ final class RoleSwitch implements Election.Member {
                     node.host().random()::nextLong);
             clock.onLoggedPace(replica.replicatedState.time().stampAtNs(logClock.upperBoundNs()));
             leader = new Leader(node, parts, peers, election, everyone, clock, logClock, nowNs);
-            if (hasUnconfirmedVoter || election.vouching() != Vouching.NONE) {
+            if (hasUnconfirmedVoter || election.voter().vouching() != Vouching.NONE) {
                 leader.onWonOnTrust();
             }
         }
@@ -294,7 +281,6 @@ final class RoleSwitch implements Election.Member {
     private void stop(DiskState disk, String why) {
         stopping = why;
         replica.loseStanding();
-        election.startOver(election.state().with(disk), nowNs);
+        election.startOver(election.voter().state().with(disk), nowNs);
     }
-
 }

@@ -49,7 +49,7 @@ public final class NodeStatus {
         };
         role = replica.hasStanding() ? current : NodeState.Role.RECOVERING;
         epoch = election.epoch();
-        disk = election.state().disk();
+        disk = election.voter().state().disk();
         streamId = replica.replicatedState.streamId();
         history = replica.history();
         commit = history.positionOf(replica.commit());
@@ -57,7 +57,7 @@ public final class NodeStatus {
         behindBytes = newBehindBytes;
         catchUpNs = newCatchUpNs;
 
-        node.counters().set(Counter.VOUCHED_UNCONFIRMED, election.vouching() == Vouching.NONE ? 0 : 1);
+        node.counters().set(Counter.VOUCHED_UNCONFIRMED, election.voter().vouching() == Vouching.NONE ? 0 : 1);
         node.counters().set(Counter.CUT_OFF_BYTES, Math.max(0, replica.cut().statedCommit() - replica.durable()));
     }
 
