@@ -70,10 +70,25 @@ Both real ones came from tied nodes just after all three had been stopped. That 
 16 more bytes in each marker, and at most 16 in each 20 ms. The leader reads its clock once more for each batch, about 31 ns. The peak rate was not measured again.
 A restarted node no longer learns the ages of what precedes the segments that it loaded, so a replay's lag there is only known to be over `behind_after`.
 
-## Seeds that still fail
+## A reading does not tell on which side of a gap a commit lies
 
-At 6ead5027, 4 of 8,000 new seeds break promise 4, and none breaks another. In 3001308, 3003752 and 3004404 a subscriber gets a message that is 0.8 to 1.9 s
-old with no notice (wrong-180). In 3007654 it is told at a message that is 20 ms old (wrong-181). None is traced.
+At 6ead5027, 4 of 8,000 new seeds broke promise 4. In 3001308, 3003752 and 3004404 a subscriber got a message that was 0.8 to 1.9 s
+old with no notice (wrong-180). In 3007654 it was told at a message that was 20 ms old (wrong-181). None of 10,000 seeds had failed so at bf784dd5,
+so we guessed at a later change. We did not bisect: a trace of every date that a node recorded showed one cause for all four, in the rule itself.
+`CommitDater` took a commit to precede the gap if its reading was below the gap's.
 
-At bf784dd5, none of 10,000 seeds failed in these ways, so a later change is the likely cause. Two made no progress there, 2004149 and 2006765: every publisher
-was still opening after 5 s. Those are not traced either, and none of the 8,000 shows it.
+- `CommitTimes` merges samples that are within 17 ms, and keeps the later time. The clock does not count a power loss, so the last commit before one
+  and the first after it can be that close. The old commit then had the new one's reading.
+- A clock that has been set back stands still at the gap's reading. A marker's reading less its commit's age was then below the gap, though the commit was new.
+
+| Option | Result |
+|---|---|
+| Raise the gap's reading by a slot's width | It mends only the first case, and only for the finest ring. It also counts time that may not have passed. |
+| Forget all samples at a gap | It mends only the first case, and a subscriber's lag would show 1.5 times `behind_after` for what is known to be minutes old. |
+| Go by position: a date precedes the gap if the marker that gave it does | Chosen. With the seeds' timing unchanged, it mends all four. |
+
+Two smaller changes came with it. A marker now gives its commit's age by the running clock, so a follower that reads it while the clock stands still gets the
+true age. And the stale age is added to the counted one, since the old comparison had also covered a follower whose view of the clock trails the leader's.
+That last case is argued, and no seed showed it. `CommitDaterTest` scripts the two bugs: without the fix it finds 1 ms for a commit of 5 s ago, and 300 ms for one of 105.
+
+At bf784dd5, seeds 2004149 and 2006765 made no progress: every publisher was still opening after 5 s. Those are not traced, and none of the 8,000 shows it.

@@ -105,8 +105,13 @@ public final class LeaderClock {
 
     /** As {@link #markerReadingNs}, but this one does not stand still, as a follower counts on from it. */
     public long heartbeatReadingNs() {
-        long runningNs = clock.bootNs() + offsetNs;
+        long runningNs = runningAt(clock.bootNs());
         return Math.min(runningNs, markerReadingNs());
+    }
+
+    /** What the clock, had it never stood still, showed at that time by this host's boot clock. */
+    long runningAt(long bootNs) {
+        return bootNs + offsetNs;
     }
 
     /**

@@ -27,6 +27,7 @@ public final class LoggedCommits {
 
     private long start;
     private long datedEnd;
+    private long datedBeforeGap;
     private long lastCommitNs = Long.MIN_VALUE;
     private int epoch;
     /** The end of the first marker that has been seen of that epoch. */
@@ -42,14 +43,25 @@ public final class LoggedCommits {
         return datedEnd;
     }
 
+    /** The dates before this position were logged before the last gap, so their readings do not show their age. */
+    public long datedBeforeGap() {
+        return Math.min(datedBeforeGap, datedEnd);
+    }
+
     /** A reading before which nothing beyond {@link #datedEnd} was committed, or {@link Long#MIN_VALUE}. */
     public long lastCommitNs() {
         return lastCommitNs;
     }
 
-    /** Finds a reading by which that position was committed, and how far that holds. */
+    /** Finds a reading by which that position was committed, and how far that holds on the same side of the last gap. */
     public boolean findCommit(long position, CommitTimes.Sample into) {
-        return position < datedEnd && commits.find(position, into);
+        if (position >= datedEnd || !commits.find(position, into)) {
+            return false;
+        }
+        if (position < datedBeforeGap()) {
+            into.end = Math.min(into.end, datedBeforeGap());
+        }
+        return true;
     }
 
     /** Finds a reading by which the batch at that position was appended, and how far that holds. A log of file format 1 gives 0. */
@@ -83,13 +95,16 @@ public final class LoggedCommits {
                     record.end(),
                     Marker.readingNs(record),
                     Math.min(Marker.datedEnd(record), record.position()),
-                    Marker.commitAgeNs(record));
+                    Marker.commitAgeNs(record),
+                    Marker.followsGap(record));
         } else if (record.type() == Frame.TIME) {
             onReading(record.position(), record.seq());
         }
     }
 
-    void onMarker(int markerEpoch, long batchEnd, long readingNs, long newDatedEnd, long commitAgeNs) {
+    void onMarker(
+            int markerEpoch, long batchEnd, long readingNs, long newDatedEnd, long commitAgeNs, boolean followsGap) {
+        datedBeforeGap = followsGap ? datedEnd : datedBeforeGap;
         firstMarkerEnd = markerEpoch == epoch ? firstMarkerEnd : batchEnd;
         epoch = markerEpoch;
         if (newDatedEnd > datedEnd) {
@@ -121,6 +136,7 @@ public final class LoggedCommits {
         lastCommitNs = Long.MIN_VALUE;
         epoch = 0;
         datedEnd = 0;
+        datedBeforeGap = 0;
     }
 
     private void onReading(long position, long readingNs) {

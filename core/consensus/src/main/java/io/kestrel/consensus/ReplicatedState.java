@@ -170,20 +170,26 @@ public final class ReplicatedState implements Appender.Checkpoints {
         appender.flush();
     }
 
-    /** Returns false, having appended nothing, if the clock gives no reading just now. */
+    /**
+     * Returns false, having appended nothing, if the clock gives no reading just now.
+     *
+     * @param committedNs by this host's boot clock, when all before {@code datedEnd} was committed
+     */
     public boolean appendMarker(
-            Appender appender, int epoch, MarkerMac mac, LeaderClock clock, long datedEnd, long commitAgeNs) {
+            Appender appender, int epoch, MarkerMac mac, LeaderClock clock, long datedEnd, long committedNs) {
         long readingNs = clock.markerReadingNs();
         if (readingNs == LogClock.UNKNOWN) {
             return false;
         }
+        long commitAgeNs = readingNs - clock.runningAt(committedNs);
+        boolean followsGap = clock.owesGap();
         long position = claimMarker(appender, epoch, mac, Marker.PAYLOAD_BYTES);
-        Marker.write(appender.buffer(), appender.payloadOffset(position), clock.timeline(), readingNs, clock.owesGap());
+        Marker.write(appender.buffer(), appender.payloadOffset(position), clock.timeline(), readingNs, followsGap);
         Marker.writeCommitAge(appender.buffer(), appender.payloadOffset(position), datedEnd, commitAgeNs);
-        time.onMarker(position, clock.timeline(), readingNs, clock.owesGap());
+        time.onMarker(position, clock.timeline(), readingNs, followsGap);
         clock.onMarker(readingNs);
         appender.flush();
-        commits.onMarker(epoch, appender.position(), readingNs, datedEnd, commitAgeNs);
+        commits.onMarker(epoch, appender.position(), readingNs, datedEnd, commitAgeNs, followsGap);
         return true;
     }
 

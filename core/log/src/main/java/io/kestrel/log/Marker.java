@@ -39,7 +39,7 @@ public final class Marker {
         return word(marker, TIMELINE);
     }
 
-    /** All before this position had been committed for {@link #commitAgeNs} when the marker was appended. */
+    /** All before this position was committed when the clock had run to {@link #readingNs} less {@link #commitAgeNs}. */
     public static long datedEnd(Batch marker) {
         return marker.payloadBytes() < PAYLOAD_BYTES ? marker.seq() : word(marker, DATED_END);
     }

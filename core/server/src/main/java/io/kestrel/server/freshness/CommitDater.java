@@ -206,7 +206,9 @@ public final class CommitDater {
     private boolean isRecent(long nowNs) {
         noteIfLevel();
         long uncommittedNs = Math.max(levelReadingNs, logged.lastCommitNs());
-        return !precedesGap(uncommittedNs, nowNs) && ageNs(uncommittedNs, nowNs) < RECENT_NS;
+        return !isGapAhead(nowNs)
+                && uncommittedNs >= replicatedState.time().gapNs()
+                && ageNs(uncommittedNs, nowNs) < RECENT_NS;
     }
 
     private void noteIfLevel() {
@@ -218,7 +220,7 @@ public final class CommitDater {
     private void readMarkers(long nowNs) {
         record(logged.start(), nowNs - staleAgeNs, false);
         while (logged.findCommit(datedEnd, sample)) {
-            recordReading(sample.end, sample.timeNs, false, nowNs);
+            recordReading(sample.end, sample.timeNs, datedEnd < logged.datedBeforeGap() || isGapAhead(nowNs), nowNs);
         }
     }
 
@@ -233,7 +235,7 @@ public final class CommitDater {
                 recordReading(
                         partEnd,
                         sample.timeNs,
-                        datedEnd < replicatedState.time().gapPosition(),
+                        datedEnd < replicatedState.time().gapPosition() || isGapAhead(nowNs),
                         nowNs);
             } else {
                 record(partEnd, nowNs, false);
@@ -241,10 +243,11 @@ public final class CommitDater {
         }
     }
 
-    private void recordReading(long end, long readingNs, boolean isBeforeGapMarker, long nowNs) {
+    private void recordReading(long end, long readingNs, boolean precedesGap, long nowNs) {
         long ageNs = ageNs(readingNs, nowNs);
-        if (isBeforeGapMarker || precedesGap(readingNs, nowNs)) {
-            ageNs = Math.max(ageNs, staleAgeNs);
+        if (precedesGap) {
+            // The gap adds to the counted time, so the date is stale too for a follower whose clock trails this one.
+            ageNs = Math.max(staleAgeNs, Math.min(ageNs + staleAgeNs, CommitTimes.MAX_AGE_NS));
             gapEnd = end;
         }
         // A sample speaks for all before it, so it must not be older than the messages that are dated already.
@@ -259,10 +262,11 @@ public final class CommitDater {
         }
     }
 
-    private boolean precedesGap(long readingNs, long nowNs) {
+    /** Whether time may have gone uncounted since the last record of this node's log. */
+    private boolean isGapAhead(long nowNs) {
         return clock.readingAt(nowNs) == LogClock.UNKNOWN
                 || clock.timeline() != replicatedState.time().timeline()
-                || readingNs < Math.max(clock.gapNs(), replicatedState.time().gapNs());
+                || clock.gapNs() > replicatedState.time().gapNs();
     }
 
     /** 0 if the reading is unknown, or the log's clock is not running here. */

@@ -147,8 +147,7 @@ public final class Sequencer {
             return false;
         }
         CommitTimes.Sample dated = replica.dater.nextForMarker();
-        long ageNs = replica.logClock.bootNs() - dated.timeNs;
-        if (!replicatedState.appendMarker(appender, epoch, replica.markerMac, logClock, dated.end, ageNs)) {
+        if (!replicatedState.appendMarker(appender, epoch, replica.markerMac, logClock, dated.end, dated.timeNs)) {
             return false;
         }
 
