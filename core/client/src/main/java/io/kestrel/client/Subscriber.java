@@ -43,11 +43,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  * }</pre>
  */
 public final class Subscriber implements AutoCloseable {
-    private static final int POLL_BYTES = 256 << 10;
-    /** A poll begins no further batch after this long, so that a slow handler stays in touch with its source. */
-    private static final long POLL_NS = TimeUnit.SECONDS.toNanos(1);
-    /** A node that is not current but still moves is given this long, as all its readers would otherwise cross the network for a hiccup. */
-    private static final long TRAILING_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
     /** A reader that comes back after such a gap must be able to change its source at once, or it would take a poll for each step. */
     private static final long LONG_GAP_NS = TimeUnit.SECONDS.toNanos(2);
@@ -58,12 +53,7 @@ public final class Subscriber implements AutoCloseable {
     private static final long RETURN_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long NOT_RETURNING = Long.MIN_VALUE;
 
-    /** A reader of shared memory asks for a pass for so long at a time, and rests in between, as it may be able to reach no node. */
-    private static final long PASS_TRY_NS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final long PASS_REST_NS = TimeUnit.SECONDS.toNanos(30);
-    /** A longer gap between polls is the caller's own, and does not count as asking. */
-    private static final long PASS_STEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -100,72 +90,43 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private final NanoClock clock;
-    private final NanoClock tick;
     private final long createdNs;
-    private final long standstillNs;
     private final From from;
     private final Via via;
-    private final Supplier<Upstream> upstreams;
     private final StartLocator locator;
+    private final SubscriberSources sources;
     private final LocalStream local;
-    private final Ring ring;
+    private final BatchReader reader;
     private final Chain chain;
     private final StalenessTracker backlog;
     private final Cursor cursor;
-    private final ContinuityCheck streamCheck = new ContinuityCheck();
 
-    private Upstream upstream;
     private boolean located;
-    private volatile long streamId = StreamId.UNKNOWN;
-    /** Its history has changed, and no batch of the new one has been joined to what it had read. */
-    private boolean isUnjoined;
 
-    /** It has read a batch, so its place is fixed. */
-    private boolean hasBegun;
 
-    /** As {@link Upstream#pass}, of the upstreams that have been closed. */
-    private long pass;
 
-    private long trustedRelay;
-    private long reportDueNs = Long.MIN_VALUE;
-    private long passAskedForNs;
-    private long passDueNs = Long.MIN_VALUE;
     private long polledNs;
-    private long pollTickNs;
     private long returnedNs = NOT_RETURNING;
     private boolean polling;
-    private long busyNs;
 
     public Subscriber(Host host, Network network, Cluster cluster, Key key, From from, Options options) {
         if (!key.grant().maySubscribe()) {
             throw new KestrelException("This key may not subscribe; make one that may with `kestrel key add`.");
         }
-        FeedChoice feeds = FeedChoice.of(cluster, options.feeds(), host.random());
         this.clock = host.clock();
-        this.tick = host.ticks().get();
-        Geometry geometry = cluster.settings().geometry();
-        this.standstillNs = 4 * cluster.settings().backgroundTickNs();
+        NanoClock tick = host.ticks().get();
         this.from = from;
         this.createdNs = clock.nanoTime();
         this.polledNs = createdNs;
-        this.busyNs = createdNs;
         this.via = options.via();
-        this.upstreams = () -> new Upstream(
-                host,
-                network,
-                cluster.settings(),
-                key.asClient(),
-                feeds.asked(),
-                feeds.wantsRelay(),
-                options.needsFirstFeed(),
-                via == Via.UDP ? null : new SharedReplayReader(host, geometry));
         this.locator = new StartLocator(from, () -> new StatusClient(host, network, cluster, key));
-        this.local = new LocalStream(host, via == Via.UDP ? List.of() : feeds.mapped(), geometry, standstillNs);
-        this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
-        this.chain = new Chain(geometry);
+        this.chain = new Chain(cluster.settings().geometry());
         this.backlog =
                 new StalenessTracker(host.bootClock(), tick, cluster.settings().behindAfterNs());
         this.cursor = new Cursor(chain.batch(), from, backlog, clock);
+        this.sources = new SubscriberSources(host, network, cluster, key, options, chain, cursor, backlog);
+        this.local = sources.local;
+        this.reader = new BatchReader(sources, chain, cursor, tick, from, this::locateAgain, createdNs);
     }
 
     /**
@@ -185,15 +146,16 @@ public final class Subscriber implements AutoCloseable {
         } finally {
             polling = false;
             // The source may have changed, and the lag may be asked for before the next poll.
-            if (located && !cursor.isClosed() && !isAdrift()) {
-                backlog.readFrom(local.terms() != null ? local.terms().commitTimes() : upstream.commitTimes());
+            if (located && !cursor.isClosed() && !sources.isAdrift()) {
+                backlog.readFrom(local.terms() != null ? local.terms().commitTimes() : sources.upstream().commitTimes());
             }
         }
     }
 
     private int cycle(Handler handler, long nowNs) {
         backlog.onPoll();
-        pollTickNs = tick.nanoTime();
+        reader.beginPoll();
+        Upstream upstream = sources.upstream();
         if (upstream != null) {
             upstream.requireSameStrides();
             if (upstream.otherStream() != StreamId.UNKNOWN) {
@@ -208,13 +170,16 @@ public final class Subscriber implements AutoCloseable {
         } else if (cursor.isInBatch()) {
             cursor.deliver(handler);
             work = 1;
-        } else if (isAdrift()) {
-            leaveMemory(nowNs);
+        } else if (sources.isAdrift()) {
+            sources.leaveMemory(nowNs);
             work = 1;
+        } else if (local.terms() != null) {
+            sources.keepInTouch(nowNs - polledNs, nowNs);
+            work = reader.pollMemory(handler, nowNs);
         } else {
-            work = local.terms() != null ? pollMemory(handler, nowNs) : pollUpstream(handler, nowNs);
+            work = reader.pollUpstream(handler, nowNs);
         }
-        busyNs = work > 0 ? nowNs : busyNs;
+        reader.endPoll(work, nowNs);
         return isReturning(nowNs) ? Math.max(1, work) : work;
     }
 
@@ -225,6 +190,7 @@ public final class Subscriber implements AutoCloseable {
     private boolean isReturning(long nowNs) {
         returnedNs = nowNs - polledNs > LONG_GAP_NS ? nowNs : returnedNs;
         polledNs = nowNs;
+        Upstream upstream = sources.upstream();
         if (returnedNs != NOT_RETURNING
                 && (upstream == null
                         || cursor.isClosed()
@@ -237,7 +203,7 @@ public final class Subscriber implements AutoCloseable {
 
     /** Whether the starting place has been found, so that {@link #position} means something. */
     public boolean isLocated() {
-        return located && (hasBegun || from.kind() != From.Kind.START);
+        return located && reader.isStartFixed();
     }
 
     /** Every message before this has been delivered. A new subscriber can resume here. */
@@ -281,7 +247,7 @@ public final class Subscriber implements AutoCloseable {
 
     /** Before the first poll: as {@link Kestrel#trustOwnRelay}. */
     void trustRelay(long address) {
-        trustedRelay = address;
+        sources.trustRelay(address);
     }
 
     StalenessTracker backlog() {
@@ -305,12 +271,12 @@ public final class Subscriber implements AutoCloseable {
 
     /** What a source has claimed to be wrong with this subscriber, if any has: a hint for an error message. */
     public Optional<Rejection> rejection() {
-        return upstream == null ? Optional.empty() : upstream.rejection();
+        return Optional.ofNullable(sources.upstream()).flatMap(Upstream::rejection);
     }
 
     /** A sentence for an error message, if no source serves this subscriber and one speaks another wire version. */
     public Optional<String> versionMismatch() {
-        return Optional.ofNullable(upstream)
+        return Optional.ofNullable(sources.upstream())
                 .filter(_ -> !hasSource())
                 .flatMap(Upstream::versionMismatch)
                 .map(why -> "Cannot read the stream: " + why + ".");
@@ -327,6 +293,7 @@ public final class Subscriber implements AutoCloseable {
 
     /** Whether a node or relay is serving it, however quiet the stream. If none is, {@link #rejection} may say why. */
     public boolean hasSource() {
+        Upstream upstream = sources.upstream();
         return local.terms() != null || (upstream != null && upstream.isServed());
     }
 
@@ -334,8 +301,9 @@ public final class Subscriber implements AutoCloseable {
     public long patienceNs() {
         long nowNs = clock.nanoTime();
         if (local.terms() != null) {
-            return Math.clamp((nowNs - busyNs) / 8, MIN_NAP_NS, MAX_NAP_NS);
+            return Math.clamp(reader.idleNs(nowNs) / 8, MIN_NAP_NS, MAX_NAP_NS);
         }
+        Upstream upstream = sources.upstream();
         long dueNs = upstream == null ? Long.MAX_VALUE : upstream.dueNs();
         return dueNs <= nowNs ? 0 : Math.min(dueNs, nowNs + MAX_SLEEP_NS) - nowNs;
     }
@@ -346,16 +314,13 @@ public final class Subscriber implements AutoCloseable {
             cursor.close();
             backlog.leaveSource(cursor.offset());
             locator.close();
-            local.close();
-            if (upstream != null) {
-                upstream.close();
-            }
+            sources.close();
         }
     }
 
     /** The {@link StreamId} that this subscriber's positions belong to, once it is located. Save it with them. */
     public long streamId() {
-        return streamId;
+        return sources.streamId();
     }
 
     /**
@@ -364,35 +329,31 @@ public final class Subscriber implements AutoCloseable {
      * that never changes.
      */
     public void keepToStream(long id) {
-        streamId = streamId == StreamId.UNKNOWN ? id : streamId;
-        local.keepToStream(streamId);
-        if (upstream != null) {
-            upstream.keepToStream(streamId);
-        }
+        sources.keepToStream(id);
     }
 
     /** A subscriber that has no position yet may have learned the earlier stream's history from a relay, and forgets that. */
     private void turnToStream(long id) {
-        if (located || streamId != StreamId.UNKNOWN) {
-            throw ContinuityCheck.otherStream(streamId, id);
+        if (located || streamId() != StreamId.UNKNOWN) {
+            throw ContinuityCheck.otherStream(streamId(), id);
         }
         cursor.forgetHistory();
         locator.enter(cursor.history());
-        local.keepTo(cursor.history().id());
-        upstream.keepToStream(id);
-        upstream.keepTo(cursor.history().id());
+        sources.upstream().keepToStream(id);
+        sources.keepToHistory(cursor.history().id());
     }
 
     /** Returns whether a source has turned out to be of another history, so that reading had to begin again. */
     private boolean followHistory(long nowNs) {
         if (located && local.terms() != null && !local.isOfOwnHistory()) {
             enter(local.laterHistory(nowNs));
-            leaveMemory(nowNs);
+            sources.leaveMemory(nowNs);
             return true;
         }
+        Upstream upstream = sources.upstream();
         boolean isLater = upstream != null && enter(upstream.latestHistory());
         if (isLater && located && local.terms() == null) {
-            upstream.follow(ring, chain.position(), nowNs);
+            upstream.follow(sources.ring, chain.position(), nowNs);
         }
         return isLater;
     }
@@ -405,13 +366,10 @@ public final class Subscriber implements AutoCloseable {
         if (!cursor.enter(later)) {
             throw StartLocator.lost("This subscriber's position " + position(), From.position(position()), later);
         }
-        isUnjoined = located;
+        reader.onNewHistory(located);
         backlog.onNewHistory();
         locator.enter(later);
-        local.keepTo(later.id());
-        if (upstream != null) {
-            upstream.keepTo(later.id());
-        }
+        sources.keepToHistory(later.id());
         return true;
     }
 
@@ -422,13 +380,14 @@ public final class Subscriber implements AutoCloseable {
         if (from.kind() == From.Kind.LIVE && via == Via.SHM) {
             return 0;
         }
-        Place place = locator.poll(upstream(), nowNs);
+        Upstream upstream = sources.openUpstream();
+        Place place = locator.poll(upstream, nowNs);
         if (place == null) {
             return 0;
         }
         keepToStream(upstream.streamOfPlace());
         start(place);
-        upstream.follow(ring, place.batch(), nowNs);
+        upstream.follow(sources.ring, place.batch(), nowNs);
         return 1;
     }
 
@@ -449,8 +408,13 @@ public final class Subscriber implements AutoCloseable {
         }
         keepToStream(terms.streamId());
         start(Place.at(end));
-        stopUpstream();
+        sources.stopUpstream();
         return 1;
+    }
+
+    private void locateAgain() {
+        located = false;
+        locator.enter(cursor.history());
     }
 
     private void start(Place place) {
@@ -460,217 +424,14 @@ public final class Subscriber implements AutoCloseable {
         chain.startAt(place.batch());
     }
 
-    private int pollMemory(Handler handler, long nowNs) {
-        if (cursor.isBehind()) {
-            reportPosition(nowNs);
-        } else if (upstream != null && upstream.reportsPosition()) {
-            stopUpstream();
-        } else if (pass == 0 && nowNs >= passDueNs) {
-            askForPass(nowNs);
-        }
-        TermBuffers terms = local.terms();
-        long start = chain.position();
-        long commit = terms.commit();
-        long endAskedNs = cursor.isLive() || terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE;
-        boolean standsStill = commit <= start && nowNs - busyNs >= standstillNs;
-        if (!terms.hasLapped(start) && local.untendedNs(nowNs) > (standsStill ? 0 : TRAILING_NS)) {
-            // Its writer is dead, cut off or trailing, and another source may be current.
-            leaveMemory(nowNs);
-            return 0;
-        }
-        if (commit <= start) {
-            if (terms.hasLapped(start)) {
-                // A relay that starts again further on has nothing to publish until the stream moves.
-                leaveMemory(nowNs);
-                cursor.fallBehind(handler);
-            } else {
-                long confirmedNs = terms.confirmedNs();
-                if (terms.confirmedEnd() < start && streamCheck.endsBefore(start, confirmedNs, nowNs)) {
-                    throw ContinuityCheck.failure(position());
-                }
-                cursor.noteProgress(handler, commit, endAskedNs);
-            }
-            return 0;
-        }
-        while (chain.position() < commit && mayGoOnFrom(start)) {
-            if (!copyAndDeliver(handler, commit)) {
-                boolean lapped = terms.hasLapped(chain.position());
-                if (!lapped) {
-                    local.distrust(chain.position());
-                }
-                leaveMemory(nowNs);
-                if (lapped) {
-                    cursor.fallBehind(handler);
-                }
-                return 1;
-            }
-        }
-        cursor.noteProgress(handler, commit, endAskedNs);
-        return 1;
-    }
 
-    private boolean mayGoOnFrom(long pollStart) {
-        return !cursor.isClosed()
-                && chain.position() - pollStart < POLL_BYTES
-                && tick.nanoTime() - pollTickNs < POLL_NS;
-    }
 
-    /** A node cannot see who reads its shared memory, so a reader that is behind there says so over UDP, for the operator's gauge. */
-    private void reportPosition(long nowNs) {
-        if (nowNs < reportDueNs) {
-            return;
-        }
-        try {
-            upstream().setReadPosition(chain.position());
-        } catch (KestrelException noSocket) {
-            reportDueNs = nowNs + PASS_REST_NS;
-            return;
-        }
-        upstream.poll(0, nowNs);
-    }
 
-    /** A reader that has only ever used shared memory would be new to every node, should its own die with the majority. */
-    private void askForPass(long nowNs) {
-        if (upstream == null) {
-            try {
-                upstream().seek(From.LIVE, nowNs);
-            } catch (KestrelException noSocket) {
-                passDueNs = nowNs + PASS_REST_NS;
-                return;
-            }
-        }
-        upstream.poll(0, nowNs);
-        passAskedForNs += Math.min(nowNs - polledNs, PASS_STEP_NS);
-        if (upstream.pass() != 0 || passAskedForNs >= PASS_TRY_NS) {
-            stopUpstream();
-            passAskedForNs = 0;
-            passDueNs = nowNs + PASS_REST_NS;
-        }
-    }
 
-    /** Returns false if the next batch could not be copied whole and sound. */
-    private boolean copyAndDeliver(Handler handler, long commit) {
-        long start = chain.position();
-        long soundEnd = local.copyNext(chain, commit);
-        if (soundEnd < 0) {
-            return false;
-        }
-        isUnjoined = false;
-        hasBegun = true;
-        cursor.beginBatch(handler);
-        UnsafeBuffer copy = local.copy;
-        while (!cursor.isClosed() && chain.position() < soundEnd) {
-            chain.passVerified(copy, (int) (chain.position() - start));
-            cursor.beginBatch(handler);
-        }
-        return true;
-    }
 
-    /** Whether it has left shared memory and could not open a socket. */
-    private boolean isAdrift() {
-        return local.terms() == null && upstream == null;
-    }
 
-    private void leaveMemory(long nowNs) {
-        backlog.leaveSource(cursor.offset());
-        local.close();
-        if (!local.tryAttach(chain.position(), false, nowNs)) {
-            upstream().follow(ring, chain.position(), nowNs);
-        }
-    }
 
-    private int pollUpstream(Handler handler, long nowNs) {
-        boolean isDesperate = nowNs - busyNs >= standstillNs && !upstream.isServed();
-        if (via != Via.UDP && local.tryAttach(chain.position(), isDesperate, nowNs)) {
-            stopUpstream();
-            return 1;
-        }
-        long start = chain.position();
-        upstream.setReadPosition(start);
-        int work = upstream.poll(start + ring.capacity(), nowNs);
-        while (chain.position() < upstream.received() && mayGoOnFrom(start)) {
-            long at = chain.position();
-            if (cursor.isLive() && upstream.cameFromArchive(at)) {
-                cursor.fallBehind(handler);
-                return 1;
-            }
-            Chain.Link link = chain.extend(ring.buffer(), ring.offset(at), upstream.received() - at);
-            if (link == Chain.Link.BROKEN && isUnjoined) {
-                // It has read from a cluster that ran on old copies, before that found itself behind its cold tier.
-                throw StartLocator.lost(
-                        "This subscriber's position " + position(), From.position(position()), cursor.history());
-            } else if (link != Chain.Link.JOINED && upstream.isBroken(link, at)) {
-                upstream.distrust(at, nowNs);
-                if (streamCheck.neverJoins(at, nowNs)) {
-                    throw ContinuityCheck.failure(position());
-                }
-            }
-            if (link != Chain.Link.JOINED) {
-                break;
-            }
-            isUnjoined = false;
-            hasBegun = true;
-            cursor.beginBatch(handler);
-            work++;
-        }
-        if (!cursor.isClosed() && upstream.isCurrent() && !upstream.cameFromArchive(chain.position() - 1)) {
-            cursor.noteProgress(handler, upstream.commit(), upstream.endAskedNs());
-        }
-        if (!cursor.isClosed() && work == 0 && cursor.isLive() && upstream.isOutOfReach()) {
-            cursor.fallBehind(handler);
-            return 1;
-        }
-        if (!isLocated() && upstream.goneBefore() >= 0) {
-            // The start of the stream has moved on since it was found.
-            located = false;
-            locator.enter(cursor.history());
-            return 1;
-        }
-        if (!cursor.isClosed() && work == 0 && upstream.expiredBefore() >= 0) {
-            throw StartLocator.expired(cursor.history().positionOf(upstream.expiredBefore()));
-        }
-        if (!cursor.isClosed() && work == 0 && upstream.isMissing()) {
-            throw StartLocator.missing("The stream after position " + position());
-        }
-        if (!cursor.isClosed() && work == 0 && isServedAnotherStream(nowNs)) {
-            throw ContinuityCheck.failure(position());
-        }
-        return work;
-    }
 
-    private boolean isServedAnotherStream(long nowNs) {
-        long at = chain.position();
-        boolean hearsStrangers = cursor.history().id() != 0 && !upstream.isCurrent() && upstream.hearsOfOtherHistory();
-        return streamCheck.hearsOnlyStrangers(at, hearsStrangers, nowNs)
-                || (upstream.commit() < at
-                        && upstream.isCurrent()
-                        && streamCheck.endsBefore(at, upstream.confirmedNs(), nowNs));
-    }
 
-    private Upstream upstream() {
-        if (upstream == null) {
-            try {
-                upstream = upstreams.get();
-            } catch (UncheckedIOException e) {
-                throw new KestrelException(
-                        "This subscriber has no socket (" + e.getCause().getMessage()
-                                + "); mend that, and it goes on when it is next polled.",
-                        e);
-            }
-            upstream.keepTo(cursor.history().id());
-            upstream.keepToStream(streamId);
-            upstream.showPass(pass);
-            upstream.trustRelay(trustedRelay);
-        }
-        return upstream;
-    }
 
-    /** Closed rather than stopped: a socket that nobody reads would keep its thread awake. */
-    private void stopUpstream() {
-        if (upstream != null) {
-            pass = upstream.pass();
-            upstream.close();
-            upstream = null;
-        }
-    }
 }

@@ -1,0 +1,227 @@
+package io.kestrel.client;
+
+import io.kestrel.client.feed.LocalStream;
+import io.kestrel.client.feed.SharedReplayReader;
+import io.kestrel.client.feed.Upstream;
+import io.kestrel.client.status.StatusClient;
+import io.kestrel.client.subscribe.ContinuityCheck;
+import io.kestrel.client.subscribe.FeedChoice;
+import io.kestrel.client.subscribe.StalenessTracker;
+import io.kestrel.client.subscribe.StartLocator;
+import io.kestrel.log.Chain;
+import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
+import io.kestrel.log.Marker;
+import io.kestrel.log.Place;
+import io.kestrel.log.Ring;
+import io.kestrel.log.StreamId;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Rejection;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import io.kestrel.client.Subscriber.Handler;
+
+/**
+ * Takes a {@link Subscriber}'s next batches from its present source, verifies that each continues the {@link Chain}, and gives
+ * them to the {@link Cursor}. It leaves a source that cannot supply them, and throws if no source ever will.
+ */
+final class BatchReader {
+    private static final int POLL_BYTES = 256 << 10;
+    /** A poll begins no further batch after this long, so that a slow handler stays in touch with its source. */
+    private static final long POLL_NS = TimeUnit.SECONDS.toNanos(1);
+    /** A node that is not current but still moves is given this long, as all its readers would otherwise cross the network for a hiccup. */
+    private static final long TRAILING_NS = TimeUnit.MILLISECONDS.toNanos(700);
+
+    private final SubscriberSources sources;
+    private final LocalStream local;
+    private final Chain chain;
+    private final Cursor cursor;
+    private final NanoClock tick;
+    private final From from;
+    private final Runnable onStartMoved;
+    private final ContinuityCheck streamCheck = new ContinuityCheck();
+
+    /** The history has changed, and no batch of the new one has been joined to what was read before. */
+    private boolean isUnjoined;
+    /** A batch has been read, so the starting place is fixed. */
+    private boolean hasBegun;
+
+    private long pollTickNs;
+    private long busyNs;
+
+    /** @param onStartMoved called if the start of the stream has moved on between being found and being read */
+    BatchReader(SubscriberSources sources, Chain chain, Cursor cursor, NanoClock tick, From from, Runnable onStartMoved, long nowNs) {
+        this.sources = sources;
+        this.local = sources.local;
+        this.chain = chain;
+        this.cursor = cursor;
+        this.tick = tick;
+        this.from = from;
+        this.onStartMoved = onStartMoved;
+        this.busyNs = nowNs;
+    }
+
+    /** The start of the stream can expire, so that starting place is fixed only once a batch has been read. */
+    boolean isStartFixed() {
+        return hasBegun || from.kind() != From.Kind.START;
+    }
+
+    /** How long ago a poll last had something to do. */
+    long idleNs(long nowNs) {
+        return nowNs - busyNs;
+    }
+
+    void beginPoll() {
+        pollTickNs = tick.nanoTime();
+    }
+
+    void endPoll(int work, long nowNs) {
+        busyNs = work > 0 ? nowNs : busyNs;
+    }
+
+    void onNewHistory(boolean isLocated) {
+        isUnjoined = isLocated;
+    }
+
+    int pollMemory(Handler handler, long nowNs) {
+        TermBuffers terms = local.terms();
+        long start = chain.position();
+        long commit = terms.commit();
+        long endAskedNs = cursor.isLive() || terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE;
+        boolean standsStill = commit <= start && idleNs(nowNs) >= sources.standstillNs;
+        if (!terms.hasLapped(start) && local.untendedNs(nowNs) > (standsStill ? 0 : TRAILING_NS)) {
+            // Its writer is dead, cut off or trailing, and another source may be current.
+            sources.leaveMemory(nowNs);
+            return 0;
+        }
+        if (commit <= start) {
+            if (terms.hasLapped(start)) {
+                // A relay that starts again further on has nothing to publish until the stream moves.
+                sources.leaveMemory(nowNs);
+                cursor.fallBehind(handler);
+            } else {
+                long confirmedNs = terms.confirmedNs();
+                if (terms.confirmedEnd() < start && streamCheck.endsBefore(start, confirmedNs, nowNs)) {
+                    throw ContinuityCheck.failure(cursor.position());
+                }
+                cursor.noteProgress(handler, commit, endAskedNs);
+            }
+            return 0;
+        }
+        while (chain.position() < commit && mayGoOnFrom(start)) {
+            if (!copyAndDeliver(handler, commit)) {
+                boolean lapped = terms.hasLapped(chain.position());
+                if (!lapped) {
+                    local.distrust(chain.position());
+                }
+                sources.leaveMemory(nowNs);
+                if (lapped) {
+                    cursor.fallBehind(handler);
+                }
+                return 1;
+            }
+        }
+        cursor.noteProgress(handler, commit, endAskedNs);
+        return 1;
+    }
+
+    int pollUpstream(Handler handler, long nowNs) {
+        if (sources.tryEnterMemory(idleNs(nowNs), nowNs)) {
+            return 1;
+        }
+        Upstream upstream = sources.upstream();
+        Ring ring = sources.ring;
+        long start = chain.position();
+        upstream.setReadPosition(start);
+        int work = upstream.poll(start + ring.capacity(), nowNs);
+        while (chain.position() < upstream.received() && mayGoOnFrom(start)) {
+            long at = chain.position();
+            if (cursor.isLive() && upstream.cameFromArchive(at)) {
+                cursor.fallBehind(handler);
+                return 1;
+            }
+            Chain.Link link = chain.extend(ring.buffer(), ring.offset(at), upstream.received() - at);
+            if (link == Chain.Link.BROKEN && isUnjoined) {
+                // It has read from a cluster that ran on old copies, before that found itself behind its cold tier.
+                throw StartLocator.lost(
+                        "This subscriber's position " + cursor.position(), From.position(cursor.position()), cursor.history());
+            } else if (link != Chain.Link.JOINED && upstream.isBroken(link, at)) {
+                upstream.distrust(at, nowNs);
+                if (streamCheck.neverJoins(at, nowNs)) {
+                    throw ContinuityCheck.failure(cursor.position());
+                }
+            }
+            if (link != Chain.Link.JOINED) {
+                break;
+            }
+            isUnjoined = false;
+            hasBegun = true;
+            cursor.beginBatch(handler);
+            work++;
+        }
+        if (!cursor.isClosed() && upstream.isCurrent() && !upstream.cameFromArchive(chain.position() - 1)) {
+            cursor.noteProgress(handler, upstream.commit(), upstream.endAskedNs());
+        }
+        if (!cursor.isClosed() && work == 0 && cursor.isLive() && upstream.isOutOfReach()) {
+            cursor.fallBehind(handler);
+            return 1;
+        }
+        if (!isStartFixed() && upstream.goneBefore() >= 0) {
+            onStartMoved.run();
+            return 1;
+        }
+        if (!cursor.isClosed() && work == 0 && upstream.expiredBefore() >= 0) {
+            throw StartLocator.expired(cursor.history().positionOf(upstream.expiredBefore()));
+        }
+        if (!cursor.isClosed() && work == 0 && upstream.isMissing()) {
+            throw StartLocator.missing("The stream after position " + cursor.position());
+        }
+        if (!cursor.isClosed() && work == 0 && isServedAnotherStream(upstream, nowNs)) {
+            throw ContinuityCheck.failure(cursor.position());
+        }
+        return work;
+    }
+
+    private boolean mayGoOnFrom(long pollStart) {
+        return !cursor.isClosed()
+                && chain.position() - pollStart < POLL_BYTES
+                && tick.nanoTime() - pollTickNs < POLL_NS;
+    }
+
+    /** Returns false if the next batch could not be copied whole and sound. */
+    private boolean copyAndDeliver(Handler handler, long commit) {
+        long start = chain.position();
+        long soundEnd = local.copyNext(chain, commit);
+        if (soundEnd < 0) {
+            return false;
+        }
+        isUnjoined = false;
+        hasBegun = true;
+        cursor.beginBatch(handler);
+        UnsafeBuffer copy = local.copy;
+        while (!cursor.isClosed() && chain.position() < soundEnd) {
+            chain.passVerified(copy, (int) (chain.position() - start));
+            cursor.beginBatch(handler);
+        }
+        return true;
+    }
+
+    private boolean isServedAnotherStream(Upstream upstream, long nowNs) {
+        long at = chain.position();
+        boolean hearsStrangers = cursor.history().id() != 0 && !upstream.isCurrent() && upstream.hearsOfOtherHistory();
+        return streamCheck.hearsOnlyStrangers(at, hearsStrangers, nowNs)
+                || (upstream.commit() < at
+                        && upstream.isCurrent()
+                        && streamCheck.endsBefore(at, upstream.confirmedNs(), nowNs));
+    }
+
+}

@@ -1,0 +1,219 @@
+package io.kestrel.client;
+
+import io.kestrel.client.feed.LocalStream;
+import io.kestrel.client.feed.SharedReplayReader;
+import io.kestrel.client.feed.Upstream;
+import io.kestrel.client.status.StatusClient;
+import io.kestrel.client.subscribe.ContinuityCheck;
+import io.kestrel.client.subscribe.FeedChoice;
+import io.kestrel.client.subscribe.StalenessTracker;
+import io.kestrel.client.subscribe.StartLocator;
+import io.kestrel.log.Chain;
+import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
+import io.kestrel.log.Marker;
+import io.kestrel.log.Place;
+import io.kestrel.log.Ring;
+import io.kestrel.log.StreamId;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Rejection;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The two ways in which the stream reaches a {@link Subscriber}: shared memory, and an {@link Upstream} over UDP. The upstream is
+ * opened and closed as needed, and each new one is given the stream, history and pass of the last.
+ */
+final class SubscriberSources implements AutoCloseable {
+    /** A reader of shared memory asks for a pass for so long at a time, and rests in between, as it may be able to reach no node. */
+    private static final long PASS_TRY_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long PASS_REST_NS = TimeUnit.SECONDS.toNanos(30);
+    /** A longer gap between polls is the caller's own, and does not count as asking. */
+    private static final long PASS_STEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    final LocalStream local;
+    /** The upstream fills this. */
+    final Ring ring;
+    /** A source that has supplied nothing for this long is left if it is not current. */
+    final long standstillNs;
+
+    private final Via via;
+    private final Supplier<Upstream> upstreams;
+    private final Chain chain;
+    private final Cursor cursor;
+    private final StalenessTracker backlog;
+
+    private Upstream upstream;
+    private volatile long streamId = StreamId.UNKNOWN;
+    /** As {@link Upstream#pass}, of the upstreams that have been closed. */
+    private long pass;
+
+    private long trustedRelay;
+    private long reportDueNs = Long.MIN_VALUE;
+    private long passAskedForNs;
+    private long passDueNs = Long.MIN_VALUE;
+
+    SubscriberSources(Host host, Network network, Cluster cluster, Key key, Subscriber.Options options, Chain chain, Cursor cursor, StalenessTracker backlog) {
+        FeedChoice feeds = FeedChoice.of(cluster, options.feeds(), host.random());
+        Geometry geometry = cluster.settings().geometry();
+        this.standstillNs = 4 * cluster.settings().backgroundTickNs();
+        this.via = options.via();
+        this.upstreams = () -> new Upstream(
+                host,
+                network,
+                cluster.settings(),
+                key.asClient(),
+                feeds.asked(),
+                feeds.wantsRelay(),
+                options.needsFirstFeed(),
+                via == Via.UDP ? null : new SharedReplayReader(host, geometry));
+        this.local = new LocalStream(host, via == Via.UDP ? List.of() : feeds.mapped(), geometry, standstillNs);
+        this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
+        this.chain = chain;
+        this.cursor = cursor;
+        this.backlog = backlog;
+    }
+
+    /** Null unless one is open. */
+    Upstream upstream() {
+        return upstream;
+    }
+
+    /** For any thread. */
+    long streamId() {
+        return streamId;
+    }
+
+    /** Uses only sources of that stream, unless the subscriber has a stream already. */
+    void keepToStream(long id) {
+        streamId = streamId == StreamId.UNKNOWN ? id : streamId;
+        local.keepToStream(streamId);
+        if (upstream != null) {
+            upstream.keepToStream(streamId);
+        }
+    }
+
+    void keepToHistory(long id) {
+        local.keepTo(id);
+        if (upstream != null) {
+            upstream.keepTo(id);
+        }
+    }
+
+    void trustRelay(long address) {
+        trustedRelay = address;
+    }
+
+    /** Changes from UDP to shared memory if that has what comes next, and returns whether it did. */
+    boolean tryEnterMemory(long idleNs, long nowNs) {
+        boolean isDesperate = idleNs >= standstillNs && !upstream.isServed();
+        boolean isAttached = via != Via.UDP && local.tryAttach(chain.position(), isDesperate, nowNs);
+        if (isAttached) {
+            stopUpstream();
+        }
+        return isAttached;
+    }
+
+    /** Does the little for which a reader of shared memory still needs UDP. */
+    void keepInTouch(long sincePollNs, long nowNs) {
+        if (cursor.isBehind()) {
+            reportPosition(nowNs);
+        } else if (upstream != null && upstream.reportsPosition()) {
+            stopUpstream();
+        } else if (pass == 0 && nowNs >= passDueNs) {
+            askForPass(sincePollNs, nowNs);
+        }
+    }
+
+    @Override
+    public void close() {
+        local.close();
+        if (upstream != null) {
+            upstream.close();
+        }
+    }
+
+    /** Whether the subscriber has left shared memory and could not open a socket. */
+    boolean isAdrift() {
+        return local.terms() == null && upstream == null;
+    }
+
+    void leaveMemory(long nowNs) {
+        backlog.leaveSource(cursor.offset());
+        local.close();
+        if (!local.tryAttach(chain.position(), false, nowNs)) {
+            openUpstream().follow(ring, chain.position(), nowNs);
+        }
+    }
+
+    Upstream openUpstream() {
+        if (upstream == null) {
+            try {
+                upstream = upstreams.get();
+            } catch (UncheckedIOException e) {
+                throw new KestrelException(
+                        "This subscriber has no socket (" + e.getCause().getMessage()
+                                + "); mend that, and it goes on when it is next polled.",
+                        e);
+            }
+            upstream.keepTo(cursor.history().id());
+            upstream.keepToStream(streamId);
+            upstream.showPass(pass);
+            upstream.trustRelay(trustedRelay);
+        }
+        return upstream;
+    }
+
+    /** Closed rather than stopped: a socket that nobody reads would keep its thread awake. */
+    void stopUpstream() {
+        if (upstream != null) {
+            pass = upstream.pass();
+            upstream.close();
+            upstream = null;
+        }
+    }
+
+    /** A node cannot see who reads its shared memory, so a reader that is behind there says so over UDP, for the operator's gauge. */
+    private void reportPosition(long nowNs) {
+        if (nowNs < reportDueNs) {
+            return;
+        }
+        try {
+            openUpstream().setReadPosition(chain.position());
+        } catch (KestrelException noSocket) {
+            reportDueNs = nowNs + PASS_REST_NS;
+            return;
+        }
+        upstream.poll(0, nowNs);
+    }
+
+    /** A reader that has only ever used shared memory would be new to every node, should its own die with the majority. */
+    private void askForPass(long sincePollNs, long nowNs) {
+        if (upstream == null) {
+            try {
+                openUpstream().seek(From.LIVE, nowNs);
+            } catch (KestrelException noSocket) {
+                passDueNs = nowNs + PASS_REST_NS;
+                return;
+            }
+        }
+        upstream.poll(0, nowNs);
+        passAskedForNs += Math.min(sincePollNs, PASS_STEP_NS);
+        if (upstream.pass() != 0 || passAskedForNs >= PASS_TRY_NS) {
+            stopUpstream();
+            passAskedForNs = 0;
+            passDueNs = nowNs + PASS_REST_NS;
+        }
+    }
+
+}
