@@ -1,34 +1,17 @@
 package io.kestrel.client;
 
+import io.kestrel.client.Subscriber.Handler;
 import io.kestrel.client.feed.LocalStream;
-import io.kestrel.client.feed.SharedReplayReader;
 import io.kestrel.client.feed.Upstream;
-import io.kestrel.client.status.StatusClient;
 import io.kestrel.client.subscribe.ContinuityCheck;
-import io.kestrel.client.subscribe.FeedChoice;
-import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.client.subscribe.StartLocator;
 import io.kestrel.log.Chain;
 import io.kestrel.log.From;
-import io.kestrel.log.Geometry;
-import io.kestrel.log.History;
-import io.kestrel.log.Marker;
-import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
-import io.kestrel.log.StreamId;
 import io.kestrel.log.TermBuffers;
-import io.kestrel.transport.Host;
-import io.kestrel.transport.Key;
-import io.kestrel.transport.Network;
-import io.kestrel.transport.Rejection;
-import java.io.UncheckedIOException;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
-import io.kestrel.client.Subscriber.Handler;
 
 /**
  * Takes a {@link Subscriber}'s next batches from its present source, verifies that each continues the {@link Chain}, and gives
@@ -59,7 +42,14 @@ final class BatchReader {
     private long busyNs;
 
     /** @param onStartMoved called if the start of the stream has moved on between being found and being read */
-    BatchReader(SubscriberSources sources, Chain chain, Cursor cursor, NanoClock tick, From from, Runnable onStartMoved, long nowNs) {
+    BatchReader(
+            SubscriberSources sources,
+            Chain chain,
+            Cursor cursor,
+            NanoClock tick,
+            From from,
+            Runnable onStartMoved,
+            long nowNs) {
         this.sources = sources;
         this.local = sources.local;
         this.chain = chain;
@@ -153,7 +143,9 @@ final class BatchReader {
             if (link == Chain.Link.BROKEN && isUnjoined) {
                 // It has read from a cluster that ran on old copies, before that found itself behind its cold tier.
                 throw StartLocator.lost(
-                        "This subscriber's position " + cursor.position(), From.position(cursor.position()), cursor.history());
+                        "This subscriber's position " + cursor.position(),
+                        From.position(cursor.position()),
+                        cursor.history());
             } else if (link != Chain.Link.JOINED && upstream.isBroken(link, at)) {
                 upstream.distrust(at, nowNs);
                 if (streamCheck.neverJoins(at, nowNs)) {
@@ -223,5 +215,4 @@ final class BatchReader {
                         && upstream.isCurrent()
                         && streamCheck.endsBefore(at, upstream.confirmedNs(), nowNs));
     }
-
 }

@@ -1,33 +1,26 @@
 package io.kestrel.client;
 
 import io.kestrel.client.feed.LocalStream;
-import io.kestrel.client.feed.SharedReplayReader;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.status.StatusClient;
 import io.kestrel.client.subscribe.ContinuityCheck;
-import io.kestrel.client.subscribe.FeedChoice;
 import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.client.subscribe.StartLocator;
 import io.kestrel.log.Chain;
 import io.kestrel.log.From;
-import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Marker;
 import io.kestrel.log.Place;
-import io.kestrel.log.Ring;
 import io.kestrel.log.StreamId;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.agrona.concurrent.NanoClock;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Reads the stream, with no gap, repeat or reordering: from shared memory when a node or relay on this host has what
@@ -52,8 +45,6 @@ public final class Subscriber implements AutoCloseable {
 
     private static final long RETURN_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long NOT_RETURNING = Long.MIN_VALUE;
-
-
 
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -103,8 +94,6 @@ public final class Subscriber implements AutoCloseable {
 
     private boolean located;
 
-
-
     private long polledNs;
     private long returnedNs = NOT_RETURNING;
     private boolean polling;
@@ -147,7 +136,10 @@ public final class Subscriber implements AutoCloseable {
             polling = false;
             // The source may have changed, and the lag may be asked for before the next poll.
             if (located && !cursor.isClosed() && !sources.isAdrift()) {
-                backlog.readFrom(local.terms() != null ? local.terms().commitTimes() : sources.upstream().commitTimes());
+                backlog.readFrom(
+                        local.terms() != null
+                                ? local.terms().commitTimes()
+                                : sources.upstream().commitTimes());
             }
         }
     }
@@ -423,15 +415,4 @@ public final class Subscriber implements AutoCloseable {
         cursor.startAt(place.position());
         chain.startAt(place.batch());
     }
-
-
-
-
-
-
-
-
-
-
-
 }

@@ -3,31 +3,20 @@ package io.kestrel.client;
 import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.SharedReplayReader;
 import io.kestrel.client.feed.Upstream;
-import io.kestrel.client.status.StatusClient;
-import io.kestrel.client.subscribe.ContinuityCheck;
 import io.kestrel.client.subscribe.FeedChoice;
 import io.kestrel.client.subscribe.StalenessTracker;
-import io.kestrel.client.subscribe.StartLocator;
 import io.kestrel.log.Chain;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
-import io.kestrel.log.History;
-import io.kestrel.log.Marker;
-import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.log.StreamId;
-import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Rejection;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.agrona.concurrent.NanoClock;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The two ways in which the stream reaches a {@link Subscriber}: shared memory, and an {@link Upstream} over UDP. The upstream is
@@ -63,7 +52,15 @@ final class SubscriberSources implements AutoCloseable {
     private long passAskedForNs;
     private long passDueNs = Long.MIN_VALUE;
 
-    SubscriberSources(Host host, Network network, Cluster cluster, Key key, Subscriber.Options options, Chain chain, Cursor cursor, StalenessTracker backlog) {
+    SubscriberSources(
+            Host host,
+            Network network,
+            Cluster cluster,
+            Key key,
+            Subscriber.Options options,
+            Chain chain,
+            Cursor cursor,
+            StalenessTracker backlog) {
         FeedChoice feeds = FeedChoice.of(cluster, options.feeds(), host.random());
         Geometry geometry = cluster.settings().geometry();
         this.standstillNs = 4 * cluster.settings().backgroundTickNs();
@@ -215,5 +212,4 @@ final class SubscriberSources implements AutoCloseable {
             passDueNs = nowNs + PASS_REST_NS;
         }
     }
-
 }

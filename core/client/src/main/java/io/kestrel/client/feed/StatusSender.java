@@ -16,11 +16,9 @@ final class StatusSender {
     private final Wire wire;
     private final Socket socket;
     private final ReceiveWindow receiveWindow;
+    private final StreamFilter filter;
     private final SharedReplayReader replayReader;
     private final DemandEncoder demand = new DemandEncoder();
-
-    /** The ID of the history that is asked for. */
-    long history;
 
     /** How far the reader has handled the stream, or negative if its source is not to be told. */
     long readPosition = -1;
@@ -33,10 +31,16 @@ final class StatusSender {
     private boolean isDrained;
 
     /** {@code replayReader} may be null. */
-    StatusSender(Wire wire, Socket socket, ReceiveWindow receiveWindow, SharedReplayReader replayReader) {
+    StatusSender(
+            Wire wire,
+            Socket socket,
+            ReceiveWindow receiveWindow,
+            StreamFilter filter,
+            SharedReplayReader replayReader) {
         this.wire = wire;
         this.socket = socket;
         this.receiveWindow = receiveWindow;
+        this.filter = filter;
         this.replayReader = replayReader;
     }
 
@@ -98,7 +102,7 @@ final class StatusSender {
         return wire.begin(demand)
                 .session(source.session.id())
                 .flow(flow)
-                .history(history)
+                .history(filter.historyId())
                 .readPosition(readPosition)
                 .wantsOffer(Wire.flag(wantsOffer))
                 .wasAway(Wire.flag(wasAway))

@@ -16,7 +16,6 @@ import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
@@ -49,28 +48,23 @@ public final class Upstream implements AutoCloseable {
     private final NanoClock clock;
     private final NanoClock bootClock;
     private final RandomGenerator random;
-    private final StallDetector progress;
+    private final StallDetector stallDetector;
     private final boolean keepsCopy;
     private final int segmentBytes;
     private final Network network;
     private final Socket socket;
     private final Wire wire;
     private final SourceSelector sourceSelector;
+    private final StreamFilter filter;
+    private final FlowReceiver flow;
     private final StatusSender statusSender;
     private final SeekRequest search = new SeekRequest();
-    private final ReceiveWindow receiveWindow = new ReceiveWindow();
-    private final CommitTimes commitTimes = new CommitTimes();
     private final Socket.Listener receiver = this::onDatagram;
-    private final SupplyDecoder supply = new SupplyDecoder();
-    private final LoanDecoder loan = new LoanDecoder();
     private final OfferDecoder offer = new OfferDecoder();
 
     /** Null unless it may read shared memory. */
     private final SharedReplayReader replayReader;
 
-    private History latestHistory = History.ORIGINAL;
-    private long streamId = StreamId.UNKNOWN;
-    private long otherStream = StreamId.UNKNOWN;
     private long streamOfPlace = StreamId.UNKNOWN;
 
     private long nowNs;
@@ -80,12 +74,7 @@ public final class Upstream implements AutoCloseable {
     private long socketEmptyNs;
 
     private long spreadNs;
-    private int flow;
     private int ownRelay;
-    private Ring ring;
-    private long limit;
-    private long archiveEnd;
-    private long suppliedNs;
     private long pass;
 
     /** Tries the addresses in order of preference. With {@code wantsRelay}, it keeps looking for one, and goes back to the first. */
@@ -93,7 +82,7 @@ public final class Upstream implements AutoCloseable {
         this(host, network, settings, key, addresses, wantsRelay, false, null);
     }
 
-    /** With a borrower, replays are lent through shared memory whenever the source is on this host. */
+    /** With a {@code replayReader}, replays are lent through shared memory whenever the source is on this host. */
     public Upstream(
             Host host,
             Network network,
@@ -107,7 +96,7 @@ public final class Upstream implements AutoCloseable {
         this.clock = host.clock();
         this.bootClock = host.bootClock();
         this.segmentBytes = settings.segmentBytes();
-        this.progress = new StallDetector(random);
+        this.stallDetector = new StallDetector(random);
         this.keepsCopy = key.grant().keepsCopy();
         this.network = network;
         this.socket = network.open(0);
@@ -118,35 +107,27 @@ public final class Upstream implements AutoCloseable {
         this.sourceSelector = new SourceSelector(
                 sources, wantsRelay, needsFirst, key.grant().role() != Grant.Role.NODE, new LagDetector(random));
         this.replayReader = replayReader;
-        this.statusSender = new StatusSender(wire, socket, receiveWindow, replayReader);
+        this.filter = new StreamFilter(sources);
+        this.flow = new FlowReceiver(wire, replayReader);
+        this.statusSender = new StatusSender(wire, socket, flow.window, filter, replayReader);
     }
 
     /** The latest history in which any source has had something committed. */
     public History latestHistory() {
-        return latestHistory;
+        return filter.latestHistory();
     }
 
     /** From the next {@link #seek} or {@link #follow} on, only sources of the history with that ID are used. At first it is the original. */
     public void keepTo(long history) {
-        if (history != statusSender.history) {
-            statusSender.history = history;
-            commitTimes.clear();
-            for (FeedSource source : sourceSelector.sources) {
-                source.isOfOtherHistory = true;
-            }
+        if (history != filter.historyId()) {
+            filter.keepToHistory(history);
+            flow.commitTimes.clear();
         }
     }
 
     /** From now on, no source of another {@link StreamId} is used. Another stream's histories are forgotten. */
     public void keepToStream(long id) {
-        if (StreamId.differ(id, streamId)) {
-            latestHistory = History.ORIGINAL;
-        }
-        streamId = id;
-        otherStream = StreamId.UNKNOWN;
-        for (FeedSource source : sourceSelector.sources) {
-            source.isOfOtherHistory |= StreamId.differ(source.streamId, id);
-        }
+        filter.keepToStream(id);
     }
 
     /** The stream of the source that found the {@link #place}. */
@@ -156,7 +137,7 @@ public final class Upstream implements AutoCloseable {
 
     /** The stream of the last source to answer that has a leader, if that is not the one that this keeps to; otherwise unknown. */
     public long otherStream() {
-        return otherStream;
+        return filter.otherStream();
     }
 
     /** Whether a node that is in touch with a leader has lately answered with another history than the one that this keeps to. */
@@ -206,7 +187,8 @@ public final class Upstream implements AutoCloseable {
 
     /** Stops any flow and looks for a place, which {@link #place} then returns. */
     public void seek(From from, long atNs) {
-        restart(null, atNs);
+        flow.stop();
+        restart(atNs);
         statusSender.readPosition = -1;
         search.start(from);
     }
@@ -217,10 +199,8 @@ public final class Upstream implements AutoCloseable {
 
     /** Starts to fill the ring from that position, as far as each {@link #poll} allows. */
     public void follow(Ring into, long position, long atNs) {
-        receiveWindow.restartAt(position);
-        limit = position;
-        archiveEnd = 0;
-        restart(into, atNs);
+        flow.start(into, position);
+        restart(atNs);
     }
 
     /** From now on the present source is told how far the owner has handled the stream, even if no bytes are asked for. */
@@ -234,7 +214,7 @@ public final class Upstream implements AutoCloseable {
 
     /** Stops, and tells the sources to forget this reader. */
     public void stop() {
-        ring = null;
+        flow.stop();
         statusSender.readPosition = -1;
         search.stop();
         for (FeedSource source : sourceSelector.sources) {
@@ -257,7 +237,7 @@ public final class Upstream implements AutoCloseable {
     /** What the present source sent did not verify: starts again from there, elsewhere if possible. */
     public void distrust(long position, long atNs) {
         sourceSelector.active().shun(atNs);
-        follow(ring, position, atNs);
+        follow(flow.ring(), position, atNs);
     }
 
     /** What the present source supplies is too little: tries another, even the leader, and stays with the faster. */
@@ -272,12 +252,12 @@ public final class Upstream implements AutoCloseable {
 
     /** The ring holds everything from the start of the flow to here. */
     public long received() {
-        return receiveWindow.received();
+        return flow.window.received();
     }
 
     /** Whether the source had to take that position from its archive. */
     public boolean cameFromArchive(long position) {
-        return position < archiveEnd;
+        return flow.cameFromArchive(position);
     }
 
     /** The source's commit position, as of a moment ago. */
@@ -287,7 +267,7 @@ public final class Upstream implements AutoCloseable {
 
     /** When what has been received was committed, by this host's boot clock, and how far the stream is known to go. */
     public CommitTimes commitTimes() {
-        return commitTimes;
+        return flow.commitTimes;
     }
 
     /** When the source was last asked how far the stream goes, of the times that it has answered. */
@@ -375,15 +355,15 @@ public final class Upstream implements AutoCloseable {
     /** The ring is free up to {@code newLimit}, which never goes back within a flow. */
     public int poll(long newLimit, long atNs) {
         nowNs = atNs;
-        boolean moved = newLimit != limit;
-        limit = newLimit;
-        long before = receiveWindow.received();
+        boolean moved = newLimit != flow.limit;
+        flow.limit = newLimit;
+        long before = received();
         int datagrams = socket.receive(receiver);
         statusSender.onLook(datagrams == 0, atNs - network.sleptNs());
         if (datagrams == 0) {
             socketEmptyNs = atNs;
-            sourceSelector.lag.onIdle(limit - before, atNs);
-        } else if (receiveWindow.received() > before) {
+            sourceSelector.lag.onIdle(flow.limit - before, atNs);
+        } else if (received() > before) {
             sourceSelector.active().onProgress();
         }
         if (isWanted() && (datagrams > 0 || moved || atNs >= dueNs)) {
@@ -391,11 +371,12 @@ public final class Upstream implements AutoCloseable {
                 review();
             }
             FeedSource active = sourceSelector.active();
-            boolean flows = ring != null && active.session != null;
-            dueNs = Math.min(reviewDueNs, flows ? statusSender.report(active, flow, limit, spreadNs, nowNs) : NEVER);
+            boolean flows = flow.isOn() && active.session != null;
+            dueNs = Math.min(
+                    reviewDueNs, flows ? statusSender.report(active, flow.id(), flow.limit, spreadNs, nowNs) : NEVER);
             socket.flush();
         }
-        return receiveWindow.received() > before ? datagrams : 0;
+        return received() > before ? datagrams : 0;
     }
 
     /** When to poll again if no datagram comes. */
@@ -412,8 +393,7 @@ public final class Upstream implements AutoCloseable {
         }
     }
 
-    private void restart(Ring into, long atNs) {
-        ring = into;
+    private void restart(long atNs) {
         search.stop();
         startedNs = atNs;
         sourceSelector.restart();
@@ -422,9 +402,8 @@ public final class Upstream implements AutoCloseable {
     }
 
     private void newFlow() {
-        flow++;
-        progress.restart();
-        receiveWindow.restartAt(receiveWindow.received());
+        flow.renew();
+        stallDetector.restart();
         statusSender.onNewFlow();
         sourceSelector.active().askSoon(nowNs);
         reviewDueNs = Long.MIN_VALUE;
@@ -432,11 +411,11 @@ public final class Upstream implements AutoCloseable {
     }
 
     private boolean isWanted() {
-        return ring != null || search.isOn() || reportsPosition();
+        return flow.isOn() || search.isOn() || reportsPosition();
     }
 
     private long needed() {
-        return ring != null ? receiveWindow.received() : search.needed();
+        return flow.isOn() ? received() : search.needed();
     }
 
     private SourceSelector judge() {
@@ -446,10 +425,8 @@ public final class Upstream implements AutoCloseable {
     /** Keeps in touch with the present source, and with the others while that one is less than ideal. */
     private void review() {
         FeedSource left = sourceSelector.active();
-        boolean isOwed =
-                ring == null ? search.isOn() : left.holds(receiveWindow.received()) && limit > receiveWindow.received();
-        if (progress.isStalled(
-                isOwed && judge().fitness() != FeedSource.Fitness.SILENT, receiveWindow.received(), nowNs)) {
+        boolean isOwed = !flow.isOn() ? search.isOn() : left.holds(received()) && flow.limit > received();
+        if (stallDetector.isStalled(isOwed && judge().fitness() != FeedSource.Fitness.SILENT, received(), nowNs)) {
             left.onStalled(nowNs);
         }
         judge().choose();
@@ -465,7 +442,8 @@ public final class Upstream implements AutoCloseable {
         long gapNs = ASK_GAP_NS + spreadNs;
         // While bytes keep coming, they show that the source lives and reveal any loss, so a busy one is asked less.
         // A relay asks all the same, as only an offer renews its lease.
-        long activeGapNs = ring != null && !keepsCopy && nowNs - suppliedNs < gapNs ? gapNs + 4 * spreadNs : gapNs;
+        long activeGapNs =
+                flow.isOn() && !keepsCopy && nowNs - flow.suppliedNs() < gapNs ? gapNs + 4 * spreadNs : gapNs;
         for (FeedSource source : sourceSelector.sources) {
             long ownGapNs = source == sourceSelector.active()
                     ? activeGapNs
@@ -481,13 +459,13 @@ public final class Upstream implements AutoCloseable {
         if (!source.beginAsking(gapNs, nowNs)) {
             return;
         }
-        if (source == sourceSelector.active() && ring != null) {
-            statusSender.send(source, flow, limit, true, nowNs);
+        if (source == sourceSelector.active() && flow.isOn()) {
+            statusSender.send(source, flow.id(), flow.limit, true, nowNs);
         } else {
-            statusSender.sendWithoutFlow(source, source == sourceSelector.active(), flow, nowNs);
+            statusSender.sendWithoutFlow(source, source == sourceSelector.active(), flow.id(), nowNs);
         }
         if (source == sourceSelector.active() && search.isOn()) {
-            search.send(source.session, statusSender.history, wire, socket);
+            search.send(source.session, filter.historyId(), wire, socket);
         }
     }
 
@@ -544,40 +522,19 @@ public final class Upstream implements AutoCloseable {
     }
 
     private void onSupply(FeedSource source) {
-        if (isFlowingFrom(source) && wire.read(supply) && supply.flow() == flow) {
-            int bytes = wire.restBytes();
-            if (receiveWindow.accept(supply.position(), wire.in(), wire.restOffset(), bytes, ring, limit, nowNs)) {
-                recordCommit(source, supply.position() + bytes, supply.committedNs());
-                onSupplied(source, supply.fromArchive() != 0 ? supply.position() + bytes : 0);
-            }
+        if (maySupply(source)) {
+            flow.onSupply(source, nowNs);
         }
     }
 
     private void onLoan(FeedSource source) {
-        if (isFlowingFrom(source) && replayReader != null && wire.read(loan) && loan.flow() == flow) {
-            long sound = receiveWindow.received();
-            if (replayReader.take(loan, receiveWindow, ring, limit, nowNs)) {
-                recordCommit(source, loan.position() + loan.length(), loan.committedNs());
-                onSupplied(source, loan.position() + loan.length());
-            } else {
-                receiveWindow.restartAt(sound);
-                newFlow();
-            }
+        if (maySupply(source) && !flow.onLoan(source, nowNs)) {
+            newFlow();
         }
     }
 
-    private boolean isFlowingFrom(FeedSource source) {
-        return source == sourceSelector.active() && ring != null && source.hasOfferedStream(streamId);
-    }
-
-    private void recordCommit(FeedSource source, long end, long remoteNs) {
-        commitTimes.record(end, source.clock.toLocalNs(remoteNs));
-    }
-
-    private void onSupplied(FeedSource source, long archivedEnd) {
-        source.onAnswer();
-        suppliedNs = nowNs;
-        archiveEnd = Math.max(archiveEnd, archivedEnd);
+    private boolean maySupply(FeedSource source) {
+        return source == sourceSelector.active() && filter.isOfOwnStream(source);
     }
 
     private void onOffer(FeedSource source) {
@@ -594,15 +551,7 @@ public final class Upstream implements AutoCloseable {
         for (int at = 0; at < pathBytes; at += Integer.BYTES) {
             source.relays[at / Integer.BYTES] = wire.in().getInt(wire.restOffset() + at);
         }
-        source.streamId = offer.streamId();
-        boolean isOfOtherStream = StreamId.differ(source.streamId, streamId);
-        if ((offer.flags() & Feeds.CURRENT) != 0) {
-            otherStream = isOfOtherStream ? source.streamId : StreamId.UNKNOWN;
-        }
-        if (!isOfOtherStream) {
-            onHistory(history);
-        }
-        source.isOfOtherHistory = isOfOtherStream || history.id() != statusSender.history;
+        filter.onOffer(source, offer, history);
         if (!source.hasOffered() || source != sourceSelector.active() || offer.flags() != source.flags) {
             reviewDueNs = Long.MIN_VALUE;
         }
@@ -611,31 +560,21 @@ public final class Upstream implements AutoCloseable {
         source.isDownstream = ownRelay != 0 && source.comesThrough(ownRelay);
 
         if (!source.isOfOtherHistory) {
-            recordCommit(source, offer.knownCommit(), offer.bootTimeNs());
+            flow.recordCommit(source, offer.knownCommit(), offer.bootTimeNs());
         }
-        if (source == sourceSelector.active() && offer.flow() == flow && ring != null) {
+        if (source == sourceSelector.active() && offer.flow() == flow.id() && flow.isOn()) {
             if (source.has(Feeds.STUCK)) {
                 source.onStuck(needed(), nowNs);
             }
             judge().onCommit();
             spreadNs = TimeUnit.MICROSECONDS.toNanos(offer.spreadUs());
-            receiveWindow.delayNaks(spreadNs > 0 ? random.nextLong(spreadNs) : 0);
-            receiveWindow.onSent(Math.min(offer.sent(), limit), nowNs);
-        }
-    }
-
-    /** One disk of a dead history must not draw readers away, so a source without a leader does not count. */
-    private void onHistory(History history) {
-        boolean isCurrent = (offer.flags() & Feeds.CURRENT) != 0;
-        if (isCurrent && history.id() > latestHistory.id() && history.isBegunBy(offer.commit())) {
-            latestHistory = history;
-            // A history means nothing outside its stream.
-            streamId = streamId == StreamId.UNKNOWN ? offer.streamId() : streamId;
+            flow.window.delayNaks(spreadNs > 0 ? random.nextLong(spreadNs) : 0);
+            flow.window.onSent(Math.min(offer.sent(), flow.limit), nowNs);
         }
     }
 
     private void onFound(FeedSource source) {
-        boolean isOfOwnStream = source.hasOfferedStream(streamId);
+        boolean isOfOwnStream = filter.isOfOwnStream(source);
         Place.Result result = search.onFound(wire, isOfOwnStream);
         if (result == Place.Result.FOUND && isOfOwnStream) {
             streamOfPlace = source.streamId;

@@ -1,0 +1,110 @@
+package io.kestrel.client.feed;
+
+import io.kestrel.log.CommitTimes;
+import io.kestrel.log.Ring;
+import io.kestrel.transport.ReceiveWindow;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.LoanDecoder;
+import io.kestrel.transport.wire.SupplyDecoder;
+
+/**
+ * Puts the bytes that an {@link Upstream}'s source sends into the owner's ring. A flow is one run of bytes from one source. Each has a
+ * new ID, so that late datagrams of an earlier flow are dropped.
+ */
+final class FlowReceiver {
+    final ReceiveWindow window = new ReceiveWindow();
+    final CommitTimes commitTimes = new CommitTimes();
+
+    private final Wire wire;
+    private final SharedReplayReader replayReader;
+    private final SupplyDecoder supply = new SupplyDecoder();
+    private final LoanDecoder loan = new LoanDecoder();
+
+    private long archiveEnd;
+    private long suppliedNs;
+    private Ring ring;
+    private int id;
+
+    /** The ring is free up to this position. */
+    long limit;
+
+    /** {@code replayReader} is null unless the reader may use shared memory. */
+    FlowReceiver(Wire wire, SharedReplayReader replayReader) {
+        this.wire = wire;
+        this.replayReader = replayReader;
+    }
+
+    void start(Ring into, long position) {
+        ring = into;
+        window.restartAt(position);
+        limit = position;
+        archiveEnd = 0;
+    }
+
+    /** Begins a new flow at the first byte that is missing. */
+    void renew() {
+        id++;
+        window.restartAt(window.received());
+    }
+
+    void stop() {
+        ring = null;
+    }
+
+    boolean isOn() {
+        return ring != null;
+    }
+
+    /** Null unless {@link #isOn}. */
+    Ring ring() {
+        return ring;
+    }
+
+    int id() {
+        return id;
+    }
+
+    /** When bytes last came. */
+    long suppliedNs() {
+        return suppliedNs;
+    }
+
+    boolean cameFromArchive(long position) {
+        return position < archiveEnd;
+    }
+
+    void onSupply(FeedSource source, long nowNs) {
+        if (isOn() && wire.read(supply) && supply.flow() == id) {
+            int bytes = wire.restBytes();
+            if (window.accept(supply.position(), wire.in(), wire.restOffset(), bytes, ring, limit, nowNs)) {
+                recordCommit(source, supply.position() + bytes, supply.committedNs());
+                onSupplied(source, supply.fromArchive() != 0 ? supply.position() + bytes : 0, nowNs);
+            }
+        }
+    }
+
+    /** Returns false if the loan could not be read, so that the flow must be renewed. */
+    boolean onLoan(FeedSource source, long nowNs) {
+        if (isOn() && replayReader != null && wire.read(loan) && loan.flow() == id) {
+            long sound = window.received();
+            if (replayReader.take(loan, window, ring, limit, nowNs)) {
+                recordCommit(source, loan.position() + loan.length(), loan.committedNs());
+                onSupplied(source, loan.position() + loan.length(), nowNs);
+            } else {
+                window.restartAt(sound);
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void recordCommit(FeedSource source, long end, long remoteNs) {
+        commitTimes.record(end, source.clock.toLocalNs(remoteNs));
+    }
+
+    private void onSupplied(FeedSource source, long archivedEnd, long nowNs) {
+        source.onAnswer();
+        suppliedNs = nowNs;
+        archiveEnd = Math.max(archiveEnd, archivedEnd);
+    }
+}
