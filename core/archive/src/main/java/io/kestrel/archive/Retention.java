@@ -20,37 +20,24 @@ import org.slf4j.LoggerFactory;
  */
 public final class Retention {
     /** Recovery starts up to this many segments before the end. */
-    private static final int SEGMENTS_ALWAYS_KEPT = 4;
+    static final int SEGMENTS_ALWAYS_KEPT = 4;
 
     /** With a cold tier, one part in this many of the disk is kept free. The stream lives on that while the store is down. */
     private static final int RESERVE_DIVISOR = 3;
 
-    /** Room is short below this many segments, or below half the disk if that is less. */
-    private static final int WATERMARK_SEGMENTS = 32;
 
-    /** A store that takes no segment for this long while room is short is down. A long upload must not be taken for that. */
-    private static final long SILENT_STORE_NS = TimeUnit.SECONDS.toNanos(40);
 
-    /** So is a store whose calls go on failing for this long, with no segment taken in between. */
-    private static final long FAILING_STORE_NS = TimeUnit.SECONDS.toNanos(3);
 
-    /** This node's checking or sealing is no longer counted on once it has not advanced for this long. */
-    private static final long STALL_NS = TimeUnit.SECONDS.toNanos(3);
 
-    /** Ample for a store that has a damaged stride to supply it. */
-    private static final long HOPELESS_NS = TimeUnit.SECONDS.toNanos(10);
 
     /** A new copy may start ahead of the recycling by what that takes in this time. */
     private static final long HEAD_START_NS = TimeUnit.SECONDS.toNanos(5);
 
     private static final int MAX_HEAD_START_SEGMENTS = 16;
 
-    /** Faults that strike reads at random pass each such test at most one time in four. */
-    private static final int READS_TO_CONVICT = 16;
 
     private static final long NEVER = Long.MAX_VALUE;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
 
     /**
      * @param budgetBytes how much the segment files may fill, spares included
@@ -113,45 +100,23 @@ public final class Retention {
     private final Custody custody;
     private final StreamReader reader;
 
-    private final Counters counters;
     private final long oldestAtStart;
     private final UnsafeBuffer stride;
     private final SegmentAges ages;
     private final SegmentAges startAges;
-    private final AsideAges asideAges;
-    private final Forecast forecast = new Forecast();
+    private final AsideExpiry asideExpiry;
+    private final DamagedStart damagedStart;
+    private final RoomGauge gauge;
     /** When the last few segments went, oldest first. */
     private final Deque<Long> recycledNs = new ArrayDeque<>();
 
-    private final AsideCheck asideCheck;
-    private final StallTimer checking = new StallTimer();
-    private final StallTimer sealing = new StallTimer();
-    private final StallTimer blocking = new StallTimer();
 
-    private volatile Room room = new Room(-1, -1, 0, false);
-    /** How much of the log fits on the disk and in the budget, in whole segments. */
-    private volatile long capacityBytes;
 
-    private volatile boolean isShort;
-    private volatile long measuredNs;
     private volatile long dueEnd;
 
     private volatile long soonDueEnd;
     private long agedEnd;
 
-    private long furthestStored;
-    private long storeWasUpNs;
-    private long failures;
-    private long firstFailureNs = NEVER;
-    private long lastFailureNs;
-    private long usableBytes;
-    /** What the log and the files that were set aside may fill between them. */
-    private long diskBytes;
-    /**
-     * A node with a cold tier whose budget has been lowered may go on using this much, which shrinks as it recycles.
-     * Otherwise it would take nothing until it had looked for all its surplus in the store, which can take minutes.
-     */
-    private long graceBytes;
 
     public Retention(
             Segments segments,
@@ -168,15 +133,12 @@ public final class Retention {
         this.custody = custody;
         this.reader = reader;
 
-        this.counters = counters;
         this.stride = memory.allocate(geometry.strideBytes());
-        this.asideCheck = new AsideCheck(
-                segments.aside(), (at, into) -> reader.read(at, into) == into.capacity(), geometry, memory, stride);
         this.ages = newAges(rule);
         this.startAges = newAges(rule);
-        this.asideAges = new AsideAges(segments, stride, newAges(rule), rule);
-        boolean isFarAboveBudget = segments.fileBytes() - bytes(1 + policy.spareSegments()) > policy.budgetBytes();
-        this.graceBytes = isFarAboveBudget && custody.heldEnd() >= 0 ? segments.fileBytes() : 0;
+        this.asideExpiry = new AsideExpiry(segments, reader, memory, stride, new AsideAges(segments, stride, newAges(rule), rule));
+        this.damagedStart = new DamagedStart(segments, custody, reader, stride);
+        this.gauge = new RoomGauge(segments, policy, custody, reader, counters);
         if (custody.checkedEnd() < 0 && !segments.expiry().hasFile()) {
             // Without a cold tier, an earlier build recorded expiry only by moving the log's start.
             segments.expiry().extendTo(segments.oldest());
@@ -190,14 +152,14 @@ public final class Retention {
 
     /** For any thread. */
     public Room room() {
-        return room;
+        return gauge.room();
     }
 
     /** What {@code expire_by_size} holds the log to: the budget, or two thirds of the disk if none is set. Otherwise there is no limit. */
     public long sizeLimitBytes() {
         return !policy.expireBySize()
                 ? NEVER
-                : policy.budgetBytes() == NEVER ? diskBytes - diskBytes / RESERVE_DIVISOR : policy.budgetBytes();
+                : policy.budgetBytes() == NEVER ? gauge.diskBytes() - gauge.diskBytes() / RESERVE_DIVISOR : policy.budgetBytes();
     }
 
     /** Before the first review: whether the limit that applies without a budget would let something go at once. */
@@ -205,10 +167,10 @@ public final class Retention {
         if (!policy.expireBySize() || policy.budgetBytes() != NEVER) {
             return false;
         }
-        measureRoom(durable, nowNs);
+        gauge.measure(durable, nowNs);
         long asideBytes = segments.aside().bytesBefore(NEVER);
-        return durable - segments.oldest() + asideBytes > bytes(SEGMENTS_ALWAYS_KEPT)
-                && filesEnd(durable) - segments.oldest() + asideBytes > sizeLimitBytes();
+        return durable - segments.oldest() + asideBytes > geometry.bytesOf(SEGMENTS_ALWAYS_KEPT)
+                && gauge.filesEnd(durable) - segments.oldest() + asideBytes > sizeLimitBytes();
     }
 
     /** For any thread: whether files that were {@linkplain SetAside set aside} take some of the room. */
@@ -218,12 +180,12 @@ public final class Retention {
 
     /** For any thread: where the log fills the disk or the budget, as long as nothing more expires. */
     public long copyEnd() {
-        return segments.oldest() + capacityBytes;
+        return segments.oldest() + gauge.capacityBytes();
     }
 
     /** For any thread: a {@link #room} read after this was measured no earlier than the time returned. */
     public long measuredNs() {
-        return measuredNs;
+        return gauge.measuredNs();
     }
 
     /** For any thread: the segments before this go as soon as this node has found them in the store. */
@@ -241,7 +203,7 @@ public final class Retention {
 
     /** When the second segment on this disk was begun, which is the first one's age; null if there is none. */
     public SegmentStart secondSegmentStart() {
-        return ages.startOf(segments.oldest() + bytes(1));
+        return ages.startOf(segments.oldest() + geometry.bytesOf(1));
     }
 
     /** All before this has gone and was found too old, and a majority's settings have not gone back on that. */
@@ -251,7 +213,7 @@ public final class Retention {
 
     /** For any thread: the cold tier is so far behind that publishers are held to its speed. */
     public boolean isShort() {
-        return isShort;
+        return gauge.isShort();
     }
 
     /** Lets one file go if that is due, and returns whether it did. */
@@ -272,11 +234,11 @@ public final class Retention {
         // right.
         long excusedEnd = custody.heldEnd() < 0 ? segments.expiry().end() : NEVER;
         segments.skipMissingBefore(Math.min(mayGoEnd, custody.peersOldest()), excusedEnd, resets);
-        measureRoom(durable, nowNs);
+        gauge.measure(durable, nowNs);
 
         long next = segments.oldest() + geometry.segmentBytes();
-        long filesEnd = filesEnd(durable);
-        long keptBytes = geometry.segmentStart(usableBytes) - geometry.segmentStart(usableBytes / RESERVE_DIVISOR);
+        long filesEnd = gauge.filesEnd(durable);
+        long keptBytes = geometry.segmentStart(gauge.usableBytes()) - geometry.segmentStart(gauge.usableBytes() / RESERVE_DIVISOR);
         // Only what the store has is due, so a lack of inodes costs no message.
         keptBytes = Math.min(keptBytes, segments.limitByInodes());
         dueEnd = Math.min(filesEnd - keptBytes, Math.min(mayGoEnd, custody.sealedEnd()));
@@ -294,7 +256,7 @@ public final class Retention {
             segments.expiry().extendTo(next);
         }
         segments.expiry().record();
-        boolean isBlocked = isBlockedByDamage(next, nowNs);
+        boolean isBlocked = damagedStart.blocksUploads(next, dueEnd, nowNs);
         if (expires) {
             segments.expireBefore(next, resets);
             recycledNs.add(nowNs);
@@ -303,9 +265,9 @@ public final class Retention {
         } else if (isSpoilt
                 && next <= mayGoEnd
                 && (policy.expireBySize() || next <= segments.expiry().end())) {
-            setSpoiltStartAside(next, settled, true, resets);
+            damagedStart.setAside(next, settled, true, resets);
         } else if (isBlocked) {
-            setSpoiltStartAside(next, settled, false, resets);
+            damagedStart.setAside(next, settled, false, resets);
         }
         segments.setLastCopyEnd(custody.heldEnd() < 0 ? custody.peersOldest() : -1);
         while (recycledNs.size() > MAX_HEAD_START_SEGMENTS
@@ -317,209 +279,41 @@ public final class Retention {
             agedEnd = oldest;
         }
         long lastSegment = geometry.segmentStart(Math.max(0, Math.min(durable, reader.commit()) - 1));
-        soonDueEnd = Math.min(segments.oldest() + bytes(recycledNs.size()), lastSegment);
+        soonDueEnd = Math.min(segments.oldest() + geometry.bytesOf(recycledNs.size()), lastSegment);
         long wantedBytes = filesEnd - segments.oldest();
         boolean isOverBudget = policy.expireBySize()
                 && (wantedBytes + segments.aside().bytesBefore(NEVER) > sizeLimitBytes()
-                        || wantedBytes > capacityBytes);
-        return releaseSetAside(isOverBudget, settled, resets) || expires;
+                        || wantedBytes > gauge.capacityBytes());
+        return asideExpiry.releaseOne(isOverBudget, settled, resets) || expires;
     }
 
-    /**
-     * Whether the first segment is due for the cold tier, and can never be uploaded, as it has long had damage that nobody can mend.
-     * A silent peer may have just the stride that is needed, and a file that has been set aside is not mended.
-     */
-    private boolean isBlockedByDamage(long next, long nowNs) {
-        Long damaged = custody.heldEnd() < 0 ? null : segments.damaged().ceiling(segments.oldest());
-        boolean isHopeless = damaged != null
-                && custody.hearsAllPeers()
-                && (segments.isMissing(damaged) || damaged < custody.peersOldest());
-        long hopelessNs = blocking.stalledNs(isHopeless ? damaged : -1, nowNs);
-        return isHopeless && hopelessNs >= HOPELESS_NS && damaged < next && next <= dueEnd;
-    }
 
-    /**
-     * This node's first segment is damaged, and no peer has a sound copy. As long as the node claimed that segment, the stream would start
-     * where nobody can read it, or nothing later could go to the cold tier. The peers' word is no proof, so the file is kept.
-     */
-    private void setSpoiltStartAside(long next, long settled, boolean hasExpired, int resets) {
-        long segment = next - geometry.segmentBytes();
-        Long damaged = segments.damaged().ceiling(segment);
-        if (damaged == null || damaged >= next) {
-            return;
-        }
-        if (isRotten(damaged, settled - stride.capacity(), hasExpired)) {
-            LOG.warn("Setting the segment at position {} aside: it is damaged, and no peer has a sound copy", segment);
-            if (hasExpired) {
-                segments.expiry().extendTo(next);
-                segments.expiry().record();
-            }
-            segments.setFirstAside(segment, resets);
-        } else if (isSoundOnDisk(damaged) && reader.read(damaged, stride) > 0) {
-            segments.damaged().remove(damaged);
-        }
-    }
 
-    /**
-     * A read may fail or come back garbled though the file is sound. Such a fault does not keep to one stride, time after time.
-     * An error convicts nothing, as it may hide strides that a peer needs. A file that is cut short is set aside, but does not expire for it.
-     */
-    private boolean isRotten(long suspect, long control, boolean wouldExpire) {
-        for (int i = 0; i < READS_TO_CONVICT; i++) {
-            boolean mayBeSound = read(suspect)
-                    ? reader.verifies(suspect, stride, stride.capacity())
-                    : wouldExpire || !segments.endsWithin(suspect, stride);
-            if (mayBeSound || !isSoundOnDisk(control)) {
-                return false;
-            }
-        }
-        return true;
-    }
 
-    private boolean read(long position) {
-        try {
-            return segments.read(position, stride, stride.capacity());
-        } catch (Disk.CannotOpen _) {
-            return false;
-        }
-    }
 
-    private boolean isSoundOnDisk(long position) {
-        return read(position) && reader.verifies(position, stride, stride.capacity());
-    }
 
     /** Whether the node would keep the segment that ends at its log's start, were it there. */
     public boolean wouldKeepMore(long durable) {
-        long wantedBytes = filesEnd(durable) - segments.oldest() + bytes(1);
+        long wantedBytes = gauge.filesEnd(durable) - segments.oldest() + geometry.bytesOf(1);
         boolean fits = wantedBytes <= sizeLimitBytes() - sizeLimitBytes() / RESERVE_DIVISOR;
         return (fits || !policy.expireBySize()) && !startAges.mayExpireBefore(segments.oldest());
     }
 
     /** Whether a third of the disk would still be free with one more segment on it. */
     public boolean hasRoomToSpare(long durable) {
-        return copyEnd() - durable > capacityBytes / RESERVE_DIVISOR + bytes(1);
+        return copyEnd() - durable > gauge.capacityBytes() / RESERVE_DIVISOR + geometry.bytesOf(1);
     }
 
-    /** Reads a whole segment of the log, which also has any damage in it repaired. */
-    private boolean isSound(long segment) {
-        boolean isSound = true;
-        for (long at = segment; at < segment + geometry.segmentBytes(); at += stride.capacity()) {
-            isSound &= reader.read(at, stride) == stride.capacity();
-        }
-        return isSound;
-    }
 
     private SegmentAges newAges(ExpiryRule rule) {
         return new SegmentAges(geometry, stride, at -> reader.read(at, stride) > 0, reader::commit, rule);
     }
 
-    /** Age and size take the oldest file first, and the newest files are spares. The janitor has the proof by the store. */
-    private boolean releaseSetAside(boolean isOverBudget, long settled, int resets) {
-        SetAside aside = segments.aside();
-        if (aside.isEmpty()) {
-            asideAges.forget();
-            return false;
-        }
-        for (String name : new String[] {aside.firstFrom(0), aside.firstFrom(segments.oldest()), aside.last()}) {
-            if (name != null
-                    && (isOverBudget
-                            || asideAges.isOldOrEmpty(name, segments.oldest())
-                            || isInLogAgain(name, settled, resets))) {
-                aside.release(name);
-                asideAges.forget();
-                return true;
-            }
-        }
-        return false;
-    }
 
-    private boolean isInLogAgain(String name, long settled, int resets) {
-        long segment = SetAside.segmentOf(name);
-        return segment >= segments.oldest()
-                && segment < settled
-                && !segments.damaged().hasAnyIn(segment, segment + bytes(1))
-                && asideCheck.mayGoByItself(name)
-                && isSound(segment)
-                && segments.resets() == resets;
-    }
 
-    private void measureRoom(long durable, long nowNs) {
-        // What is set aside from the log's start on makes way as it is copied again. What lies before the start does
-        // not.
-        long asideBytes = segments.aside().bytesBefore(segments.oldest());
-        long replacedBytes = segments.aside().bytesBefore(NEVER) - asideBytes;
-        // One segment's worth stays free for the small files. If they have eaten into that, the log must shrink.
-        long reachable = Math.max(
-                0, segments.fileBytes() + replacedBytes + segments.disk().freeBytes() - bytes(1));
-        usableBytes = policy.expireBySize() ? reachable : Math.clamp(policy.budgetBytes() - asideBytes, 0, reachable);
-        diskBytes = geometry.segmentStart(reachable + asideBytes);
-        graceBytes = Math.min(graceBytes, filesEnd(durable) - segments.oldest());
-        capacityBytes = geometry.segmentStart(Math.max(usableBytes, Math.min(graceBytes, reachable) - asideBytes));
-        // What has just been found in the store is as good as gone, so a late review refuses nothing.
-        long needed = Math.max(segments.oldest(), custody.heldEnd());
-        long limitBytes = segments.limitByInodes();
-        long end = needed + Math.min(capacityBytes, limitBytes) - geometry.segmentBytes() / 2;
-        long storedEnd = custody.storedEnd();
-        long expectedEnd = end + Math.max(0, storedEnd - needed);
-        long watermarkBytes =
-                storedEnd < 0 ? 0 : Math.min(bytes(WATERMARK_SEGMENTS), Math.min(usableBytes, limitBytes) / 2);
-        boolean hasColdTier = custody.heldEnd() >= 0;
-        boolean isAwaited = (isShort || durable >= end) && end <= room.end();
-        room = new Room(end, expectedEnd, watermarkBytes, hasColdTier && isStoreUp(storedEnd, isAwaited, nowNs));
-        isShort = room.isShortAt(durable);
-        measuredNs = nowNs;
-        foretell(hasColdTier && checking.stalledNs(custody.checkedEnd(), nowNs) < STALL_NS, durable, nowNs);
-    }
 
-    /** A failure detector for the cold store. Any node's upload is a sign of life, and one failure alone is no outage. */
-    private boolean isStoreUp(long storedEnd, boolean isAwaited, long nowNs) {
-        if (storedEnd > furthestStored || !isAwaited) {
-            storeWasUpNs = nowNs;
-        }
-        if (storedEnd > furthestStored) {
-            furthestStored = storedEnd;
-            firstFailureNs = NEVER;
-        } else if (counters.get(Counter.COLD_FAILURES) > failures) {
-            firstFailureNs = Math.min(firstFailureNs, nowNs);
-            lastFailureNs = nowNs;
-        }
-        failures = counters.get(Counter.COLD_FAILURES);
-        boolean isFailing = firstFailureNs != NEVER && lastFailureNs - firstFailureNs >= FAILING_STORE_NS;
-        return (!isFailing || custody.isPeerUploading()) && nowNs - storeWasUpNs < SILENT_STORE_NS;
-    }
 
-    /** Tells the operator how long the room will last, counting what the cold tier would free. */
-    private void foretell(boolean isChecking, long durable, long nowNs) {
-        long end = isChecking ? room.expectedEnd() : room.end();
-        long roomBytes = Math.max(0, end - durable);
-        boolean knowsColdTier = custody.storedEnd() >= 0 || !room.isBeingFreed();
-        if (isSealingABacklog(durable, nowNs) || !reader.isCurrent(nowNs)) {
-            forecast.restart();
-        } else if (knowsColdTier && forecast.update(roomBytes, usableBytes, nowNs)) {
-            LOG.warn(
-                    "The archive has room for {} more bytes, so publishes must stop {} if this node leads; {}",
-                    roomBytes,
-                    roomBytes == 0 ? "now" : forecast.describe(),
-                    custody.heldEnd() < 0
-                            ? "add space, or set cold_store, or see what `kestrel expire --before TIME` would free"
-                            : "check the cold tier, which is behind");
-        }
-        counters.set(Counter.ARCHIVE_ROOM_BYTES, roomBytes);
-        counters.set(Counter.ARCHIVE_ROOM_SECONDS, TimeUnit.NANOSECONDS.toSeconds(forecast.timeLeftNs()));
-    }
 
-    /** A node that has just caught up can recycle nothing until it has hashed its copy, which needs no operator. */
-    private boolean isSealingABacklog(long durable, long nowNs) {
-        long sealedEnd = custody.sealedEnd();
-        return sealing.stalledNs(sealedEnd, nowNs) < STALL_NS && durable - sealedEnd > bytes(SEGMENTS_ALWAYS_KEPT);
-    }
 
-    /** The end of the last spare. */
-    private long filesEnd(long durable) {
-        return geometry.segmentStart(durable) + bytes(1 + policy.spareSegments());
-    }
 
-    private long bytes(int segmentCount) {
-        return (long) segmentCount * geometry.segmentBytes();
-    }
 }

@@ -25,6 +25,11 @@ public record Geometry(int segmentBytes, int strideBytes) {
         return position & -segmentBytes;
     }
 
+    /** The length of that many segments. */
+    public long bytesOf(int segmentCount) {
+        return (long) segmentCount * segmentBytes;
+    }
+
     public long strideStart(long position) {
         return position & -strideBytes;
     }

@@ -1,0 +1,72 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides for {@link Retention} when a file that was {@linkplain SetAside set aside} may go. */
+final class AsideExpiry {
+    private final Segments segments;
+    private final Geometry geometry;
+    private final StreamReader reader;
+    private final UnsafeBuffer stride;
+    private final AsideAges asideAges;
+    private final AsideCheck asideCheck;
+
+    AsideExpiry(Segments segments, StreamReader reader, Memory memory, UnsafeBuffer stride, AsideAges asideAges) {
+        this.segments = segments;
+        this.geometry = segments.geometry();
+        this.reader = reader;
+        this.stride = stride;
+        this.asideAges = asideAges;
+        this.asideCheck = new AsideCheck(
+                segments.aside(), (at, into) -> reader.read(at, into) == into.capacity(), geometry, memory, stride);
+    }
+
+    /** Age and size take the oldest file first, and the newest files are spares. The janitor has the proof by the store. */
+    boolean releaseOne(boolean isOverBudget, long settled, int resets) {
+        SetAside aside = segments.aside();
+        if (aside.isEmpty()) {
+            asideAges.forget();
+            return false;
+        }
+        for (String name : new String[] {aside.firstFrom(0), aside.firstFrom(segments.oldest()), aside.last()}) {
+            if (name != null
+                    && (isOverBudget
+                            || asideAges.isOldOrEmpty(name, segments.oldest())
+                            || isInLogAgain(name, settled, resets))) {
+                aside.release(name);
+                asideAges.forget();
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isInLogAgain(String name, long settled, int resets) {
+        long segment = SetAside.segmentOf(name);
+        return segment >= segments.oldest()
+                && segment < settled
+                && !segments.damaged().hasAnyIn(segment, segment + geometry.bytesOf(1))
+                && asideCheck.mayGoByItself(name)
+                && isSound(segment)
+                && segments.resets() == resets;
+    }
+
+    /** Reads a whole segment of the log, which also has any damage in it repaired. */
+    private boolean isSound(long segment) {
+        boolean isSound = true;
+        for (long at = segment; at < segment + geometry.segmentBytes(); at += stride.capacity()) {
+            isSound &= reader.read(at, stride) == stride.capacity();
+        }
+        return isSound;
+    }
+
+}
