@@ -1,15 +1,8 @@
 package io.kestrel.archive;
 
-import io.kestrel.log.Counter;
-import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Decides for {@link Retention} when a file that was {@linkplain SetAside set aside} may go. */
 final class AsideExpiry {
@@ -68,5 +61,4 @@ final class AsideExpiry {
         }
         return isSound;
     }
-
 }

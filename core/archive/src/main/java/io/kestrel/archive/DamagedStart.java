@@ -1,18 +1,11 @@
 package io.kestrel.archive;
 
-import io.kestrel.log.Counter;
-import io.kestrel.log.Counters;
+import io.kestrel.archive.Retention.Custody;
 import io.kestrel.log.Geometry;
-import io.kestrel.log.Memory;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.kestrel.archive.Retention.Custody;
-import io.kestrel.archive.Retention.Policy;
-import io.kestrel.archive.Retention.Room;
 
 /** Takes the log's first segment out of the way of {@link Retention} when it has damage that nobody can repair. */
 final class DamagedStart {
@@ -101,5 +94,4 @@ final class DamagedStart {
     private boolean isSoundOnDisk(long position) {
         return read(position) && reader.verifies(position, stride, stride.capacity());
     }
-
 }

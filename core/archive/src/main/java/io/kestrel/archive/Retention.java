@@ -1,6 +1,5 @@
 package io.kestrel.archive;
 
-import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
@@ -8,8 +7,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides what the node stops keeping, and how much more it has room for. It belongs to the housekeeping thread.
@@ -25,19 +22,12 @@ public final class Retention {
     /** With a cold tier, one part in this many of the disk is kept free. The stream lives on that while the store is down. */
     private static final int RESERVE_DIVISOR = 3;
 
-
-
-
-
-
     /** A new copy may start ahead of the recycling by what that takes in this time. */
     private static final long HEAD_START_NS = TimeUnit.SECONDS.toNanos(5);
 
     private static final int MAX_HEAD_START_SEGMENTS = 16;
 
-
     private static final long NEVER = Long.MAX_VALUE;
-
 
     /**
      * @param budgetBytes how much the segment files may fill, spares included
@@ -110,13 +100,10 @@ public final class Retention {
     /** When the last few segments went, oldest first. */
     private final Deque<Long> recycledNs = new ArrayDeque<>();
 
-
-
     private volatile long dueEnd;
 
     private volatile long soonDueEnd;
     private long agedEnd;
-
 
     public Retention(
             Segments segments,
@@ -136,7 +123,8 @@ public final class Retention {
         this.stride = memory.allocate(geometry.strideBytes());
         this.ages = newAges(rule);
         this.startAges = newAges(rule);
-        this.asideExpiry = new AsideExpiry(segments, reader, memory, stride, new AsideAges(segments, stride, newAges(rule), rule));
+        this.asideExpiry =
+                new AsideExpiry(segments, reader, memory, stride, new AsideAges(segments, stride, newAges(rule), rule));
         this.damagedStart = new DamagedStart(segments, custody, reader, stride);
         this.gauge = new RoomGauge(segments, policy, custody, reader, counters);
         if (custody.checkedEnd() < 0 && !segments.expiry().hasFile()) {
@@ -159,7 +147,9 @@ public final class Retention {
     public long sizeLimitBytes() {
         return !policy.expireBySize()
                 ? NEVER
-                : policy.budgetBytes() == NEVER ? gauge.diskBytes() - gauge.diskBytes() / RESERVE_DIVISOR : policy.budgetBytes();
+                : policy.budgetBytes() == NEVER
+                        ? gauge.diskBytes() - gauge.diskBytes() / RESERVE_DIVISOR
+                        : policy.budgetBytes();
     }
 
     /** Before the first review: whether the limit that applies without a budget would let something go at once. */
@@ -238,7 +228,8 @@ public final class Retention {
 
         long next = segments.oldest() + geometry.segmentBytes();
         long filesEnd = gauge.filesEnd(durable);
-        long keptBytes = geometry.segmentStart(gauge.usableBytes()) - geometry.segmentStart(gauge.usableBytes() / RESERVE_DIVISOR);
+        long keptBytes = geometry.segmentStart(gauge.usableBytes())
+                - geometry.segmentStart(gauge.usableBytes() / RESERVE_DIVISOR);
         // Only what the store has is due, so a lack of inodes costs no message.
         keptBytes = Math.min(keptBytes, segments.limitByInodes());
         dueEnd = Math.min(filesEnd - keptBytes, Math.min(mayGoEnd, custody.sealedEnd()));
@@ -287,11 +278,6 @@ public final class Retention {
         return asideExpiry.releaseOne(isOverBudget, settled, resets) || expires;
     }
 
-
-
-
-
-
     /** Whether the node would keep the segment that ends at its log's start, were it there. */
     public boolean wouldKeepMore(long durable) {
         long wantedBytes = gauge.filesEnd(durable) - segments.oldest() + geometry.bytesOf(1);
@@ -304,16 +290,7 @@ public final class Retention {
         return copyEnd() - durable > gauge.capacityBytes() / RESERVE_DIVISOR + geometry.bytesOf(1);
     }
 
-
     private SegmentAges newAges(ExpiryRule rule) {
         return new SegmentAges(geometry, stride, at -> reader.read(at, stride) > 0, reader::commit, rule);
     }
-
-
-
-
-
-
-
-
 }

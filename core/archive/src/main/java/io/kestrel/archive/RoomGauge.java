@@ -1,18 +1,14 @@
 package io.kestrel.archive;
 
-import io.kestrel.log.Counter;
-import io.kestrel.log.Counters;
-import io.kestrel.log.Geometry;
-import io.kestrel.log.Memory;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.concurrent.TimeUnit;
-import org.agrona.concurrent.UnsafeBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.kestrel.archive.Retention.Custody;
 import io.kestrel.archive.Retention.Policy;
 import io.kestrel.archive.Retention.Room;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
+import io.kestrel.log.Geometry;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Measures for {@link Retention} how much more of the log fits on the disk, and warns the operator before that room runs out. */
 final class RoomGauge {
@@ -44,6 +40,7 @@ final class RoomGauge {
     private volatile Room room = new Room(-1, -1, 0, false);
     /** How much of the log fits on the disk and in the budget, in whole segments. */
     private volatile long capacityBytes;
+
     private volatile boolean isShort;
     private volatile long measuredNs;
 
@@ -68,7 +65,8 @@ final class RoomGauge {
         this.policy = policy;
         this.custody = custody;
         this.counters = counters;
-        boolean isFarAboveBudget = segments.fileBytes() - geometry.bytesOf(1 + policy.spareSegments()) > policy.budgetBytes();
+        boolean isFarAboveBudget =
+                segments.fileBytes() - geometry.bytesOf(1 + policy.spareSegments()) > policy.budgetBytes();
         this.graceBytes = isFarAboveBudget && custody.heldEnd() >= 0 ? segments.fileBytes() : 0;
     }
 
@@ -119,8 +117,9 @@ final class RoomGauge {
         long end = needed + Math.min(capacityBytes, limitBytes) - geometry.segmentBytes() / 2;
         long storedEnd = custody.storedEnd();
         long expectedEnd = end + Math.max(0, storedEnd - needed);
-        long watermarkBytes =
-                storedEnd < 0 ? 0 : Math.min(geometry.bytesOf(WATERMARK_SEGMENTS), Math.min(usableBytes, limitBytes) / 2);
+        long watermarkBytes = storedEnd < 0
+                ? 0
+                : Math.min(geometry.bytesOf(WATERMARK_SEGMENTS), Math.min(usableBytes, limitBytes) / 2);
         boolean hasColdTier = custody.heldEnd() >= 0;
         boolean isAwaited = (isShort || durable >= end) && end <= room.end();
         room = new Room(end, expectedEnd, watermarkBytes, hasColdTier && isStoreUp(storedEnd, isAwaited, nowNs));
@@ -169,7 +168,7 @@ final class RoomGauge {
     /** A node that has just caught up can recycle nothing until it has hashed its copy, which needs no operator. */
     private boolean isSealingABacklog(long durable, long nowNs) {
         long sealedEnd = custody.sealedEnd();
-        return sealing.stalledNs(sealedEnd, nowNs) < STALL_NS && durable - sealedEnd > geometry.bytesOf(Retention.SEGMENTS_ALWAYS_KEPT);
+        return sealing.stalledNs(sealedEnd, nowNs) < STALL_NS
+                && durable - sealedEnd > geometry.bytesOf(Retention.SEGMENTS_ALWAYS_KEPT);
     }
-
 }

@@ -1,6 +1,5 @@
 package io.kestrel.server.disaster;
 
-import io.kestrel.archive.Segments;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
@@ -17,7 +16,6 @@ import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.wire.RevocationsDecoder;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,21 +42,17 @@ public final class LossAcceptance {
     /** An absent node may have the longest copy, and may only be slow to start. */
     private static final long WAIT_FOR_ABSENT_NS = TimeUnit.SECONDS.toNanos(10);
 
-    /** Ample for a peer or the cold tier to supply a stride. */
-    private static final long WAIT_FOR_REPAIR_NS = TimeUnit.SECONDS.toNanos(10);
-
     private static final long NOT_YET = Long.MAX_VALUE;
 
     private final NodeContext node;
-    private final Segments segments;
     private final Replica replica;
     private final Election election;
     private final PeerChannel peers;
     private final Announcer announcer;
+    private final LossRefusals refusals;
     private final StartMode mode;
     private final ForkCheck forkCheck;
     private final long highestHistory;
-    private final Set<Long> holes;
     private final BooleanSupplier awaitsRollCall;
     private final Consumer<String> stop;
     /** The part of the wait for absent nodes that follows a copy from the cold tier, as the node must then hear its peers anew. */
@@ -85,7 +79,6 @@ public final class LossAcceptance {
     private long splitSinceNs = NOT_YET;
     private long knownEnd;
     private long stuckSinceNs = NOT_YET;
-    private long damagedSinceNs = NOT_YET;
     private Founding founding;
     private boolean awaitsStanding;
     private boolean announcedLeader;
@@ -103,7 +96,6 @@ public final class LossAcceptance {
             ForkCheck forkCheck,
             Consumer<String> stop) {
         this.node = node;
-        this.segments = storage.segments;
         this.replica = replica;
         this.election = election;
         this.peers = peers;
@@ -112,7 +104,7 @@ public final class LossAcceptance {
         this.forkCheck = forkCheck;
         this.highestHistory =
                 Math.max(storage.highestStoredHistory(), mode.lastLoss().id());
-        this.holes = storage.holes();
+        this.refusals = new LossRefusals(node, storage, replica, mode.lastLoss());
         this.awaitsRollCall = storage::awaitsRollCall;
         this.stop = stop;
         this.hasLostBallot = storage.identity.found() == null;
@@ -168,7 +160,7 @@ public final class LossAcceptance {
             announcedLeader = own.hasLeader();
             announceRevoked(own, nowNs);
             announcer.announce(own, nowNs);
-            requireUsableCopy(nowNs);
+            refusals.requireUsableCopy(nowNs);
             Survivors survivors = new Survivors(announcer.present(own, nowNs), node.members());
             if (own.hasLeader() || !meet(announcer.ofOtherHistories(own.history(), nowNs), survivors, nowNs)) {
                 review(survivors, nowNs);
@@ -294,7 +286,7 @@ public final class LossAcceptance {
             }
         }
         if (accepts && !canGoOn) {
-            survivors.present().forEach(this::requireNothingGivenUp);
+            survivors.present().forEach(refusals::requireNothingGivenUp);
         }
         offersToAccept = accepts && !awaitsRollCall.getAsBoolean() && mayGiveUpAbsent(survivors);
         if (canGoOn || !survivors.anyAcceptsLoss() || !survivors.areAMajority() || hearsOfLaterHistory(nowNs)) {
@@ -342,7 +334,7 @@ public final class LossAcceptance {
         Announcement longest = survivors.longest();
         Announcement damaged = survivors.damagedCopy().orElse(null);
         if (isTime && damaged != null && accepts) {
-            throw refusalOf(damaged);
+            throw refusals.refusalOf(damaged);
         }
         if (isTime && damaged == null && longest.node() == node.id() && replica.durable() == replica.end()) {
             if (hasForgottenItsHistory()) {
@@ -350,25 +342,9 @@ public final class LossAcceptance {
                         "This log goes on past an earlier loss, and without its own file named ballot its"
                                 + " positions are unknown; put that file back, or start the node on an empty folder.");
             }
-            survivors.present().forEach(this::requireNoEndInAHole);
+            survivors.present().forEach(refusals::requireNoEndInAHole);
             Founding how = new Founding(survivors.nonces(), longest.disk() == DiskState.RESTORED);
             join(HistoryStart.after(replica, survivors, node), how, survivors, nowNs);
-        }
-    }
-
-    /** With a cold tier, the store's record of the earlier loss does this at the start. */
-    private void requireNothingGivenUp(Announcement one) {
-        History last = mode.lastLoss();
-        long keptEnd = last.sharedEnd(one.history(), one.log().epoch());
-        if (last.id() > one.history().id()
-                && one.log().epoch() != 0
-                && one.log().position() > keptEnd) {
-            long segment = node.geometry().segmentStart(keptEnd);
-            throw new KestrelException("The folder of node " + one.node()
-                    + " holds messages that were given up at the loss"
-                    + " which the file last-loss records; keep a copy of it, cut its " + Segments.name(segment) + " to "
-                    + (keptEnd - segment) + " bytes and move its later segments aside, or start that node on an empty"
-                    + " folder. To let those messages return instead, move last-loss aside.");
         }
     }
 
@@ -441,51 +417,6 @@ public final class LossAcceptance {
         knownEnd = 0;
         stuckSinceNs = NOT_YET;
         announcer.announceSoon();
-    }
-
-    /** The other founders cannot copy past damage in the only copy, so the history would never begin, and nothing would say why. */
-    private void requireUsableCopy(long nowNs) {
-        Long damaged = segments.damaged().ceiling(0L);
-        boolean blocks = damaged != null
-                && replica.history().id() != 0
-                && !replica.history().isBegunBy(replica.commit());
-        damagedSinceNs = blocks ? Math.min(damagedSinceNs, nowNs) : NOT_YET;
-        if (blocks && nowNs - damagedSinceNs > WAIT_FOR_REPAIR_NS) {
-            long firstFile = segments.firstFile();
-            if (damaged < firstFile && firstFile < replica.end()) {
-                LOG.warn(
-                        "The only copy of the stream has no file before {}, though its file named start says otherwise; going on from there",
-                        Segments.name(firstFile));
-                replica.skipMissingStart();
-                damagedSinceNs = NOT_YET;
-                return;
-            }
-            throw new KestrelException(
-                    "The only copy of the stream is damaged in "
-                            + Segments.name(node.geometry().segmentStart(damaged))
-                            + "; put back a sound copy of that file, or move it and all later segments aside and accept the loss again.");
-        }
-    }
-
-    /** A peer's whole segments go back to the store, but a part of one could never be read again. */
-    private void requireNoEndInAHole(Announcement peer) {
-        long segment = node.geometry().segmentStart(peer.commit().position());
-        if (peer.commit().position() > segment && holes.contains(segment)) {
-            throw new KestrelException(
-                    "Node " + peer.node() + " has messages in " + Segments.name(segment) + ", which the cold"
-                            + " tier lacks, and going on from the store's end would drop them; put that segment back in the store."
-                            + " Otherwise start this node on an empty folder without the flag, and give the flag to that node,"
-                            + " which names the choices.");
-        }
-    }
-
-    private KestrelException refusalOf(Announcement damaged) {
-        long segment = node.geometry().segmentStart(damaged.cut().position());
-        return new KestrelException("The only copy of the stream is damaged in " + Segments.name(segment) + " of node "
-                + damaged.node()
-                + ", and is sound after that; put back a sound copy of that file, or, to give up what"
-                + " follows, cut the file to " + (damaged.cut().position() - segment) + " bytes and move all later"
-                + " segments aside. Then start that node again, and accept the loss again.");
     }
 
     private boolean holdsNothing() {
