@@ -182,7 +182,7 @@ end:
 #elif PART == 4
 /*
  * Two publishers take the ID over from generation 0 only. Any answer may be lost, and the request is then sent again. None may be
- * told that it is fenced while it has the ID, or that it has opened when the other has: Registrar.open and Opening.mayBeOwnFence.
+ * told that it is fenced while it has the ID, or that it has opened when the other has: RequestProcessor.open and FenceRequest.mayBeOwnFence.
  */
 #ifndef RESUMES /* both resume one publisher, and have the same token */
 #define RESUMES 0

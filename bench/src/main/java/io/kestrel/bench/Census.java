@@ -15,14 +15,14 @@ record Census(Optional<NodeState> leader, List<NodeState> nodes) {
     static Census take(Rig rig, long timeoutNs, Predicate<Census> enough) {
         long deadlineNs = System.nanoTime() + timeoutNs;
         try (Network network = rig.host().networks().get();
-                StatusClient survey = new StatusClient(rig.host(), network, rig.cluster(), rig.key())) {
+                StatusClient statusClient = new StatusClient(rig.host(), network, rig.cluster(), rig.key())) {
             while (true) {
-                survey.poll();
+                statusClient.poll();
                 List<NodeState> nodes = IntStream.range(0, rig.cluster().size())
-                        .mapToObj(survey::state)
+                        .mapToObj(statusClient::state)
                         .flatMap(Optional::stream)
                         .toList();
-                Census census = new Census(survey.confirmedLeader(), nodes);
+                Census census = new Census(statusClient.confirmedLeader(), nodes);
                 if (enough.test(census) || System.nanoTime() - deadlineNs >= 0) {
                     return census;
                 }

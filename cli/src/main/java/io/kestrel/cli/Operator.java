@@ -76,20 +76,20 @@ final class Operator {
     /** Asks until the answers are enough or the time is up. */
     Answers survey(Predicate<Answers> enough, Duration limit) {
         try (Network network = host.networks().get();
-                StatusClient survey = new StatusClient(host, network, cluster, key)) {
-            survey.poll();
+                StatusClient statusClient = new StatusClient(host, network, cluster, key)) {
+            statusClient.poll();
             for (Deadline deadline = new Deadline(limit); ; network.await(StatusClient.PATIENCE_NS)) {
                 boolean last = deadline.hasPassed();
-                survey.poll();
+                statusClient.poll();
                 SortedMap<Integer, VersionRange> otherVersions = new TreeMap<>();
                 IntStream.range(0, cluster.size())
-                        .filter(id -> survey.state(id).isEmpty())
-                        .forEach(id -> survey.otherVersions(id).ifPresent(theirs -> otherVersions.put(id, theirs)));
+                        .filter(id -> statusClient.state(id).isEmpty())
+                        .forEach(id -> statusClient.otherVersions(id).ifPresent(theirs -> otherVersions.put(id, theirs)));
                 Answers answers = new Answers(
                         IntStream.range(0, cluster.size())
-                                .mapToObj(survey::state)
+                                .mapToObj(statusClient::state)
                                 .toList(),
-                        survey.confirmedLeader(),
+                        statusClient.confirmedLeader(),
                         otherVersions);
                 if (last || enough.test(answers)) {
                     return answers;

@@ -134,7 +134,7 @@ final class SubCommand implements Runnable {
         // sleeping.
         try (ProgressLine progress = new ProgressLine(true);
                 Network aside = endsAtTime ? host.networks().get() : null;
-                StatusClient survey =
+                StatusClient statusClient =
                         endsAtTime ? new StatusClient(host, aside, options.cluster(), options.key()) : null;
                 Network network = host.networks().get();
                 Subscriber subscriber =
@@ -144,7 +144,7 @@ final class SubCommand implements Runnable {
                 Duration patience = Objects.requireNonNullElse(timeout, LEADER_PATIENCE);
                 printer.stopBefore(options.operator().requireLeader(patience).commit());
             }
-            follow(host, network, subscriber, survey, printer, out, progress);
+            follow(host, network, subscriber, statusClient, printer, out, progress);
         } finally {
             out.flush();
         }
@@ -165,7 +165,7 @@ final class SubCommand implements Runnable {
             Host host,
             Network network,
             Subscriber subscriber,
-            StatusClient survey,
+            StatusClient statusClient,
             StreamPrinter printer,
             Stdout out,
             ProgressLine progress) {
@@ -190,7 +190,7 @@ final class SubCommand implements Runnable {
                     requireHope(subscriber, stalled.hasPassed(), admitted.hasPassed());
                 }
                 warnIfLiveOverUdp(subscriber);
-                settleEndTime(host, survey, printer);
+                settleEndTime(host, statusClient, printer);
                 lookAround = new Deadline(LOOK_AROUND);
             }
             network.await(subscriber.patienceNs());
@@ -239,11 +239,11 @@ final class SubCommand implements Runnable {
      * A quiet stream has no later message to show that a time has passed, so the leader is asked. This host's clock only says how often.
      * The survey is null unless the end is a time, and is kept, as an answer may take any time.
      */
-    private void settleEndTime(Host host, StatusClient survey, StreamPrinter printer) {
-        if (survey != null && (host.wallClock().nanoTime() > to.value() || nextEarlyAsk.hasPassed())) {
-            survey.askWhereTimeEnds(to.value());
-            survey.poll();
-            survey.stampedEnd().ifPresent(printer::stopBefore);
+    private void settleEndTime(Host host, StatusClient statusClient, StreamPrinter printer) {
+        if (statusClient != null && (host.wallClock().nanoTime() > to.value() || nextEarlyAsk.hasPassed())) {
+            statusClient.askWhereTimeEnds(to.value());
+            statusClient.poll();
+            statusClient.stampedEnd().ifPresent(printer::stopBefore);
             nextEarlyAsk = new Deadline(EARLY_ASK_GAP);
         }
     }

@@ -207,8 +207,8 @@ class ForgeryIT implements Publisher.Listener {
     @Test
     void aStrangerWhoReplaysHandshakesGetsFewerBytesThanItSentAndNoSession() {
         open(5);
-        try (StatusClient survey = new StatusClient(tap.host, tap.network, cluster.cluster, cluster.key())) {
-            survey.poll();
+        try (StatusClient statusClient = new StatusClient(tap.host, tap.network, cluster.cluster, cluster.key())) {
+            statusClient.poll();
         }
         List<Datagram> overheard = new ArrayList<>(ofType(tap.sent, HelloDecoder.TEMPLATE_ID));
         overheard.addAll(ofType(tap.sent, InquiryDecoder.TEMPLATE_ID));

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * While the {@link SegmentDigester} is behind, hashes later segments before they leave memory. So what the sealer must read from
+ * While the {@link SegmentDigester} is behind, hashes later segments before they leave memory. So what the digester must read from
  * the disk is a fixed amount, and it catches up however slowly it reads. One thread drives it, and never waits for a disk.
  */
 public final class HashAhead {
@@ -39,14 +39,14 @@ public final class HashAhead {
 
     /** Takes a step, and returns whether there was one. */
     public boolean advance() {
-        long afterSealer = digester.sealedEnd() + geometry.segmentBytes();
-        long first = Math.max(afterSealer, terms.floor());
+        long afterDigester = digester.sealedEnd() + geometry.segmentBytes();
+        long first = Math.max(afterDigester, terms.floor());
         if (hashedEnd < first) {
             hashedEnd = first;
             hasher.reset();
         }
         long end = commit.getAsLong();
-        boolean isBehind = afterSealer + geometry.segmentBytes() <= end;
+        boolean isBehind = afterDigester + geometry.segmentBytes() <= end;
         if (!isBehind
                 || hashedEnd + stride.capacity() > end
                 || !terms.copy(hashedEnd, stride, 0, stride.capacity())

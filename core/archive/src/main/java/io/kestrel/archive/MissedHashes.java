@@ -5,7 +5,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * Computes the {@link StrideHashes} of a segment that left memory before the {@link LogHasher} came to it, from the strides that the
- * {@link SegmentDigester} reads anyway. It belongs to the sealer's thread.
+ * {@link SegmentDigester} reads anyway. It belongs to the digester's thread.
  */
 final class MissedHashes {
     private final StrideHashes known;

@@ -160,7 +160,7 @@ public final class Recovery {
      * have been part of the write that was torn, but it is true all the same. Seals and later segments show nothing
      * against a log that is being {@linkplain Segments#givenUpBefore copied again}.
      */
-    public LogBreak findCut(long history) {
+    public LogBreak findBreak(long history) {
         long from = Math.max(end, segments.oldest());
         long broken = geometry.segmentStart(from);
         CommitRecord record = segments.commitRecord();
@@ -186,9 +186,9 @@ public final class Recovery {
     }
 
     /** Once whatever counts against the disk has been saved: makes the record of the log's start agree with the log. */
-    public void finish(LogBreak cut) {
+    public void finish(LogBreak logBreak) {
         boolean lacksItsStart = end == 0 && segments.oldest() > 0;
-        if (lacksItsStart && cut.statedCommit() == 0 && newestIntact(Long.MAX_VALUE) < 0) {
+        if (lacksItsStart && logBreak.statedCommit() == 0 && newestIntact(Long.MAX_VALUE) < 0) {
             segments.reset(0);
         }
         if (!segments.startWasRecorded() || segments.oldest() > end) {

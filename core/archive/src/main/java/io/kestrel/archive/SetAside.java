@@ -61,13 +61,13 @@ public final class SetAside {
         names.remove(name);
     }
 
-    /** The first file of that segment as a shelf, or null if there is none. */
-    public StrideSource shelfOf(long segment) {
+    /** The first file of that segment as a stride source, or null if there is none. */
+    public StrideSource strideSourceOf(long segment) {
         String name = firstFrom(segment);
         return name != null && segmentOf(name) == segment ? strideSource(name) : null;
     }
 
-    /** One file as a shelf, whose bytes are not verified. */
+    /** One file as a stride source, whose bytes are not verified. */
     public StrideSource strideSource(String name) {
         long segment = segmentOf(name);
         return new StrideSource() {

@@ -8,13 +8,13 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Reads the committed stream a stride at a time: from memory if it is there, and otherwise from the shelf. Nothing
+ * Reads the committed stream a stride at a time: from memory if it is there, and otherwise from the stride source. Nothing
  * comes out that has not verified. It blocks, and belongs to one thread.
  */
 public final class StreamReader {
     /** The stride is no longer kept. */
     public static final int EXPIRED = -1;
-    /** The stride cannot be read now. If it is damaged, the shelf has been told. */
+    /** The stride cannot be read now. If it is damaged, the stride source has been told. */
     public static final int UNREADABLE = -2;
     /** The stride should be here or in the cold tier, but is not sound there, and there is nothing to repair it from. */
     public static final int MISSING = -3;
@@ -31,7 +31,7 @@ public final class StreamReader {
         this(terms, strideSource, geometry, ReadGate.OPEN);
     }
 
-    /** For what goes to readers. It leaves out what the shelf {@linkplain StrideSource#withholds withholds}. */
+    /** For what goes to readers. It leaves out what the stride source {@linkplain StrideSource#withholds withholds}. */
     public StreamReader(TermBuffers terms, StrideSource strideSource, Geometry geometry, ReadGate gate) {
         this(terms, strideSource, geometry, gate, terms::commit, true);
     }

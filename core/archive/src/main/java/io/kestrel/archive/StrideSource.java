@@ -4,7 +4,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Where the strides that have left memory are kept. Any thread may use it, and may be blocked by it. */
 public interface StrideSource {
-    /** From {@link #epochAt}: this shelf holds only what was checked against its hash, so epochs need no check. */
+    /** From {@link #epochAt}: this stride source holds only what was checked against its hash, so epochs need no check. */
     int ANY_EPOCH = 0;
 
     /** From {@link #epochAt}: it cannot be told at present. */

@@ -40,7 +40,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
     final Chain chain;
     final DiskWriter writer;
     final StreamReader reader;
-    final LogBreak cut;
+    final LogBreak logBreak;
     /** Where each message of this life is. */
     final List<Long> positions = new ArrayList<>();
 
@@ -74,8 +74,8 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
         try {
             Recovery recovery = new Recovery(segments, memory, clusterId, MAC);
             recovery.run(terms, chain, this);
-            this.cut = recovery.findCut(0);
-            recovery.finish(cut);
+            this.logBreak = recovery.findBreak(0);
+            recovery.finish(logBreak);
         } catch (RuntimeException e) {
             disk.close();
             throw e;

@@ -66,7 +66,7 @@ class RecoveryTest {
         long end;
         try (Archive archive = new Archive(folder)) {
             assertThat(archive.end()).isEqualTo(torn);
-            assertThat(archive.cut).isEqualTo(LogBreak.NONE);
+            assertThat(archive.logBreak).isEqualTo(LogBreak.NONE);
             archive.epoch++;
             archive.append();
             archive.sync();
@@ -117,8 +117,8 @@ class RecoveryTest {
         Archive.flipBit(file(2 * SEGMENT), 1000);
 
         try (Archive archive = new Archive(folder)) {
-            assertThat(archive.cut.isDamage()).isTrue();
-            assertThat(archive.cut.position()).isEqualTo(archive.end()).isLessThan(archive.cut.statedCommit());
+            assertThat(archive.logBreak.isDamage()).isTrue();
+            assertThat(archive.logBreak.position()).isEqualTo(archive.end()).isLessThan(archive.logBreak.statedCommit());
         }
         Archive.flipBit(file(2 * SEGMENT), 1000);
         assertThat(recoveredEnd()).isEqualTo(end);
@@ -132,9 +132,9 @@ class RecoveryTest {
 
         try (Archive archive = new Archive(folder)) {
             assertThat(archive.end()).isLessThanOrEqualTo(from);
-            assertThat(archive.cut.statedCommit()).isEqualTo(commit);
-            assertThat(archive.cut.hasRemains()).isEqualTo(to < SEGMENT);
-            assertThat(archive.cut.isDamage()).isTrue();
+            assertThat(archive.logBreak.statedCommit()).isEqualTo(commit);
+            assertThat(archive.logBreak.hasRemains()).isEqualTo(to < SEGMENT);
+            assertThat(archive.logBreak.isDamage()).isTrue();
         }
     }
 
@@ -146,7 +146,7 @@ class RecoveryTest {
 
         try (Archive archive = new Archive(folder)) {
             assertThat(archive.end()).isLessThanOrEqualTo(from);
-            assertThat(archive.cut.statedCommit()).isEqualTo(commit);
+            assertThat(archive.logBreak.statedCommit()).isEqualTo(commit);
         }
     }
 
@@ -167,7 +167,7 @@ class RecoveryTest {
         Archive.flipBit(file(0), damaged + offset);
 
         try (Archive archive = new Archive(folder)) {
-            assertThat(archive.cut.statedCommit()).isEqualTo(commit);
+            assertThat(archive.logBreak.statedCommit()).isEqualTo(commit);
         }
     }
 
@@ -190,7 +190,7 @@ class RecoveryTest {
         Archive.flipBit(file(0), damaged + 9);
 
         try (Archive archive = new Archive(folder)) {
-            assertThat(archive.cut.statedCommit()).isEqualTo(counts ? commit : 0);
+            assertThat(archive.logBreak.statedCommit()).isEqualTo(counts ? commit : 0);
         }
     }
 
@@ -203,7 +203,7 @@ class RecoveryTest {
         }
 
         try (Archive archive = new Archive(folder)) {
-            assertThat(archive.cut).isEqualTo(LogBreak.NONE);
+            assertThat(archive.logBreak).isEqualTo(LogBreak.NONE);
         }
     }
 
@@ -226,7 +226,7 @@ class RecoveryTest {
         Files.write(file(0), older);
 
         try (Archive archive = new Archive(folder)) {
-            assertThat(archive.cut.isDamage()).isTrue();
+            assertThat(archive.logBreak.isDamage()).isTrue();
         }
     }
 
@@ -239,7 +239,7 @@ class RecoveryTest {
         }
 
         try (Archive archive = new Archive(folder)) {
-            assertThat(archive.cut).isEqualTo(LogBreak.NONE);
+            assertThat(archive.logBreak).isEqualTo(LogBreak.NONE);
         }
     }
 
@@ -260,7 +260,7 @@ class RecoveryTest {
         for (int start = 0; start < 2; start++) {
             try (Archive archive = new Archive(folder)) {
                 assertThat(archive.end()).isZero();
-                assertThat(archive.cut.isDamage()).isFalse();
+                assertThat(archive.logBreak.isDamage()).isFalse();
                 archive.segments.openOrCreate(0).close();
             }
         }
@@ -289,7 +289,7 @@ class RecoveryTest {
         Files.write(file(3L * SEGMENT), bytes);
 
         try (Archive archive = new Archive(folder)) {
-            assertThat(archive.cut).isEqualTo(LogBreak.NONE);
+            assertThat(archive.logBreak).isEqualTo(LogBreak.NONE);
         }
     }
 
@@ -304,7 +304,7 @@ class RecoveryTest {
 
         try (Archive archive = new Archive(folder)) {
             assertThat(archive.end()).isZero();
-            assertThat(archive.cut.isDamage()).isTrue();
+            assertThat(archive.logBreak.isDamage()).isTrue();
         }
         Archive.flipBit(file(0), 50);
         assertThat(recoveredEnd()).isEqualTo(end);
@@ -330,7 +330,7 @@ class RecoveryTest {
         }
         assertThat(recoveredEnd()).isEqualTo(end);
         try (Archive archive = new Archive(folder)) {
-            assertThat(archive.cut).as("what a truncation leaves is no damage").isEqualTo(LogBreak.NONE);
+            assertThat(archive.logBreak).as("what a truncation leaves is no damage").isEqualTo(LogBreak.NONE);
         }
     }
 

@@ -31,7 +31,7 @@ final class BatchReader {
     private final NanoClock tick;
     private final From from;
     private final Runnable onStartMoved;
-    private final ContinuityCheck streamCheck = new ContinuityCheck();
+    private final ContinuityCheck continuityCheck = new ContinuityCheck();
 
     /** The history has changed, and no batch of the new one has been joined to what was read before. */
     private boolean isUnjoined;
@@ -100,7 +100,7 @@ final class BatchReader {
                 cursor.fallBehind(handler);
             } else {
                 long confirmedNs = terms.confirmedNs();
-                if (terms.confirmedEnd() < start && streamCheck.endsBefore(start, confirmedNs, nowNs)) {
+                if (terms.confirmedEnd() < start && continuityCheck.endsBefore(start, confirmedNs, nowNs)) {
                     throw ContinuityCheck.failure(cursor.position());
                 }
                 cursor.noteProgress(handler, commit, endAskedNs);
@@ -148,7 +148,7 @@ final class BatchReader {
                         cursor.history());
             } else if (link != Chain.Link.JOINED && upstream.isBroken(link, at)) {
                 upstream.distrust(at, nowNs);
-                if (streamCheck.neverJoins(at, nowNs)) {
+                if (continuityCheck.neverJoins(at, nowNs)) {
                     throw ContinuityCheck.failure(cursor.position());
                 }
             }
@@ -210,9 +210,9 @@ final class BatchReader {
     private boolean isServedAnotherStream(Upstream upstream, long nowNs) {
         long at = chain.position();
         boolean hearsStrangers = cursor.history().id() != 0 && !upstream.isCurrent() && upstream.hearsOfOtherHistory();
-        return streamCheck.hearsOnlyStrangers(at, hearsStrangers, nowNs)
+        return continuityCheck.hearsOnlyStrangers(at, hearsStrangers, nowNs)
                 || (upstream.commit() < at
                         && upstream.isCurrent()
-                        && streamCheck.endsBefore(at, upstream.confirmedNs(), nowNs));
+                        && continuityCheck.endsBefore(at, upstream.confirmedNs(), nowNs));
     }
 }

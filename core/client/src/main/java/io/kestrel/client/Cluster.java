@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
  * @param members each node's {@code HOST:PORT} as the file has it, which is the same wherever the file is read
  */
 public record Cluster(long id, List<Long> nodes, List<Long> relays, Settings settings, List<String> members) {
-    /** How many ports a node may use, from its own upward: peers (and metrics, over TCP), the feed, lanes, further feeds, the notary, replicators. */
+    /** How many ports a node may use, from its own upward: peers (and metrics, over TCP), the feed, lanes, further feeds, the digest worker, replicators. */
     public static final int PORTS = 20;
 
     private static final int MAX_NODES = 5;

@@ -40,7 +40,7 @@ final class SubscriberSources implements AutoCloseable {
     private final Supplier<Upstream> upstreams;
     private final Chain chain;
     private final Cursor cursor;
-    private final StalenessTracker backlog;
+    private final StalenessTracker staleness;
 
     private Upstream upstream;
     private volatile long streamId = StreamId.UNKNOWN;
@@ -60,7 +60,7 @@ final class SubscriberSources implements AutoCloseable {
             Subscriber.Options options,
             Chain chain,
             Cursor cursor,
-            StalenessTracker backlog) {
+            StalenessTracker staleness) {
         FeedChoice feeds = FeedChoice.of(cluster, options.feeds(), host.random());
         Geometry geometry = cluster.settings().geometry();
         this.standstillNs = 4 * cluster.settings().backgroundTickNs();
@@ -78,7 +78,7 @@ final class SubscriberSources implements AutoCloseable {
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.chain = chain;
         this.cursor = cursor;
-        this.backlog = backlog;
+        this.staleness = staleness;
     }
 
     /** Null unless one is open. */
@@ -146,7 +146,7 @@ final class SubscriberSources implements AutoCloseable {
     }
 
     void leaveMemory(long nowNs) {
-        backlog.leaveSource(cursor.offset());
+        staleness.leaveSource(cursor.offset());
         local.close();
         if (!local.tryAttach(chain.position(), false, nowNs)) {
             openUpstream().follow(ring, chain.position(), nowNs);

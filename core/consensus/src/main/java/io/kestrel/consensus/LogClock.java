@@ -14,7 +14,7 @@ import org.agrona.concurrent.NanoClock;
  * process restarts. A reboot voids the offset. If too few nodes still have one, the next leader starts a new <i>timeline</i> from
  * the last known reading, and marks a gap. An offset from one timeline says nothing about another.
  *
- * <p>It belongs to the core's thread, except where a method says otherwise.
+ * <p>It belongs to the consensus thread, except where a method says otherwise.
  */
 public final class LogClock {
     public static final long UNKNOWN = Long.MIN_VALUE;
@@ -53,7 +53,7 @@ public final class LogClock {
     private final NanoClock bootClock;
     private final Runnable onGap;
 
-    /** Of a seqlock, so that the core never waits for {@link #state}: odd while the fields below are being set. */
+    /** Of a seqlock, so that the consensus thread never waits for {@link #state}: odd while the fields below are being set. */
     private final AtomicInteger version = new AtomicInteger();
 
     private volatile int epoch;

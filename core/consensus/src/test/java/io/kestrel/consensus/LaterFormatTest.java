@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A ledger meets a log that a later release wrote. */
+/** The replicated state meets a log that a later release wrote. */
 class LaterFormatTest {
     private static final Geometry GEOMETRY = Geometry.of(4096);
     private static final int BODY_BYTES = 5;

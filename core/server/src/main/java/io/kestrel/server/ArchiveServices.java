@@ -62,11 +62,11 @@ final class ArchiveServices implements Retention.Custody {
     private final BooleanSupplier leads;
     private final Store store;
     private final ColdTier tier;
-    private final CatchUpSkip headStart;
+    private final CatchUpSkip skip;
     private final ColdScrub scrub;
     private final ScrubSchedule schedule;
     private final ColdAccess access;
-    private final Network notaryNetwork;
+    private final Network digestNetwork;
 
     ArchiveServices(
             NodeContext node,
@@ -84,14 +84,14 @@ final class ArchiveServices implements Retention.Custody {
         this.leads = leads;
         this.store = storage.store;
         this.coldTierCheck = new ColdTierCheck(node, storage);
-        this.headStart = new CatchUpSkip(node.geometry().segmentBytes());
+        this.skip = new CatchUpSkip(node.geometry().segmentBytes());
         this.schedule = new ScrubSchedule(node, storage.segments.smallFiles());
         this.scrub = new ColdScrub(node, peers, schedule.damage());
-        this.notaryNetwork = resources.network();
-        ReadGate gate = storage.scheduler.gate(ReadClass.RECLAIM, notaryNetwork);
+        this.digestNetwork = resources.network();
+        ReadGate gate = storage.scheduler.gate(ReadClass.RECLAIM, digestNetwork);
         StreamReader reader = storage.ownReader(gate);
         this.digester = new SegmentDigester(
-                storage.segments, reader, node.host().memory(), node.counters(), notaryNetwork::giveWay);
+                storage.segments, reader, node.host().memory(), node.counters(), digestNetwork::giveWay);
         this.access = new ColdAccess(
                 node, storage.segments, storage.replicatedState::streamId, this::askPeersForSeal, schedule::want);
         this.tier = store == null
@@ -101,15 +101,15 @@ final class ArchiveServices implements Retention.Custody {
     }
 
     List<Worker> workers(DiskWriter writer, Retention retention) {
-        DigestQuorum agreement = new DigestQuorum(digester, node.id(), node.members(), leads, writer::durable);
+        DigestQuorum digestQuorum = new DigestQuorum(digester, node.id(), node.members(), leads, writer::durable);
         UploadWindow window = new UploadWindow(
                 node.settings().cold().streams(), node.settings().backgroundTickNs());
         UploadLease lease = new UploadLease(node, peers, retention::isShort, window::isUploading);
         DigestWorker.Parts parts = new DigestWorker.Parts(
-                storage, writer, digester, agreement, peers, expiryRule, lease, leads, tier, scrub);
-        List<Worker> workers = new ArrayList<>(List.of(new DigestWorker(node, notaryNetwork, parts)));
+                storage, writer, digester, digestQuorum, peers, expiryRule, lease, leads, tier, scrub);
+        List<Worker> workers = new ArrayList<>(List.of(new DigestWorker(node, digestNetwork, parts)));
         Memory memory = node.host().memory();
-        workers.add(chore(
+        workers.add(worker(
                 "hash-ahead",
                 network -> new HashAhead(
                                 digester,
@@ -119,9 +119,9 @@ final class ArchiveServices implements Retention.Custody {
                                 memory,
                                 network::giveWay)::advance));
         if (store != null) {
-            workers.add(chore("disk-cold-check", _ -> coldTierCheck::advance));
+            workers.add(worker("disk-cold-check", _ -> coldTierCheck::advance));
             storage.guard.onRunning();
-            workers.add(chore("disk-cold-roll", _ -> this::reviewRollCall));
+            workers.add(worker("disk-cold-roll", _ -> this::reviewRollCall));
             List<StoredRevocations> revocations = store.copies().stream()
                     .map(copy -> new StoredRevocations(
                             node, copy, storage.guard::identity, storage.replicatedState.revokedKeys()))
@@ -131,7 +131,7 @@ final class ArchiveServices implements Retention.Custody {
             }
             for (int i = 0; i < revocations.size(); i++) {
                 StoredRevocations ofOneStore = revocations.get(i);
-                workers.add(chore("disk-cold-keys" + (i == 0 ? "" : "-" + i), _ -> ofOneStore::advance));
+                workers.add(worker("disk-cold-keys" + (i == 0 ? "" : "-" + i), _ -> ofOneStore::advance));
             }
             TieringContext tiering = new TieringContext(
                     storage::reclaimReader,
@@ -146,33 +146,33 @@ final class ArchiveServices implements Retention.Custody {
                     tier,
                     peers,
                     lease,
-                    headStart,
+                    skip,
                     scrub,
                     schedule,
                     access);
             for (int i = 0; store.copies().size() > 1 && i < store.copies().size(); i++) {
                 int number = i;
-                workers.add(chore(
+                workers.add(worker(
                         "disk-cold-ahead-" + i, network -> new UploadAhead(node, network, tiering, number)::advance));
             }
-            workers.add(chore("disk-cold-damage", _ -> tiering::reviewScrub));
-            workers.add(chore("disk-cold-survey", _ -> new StoreSurvey(node, tiering)::advance));
+            workers.add(worker("disk-cold-damage", _ -> tiering::reviewScrub));
+            workers.add(worker("disk-cold-survey", _ -> new StoreSurvey(node, tiering)::advance));
             for (int i = 0; i < Math.ceilDiv(node.settings().cold().streams(), 2); i++) {
                 workers.add(
-                        chore("disk-cold-scrub-" + i, network -> new StoreScrubber(node, network, tiering)::advance));
+                        worker("disk-cold-scrub-" + i, network -> new StoreScrubber(node, network, tiering)::advance));
             }
-            workers.add(chore("disk-cold-trial", network -> new UploadSpeedProbe(node, network, tiering)::advance));
-            workers.add(chore("disk-janitor", network -> {
+            workers.add(worker("disk-cold-trial", network -> new UploadSpeedProbe(node, network, tiering)::advance));
+            workers.add(worker("disk-janitor", network -> {
                 RecyclingCheck check = new RecyclingCheck(node, network, tiering);
                 RepairFromCold repair = new RepairFromCold(node, network, tiering);
                 return () -> Boolean.logicalOr(check.advance(), repair.advance());
             }));
-            workers.add(chore("disk-cold-expiry", network -> new ColdExpiry(node, network, tiering)::advance));
-            workers.add(chore("disk-cold-aside", network -> new SetAsideRelease(node, network, tiering)::advance));
+            workers.add(worker("disk-cold-expiry", network -> new ColdExpiry(node, network, tiering)::advance));
+            workers.add(worker("disk-cold-aside", network -> new SetAsideRelease(node, network, tiering)::advance));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
-                workers.add(chore("disk-cold-" + i, this::addColdReader));
+                workers.add(worker("disk-cold-" + i, this::addColdReader));
                 workers.add(
-                        chore("disk-uploader-" + i, network -> new Uploader(node, network, tiering, window)::advance));
+                        worker("disk-uploader-" + i, network -> new Uploader(node, network, tiering, window)::advance));
             }
         }
         return workers;
@@ -209,7 +209,7 @@ final class ArchiveServices implements Retention.Custody {
         return coldReaders.addThread(network, new StreamReader(storage.terms, tiers, node.geometry()), memory);
     }
 
-    private BackgroundWorker chore(String name, Function<Network, BooleanSupplier> steps) {
+    private BackgroundWorker worker(String name, Function<Network, BooleanSupplier> steps) {
         Network network = resources.network();
         return new BackgroundWorker(name, network, node.settings().backgroundTickNs(), steps.apply(network));
     }
@@ -236,7 +236,7 @@ final class ArchiveServices implements Retention.Custody {
 
     @Override
     public long skippableEnd(long oldest, long wanted) {
-        return headStart.ask(oldest, Math.clamp(checkedEnd(), oldest, wanted), node.nowNs());
+        return skip.ask(oldest, Math.clamp(checkedEnd(), oldest, wanted), node.nowNs());
     }
 
     @Override

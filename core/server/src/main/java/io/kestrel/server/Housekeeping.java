@@ -24,7 +24,7 @@ final class Housekeeping implements Worker {
     /** Null with a cold tier. */
     private final Backfill backfill;
 
-    private final SegmentPreallocator spares;
+    private final SegmentPreallocator preallocator;
     private final Scrubber scrubber;
     private final DurabilityMark witness;
 
@@ -39,7 +39,7 @@ final class Housekeeping implements Worker {
             Retention retention,
             Runnable reviewRecords,
             Backfill backfill,
-            SegmentPreallocator spares,
+            SegmentPreallocator preallocator,
             Scrubber scrubber,
             DurabilityMark witness) {
         this.witness = witness;
@@ -49,7 +49,7 @@ final class Housekeeping implements Worker {
         this.retention = retention;
         this.reviewRecords = reviewRecords;
         this.backfill = backfill;
-        this.spares = spares;
+        this.preallocator = preallocator;
         this.scrubber = scrubber;
     }
 
@@ -70,7 +70,7 @@ final class Housekeeping implements Worker {
             reviewRecords.run();
             reviewDueNs = retention.review(durable, nowNs) ? nowNs : nowNs + REVIEW_NS;
         }
-        dueNs = Math.min(reviewDueNs, Math.min(spares.prepare(durable, nowNs), scrubber.poll(durable, nowNs)));
+        dueNs = Math.min(reviewDueNs, Math.min(preallocator.prepare(durable, nowNs), scrubber.poll(durable, nowNs)));
         dueNs = backfill == null ? dueNs : Math.min(dueNs, backfill.poll(durable, nowNs));
         return 0;
     }

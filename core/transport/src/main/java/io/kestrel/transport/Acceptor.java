@@ -66,7 +66,7 @@ public final class Acceptor {
     private final HelloDecoder hello = new HelloDecoder();
     private final VersionsEncoder versions = new VersionsEncoder();
     /** Its tags mean nothing: one made with a claimed grant's secret would hand a stranger a sample. */
-    private final PacketMac hintSeal;
+    private final PacketMac hintMac;
 
     /** {@code proofs} is asked while the Hello's trailing bytes are next in the wire, and may return null. {@code cookies} is a secret of this process, shared by the gates that hand clients to each other. */
     public Acceptor(
@@ -84,7 +84,7 @@ public final class Acceptor {
         this.wire = wire;
         this.socket = socket;
         this.sessions = sessions;
-        this.hintSeal = new PacketMac(cookies.derive("reject"));
+        this.hintMac = new PacketMac(cookies.derive("reject"));
     }
 
     /** Takes the open datagram. Returns false if it is malformed or forged. */
@@ -100,17 +100,17 @@ public final class Acceptor {
             sessions.refer(hello.session(), from);
             return true;
         }
-        PacketMac seal = new PacketMac(proof);
-        if (hello.clusterId() != clusterId || !wire.bears(seal)) {
+        PacketMac mac = new PacketMac(proof);
+        if (hello.clusterId() != clusterId || !wire.bears(mac)) {
             reject(from, hello.clusterId() != clusterId ? Rejection.OTHER_CLUSTER : Rejection.BAD_KEY);
             return false;
         }
         Rejection rejection = sessions.screen(grant);
         long period = Math.floorDiv(nowNs, COOKIE_PERIOD_NS);
         if (rejection != null) {
-            reject(from, rejection, seal);
+            reject(from, rejection, mac);
         } else if (hello.cookie() == cookie(from, period) || hello.cookie() == cookie(from, period - 1)) {
-            welcome(from, grant, proof, seal, nowNs);
+            welcome(from, grant, proof, mac, nowNs);
         } else {
             wire.begin(new ChallengeEncoder())
                     .session(hello.session())
@@ -118,7 +118,7 @@ public final class Acceptor {
                     .attempt(hello.attempt())
                     .port(sessions.assignPort())
                     .windowBytes(sessions.windowBytes());
-            wire.send(socket, from, seal);
+            wire.send(socket, from, mac);
         }
         return true;
     }
@@ -128,12 +128,12 @@ public final class Acceptor {
         boolean isProbe = VersionProbe.isProbe(datagram, offset, length);
         if (isProbe) {
             wire.begin(versions).nonce(VersionProbe.nonceOf(datagram, offset));
-            wire.send(socket, from, hintSeal);
+            wire.send(socket, from, hintMac);
         }
         return isProbe;
     }
 
-    private void welcome(long from, Grant grant, Secret proof, PacketMac seal, long nowNs) {
+    private void welcome(long from, Grant grant, Secret proof, PacketMac mac, long nowNs) {
         Session session = sessions.find(hello.session());
         if (session != null && (!session.grant().equals(grant) || session.attempt() > hello.attempt())) {
             return;
@@ -165,7 +165,7 @@ public final class Acceptor {
                 .datagramBytes(session.datagramBytes())
                 .pass(sessions.passFor(grant))
                 .segmentBytes(sessions.segmentBytes());
-        wire.send(socket, from, seal);
+        wire.send(socket, from, mac);
     }
 
     private long cookie(long from, long period) {
@@ -174,11 +174,11 @@ public final class Acceptor {
     }
 
     private void reject(long from, Rejection rejection) {
-        reject(from, rejection, hintSeal);
+        reject(from, rejection, hintMac);
     }
 
-    private void reject(long from, Rejection rejection, PacketMac seal) {
+    private void reject(long from, Rejection rejection, PacketMac mac) {
         wire.begin(new RejectEncoder()).session(hello.session()).reason(rejection.ordinal());
-        wire.send(socket, from, seal);
+        wire.send(socket, from, mac);
     }
 }

@@ -27,7 +27,7 @@ public final class Handshake {
     private final RejectDecoder reject = new RejectDecoder();
 
     private Secret proof;
-    private PacketMac seal;
+    private PacketMac mac;
     private byte[] ticket = {};
     private long pass;
     private boolean running;
@@ -45,7 +45,7 @@ public final class Handshake {
         this.id = id;
         this.key = key;
         this.proof = proof;
-        this.seal = new PacketMac(proof);
+        this.mac = new PacketMac(proof);
         this.server = server;
         this.wire = wire;
         this.socket = socket;
@@ -86,7 +86,7 @@ public final class Handshake {
     /** From now on it proves its key with that secret, and shows that ticket, which may be empty. It must be started again. */
     public void use(Secret newProof, byte[] newTicket) {
         proof = newProof;
-        seal = new PacketMac(newProof);
+        mac = new PacketMac(newProof);
         ticket = newTicket;
         running = false;
     }
@@ -147,7 +147,7 @@ public final class Handshake {
                 .datagramBytes(wire.datagramBytes())
                 .pass(pass);
         wire.out().putBytes(wire.extend(ticket.length), ticket);
-        wire.send(socket, target, seal);
+        wire.send(socket, target, mac);
         probe.onRequest(wire, nowNs);
         dueNs = nowNs + Math.min(MAX_RETRY_NS, FIRST_RETRY_NS << Math.min(tries++, TRIES_PER_COOKIE));
     }
@@ -160,14 +160,14 @@ public final class Handshake {
         probe.onUnderstood();
         if (type == RejectDecoder.TEMPLATE_ID && wire.read(reject)) {
             Rejection claimed = Rejection.of(reject.reason());
-            boolean counts = claimed == Rejection.REVOKED ? wire.bears(seal) : rejection != Rejection.REVOKED;
+            boolean counts = claimed == Rejection.REVOKED ? wire.bears(mac) : rejection != Rejection.REVOKED;
             rejection = counts && claimed != null ? claimed : rejection;
         } else if (type == ChallengeDecoder.TEMPLATE_ID && wire.read(challenge)) {
-            if (challenge.attempt() == attempt && wire.bears(seal)) {
+            if (challenge.attempt() == attempt && wire.bears(mac)) {
                 onChallenge(nowNs);
             }
         } else if (type == WelcomeDecoder.TEMPLATE_ID && wire.read(welcome)) {
-            if (welcome.attempt() == attempt && wire.bears(seal)) {
+            if (welcome.attempt() == attempt && wire.bears(mac)) {
                 running = false;
                 rejection = null;
                 return Session.of(

@@ -111,22 +111,22 @@ public final class Wire {
     }
 
     /** Tags the datagram and returns its whole length. */
-    public int finish(PacketMac seal) {
-        seal.tag(out, 0, outBytes, scratch);
+    public int finish(PacketMac mac) {
+        mac.tag(out, 0, outBytes, scratch);
         out.putLong(outBytes, scratch.tagWord(0));
         out.putLong(outBytes + Long.BYTES, scratch.tagWord(1));
         return outBytes + PacketMac.TAG_BYTES;
     }
 
-    public void send(Socket socket, long to, PacketMac seal) {
-        socket.send(to, out, 0, finish(seal));
+    public void send(Socket socket, long to, PacketMac mac) {
+        socket.send(to, out, 0, finish(mac));
     }
 
     /** With a trailer. The same datagram may be sent again with another. */
-    public void send(Socket socket, long to, PacketMac seal, long number, long echo) {
+    public void send(Socket socket, long to, PacketMac mac, long number, long echo) {
         out.putLong(extend(Long.BYTES), number);
         out.putLong(extend(Long.BYTES), echo);
-        send(socket, to, seal);
+        send(socket, to, mac);
         outBytes -= TRAILER_BYTES;
     }
 
@@ -206,8 +206,8 @@ public final class Wire {
         return widenedBlock;
     }
 
-    public boolean bears(PacketMac seal) {
-        seal.tag(in, inOffset, inBytes, scratch);
+    public boolean bears(PacketMac mac) {
+        mac.tag(in, inOffset, inBytes, scratch);
         int tag = inOffset + inBytes;
         return (scratch.tagWord(0) ^ in.getLong(tag) | scratch.tagWord(1) ^ in.getLong(tag + Long.BYTES)) == 0;
     }

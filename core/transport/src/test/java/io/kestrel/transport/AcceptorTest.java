@@ -23,7 +23,7 @@ class AcceptorTest {
     private final Link toServer = new Link(1);
     private final Link toClient = new Link(1);
     private final Table table = new Table();
-    private final Acceptor gate = new Acceptor(
+    private final Acceptor acceptor = new Acceptor(
             42, grant -> Key.proof(nodeKey.root(), grant), Secret.random(random), random, wire, toClient, table);
     private Handshake handshake = start(key);
 
@@ -157,7 +157,7 @@ class AcceptorTest {
     private byte[] toGate(byte[] datagram, long from, long nowNs) {
         long before = toClient.sentBytes;
         if (wire.open(new UnsafeBuffer(datagram), 0, datagram.length) == HelloDecoder.TEMPLATE_ID) {
-            gate.onHello(from, nowNs);
+            acceptor.onHello(from, nowNs);
         }
         assertThat(toClient.sentBytes - before).isLessThanOrEqualTo(datagram.length);
         return toClient.last;

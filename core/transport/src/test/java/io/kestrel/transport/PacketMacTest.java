@@ -26,11 +26,11 @@ class PacketMacTest {
         "1000, c2c9fa1d9985f6f0d2aff915a0e8d910"
     })
     void tagsMatchThePublishedVectorsWhateverTheScratchHeld(int length, String expected) {
-        PacketMac seal = new PacketMac(counting(16));
+        PacketMac mac = new PacketMac(counting(16));
         PacketMac.Scratch scratch = new PacketMac.Scratch(1472);
-        seal.tag(new UnsafeBuffer(counting(1400)), 0, 1400, scratch);
+        mac.tag(new UnsafeBuffer(counting(1400)), 0, 1400, scratch);
 
-        seal.tag(new UnsafeBuffer(length == 1000 ? new byte[length] : counting(length)), 0, length, scratch);
+        mac.tag(new UnsafeBuffer(length == 1000 ? new byte[length] : counting(length)), 0, length, scratch);
 
         HexFormat hex = HexFormat.of();
         assertThat(hex.toHexDigits(Long.reverseBytes(scratch.tagWord(0)))
@@ -41,13 +41,13 @@ class PacketMacTest {
     /** The expected checksum is of the tags that were made while each seal kept all its masks. */
     @Test
     void longDatagramsOfSealsThatShareAScratchGetTheirOwnTags() {
-        PacketMac[] seals = {new PacketMac(counting(16)), new PacketMac(new byte[16])};
+        PacketMac[] macs = {new PacketMac(counting(16)), new PacketMac(new byte[16])};
         PacketMac.Scratch scratch = new PacketMac.Scratch(64_972);
         UnsafeBuffer bytes = new UnsafeBuffer(counting(64_972));
         SplittableRandom random = new SplittableRandom(1);
         long checksum = 0;
         for (int i = 0; i < 500; i++) {
-            seals[random.nextInt(2)].tag(bytes, 0, i < 100 ? 1500 + i : random.nextInt(64_973), scratch);
+            macs[random.nextInt(2)].tag(bytes, 0, i < 100 ? 1500 + i : random.nextInt(64_973), scratch);
             checksum = 31 * checksum + scratch.tagWord(0);
         }
 
@@ -59,16 +59,16 @@ class PacketMacTest {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         PacketMac.Scratch scratch = new PacketMac.Scratch(64_972);
         UnsafeBuffer bytes = new UnsafeBuffer(new byte[64_972]);
-        List<PacketMac> seals =
+        List<PacketMac> macs =
                 Stream.generate(() -> new PacketMac(counting(16))).limit(100).toList();
 
         long before = threads.getCurrentThreadAllocatedBytes();
-        for (PacketMac seal : seals) {
-            seal.tag(bytes, 0, 100, scratch);
-            seal.tag(bytes, 0, bytes.capacity(), scratch);
+        for (PacketMac mac : macs) {
+            mac.tag(bytes, 0, 100, scratch);
+            mac.tag(bytes, 0, bytes.capacity(), scratch);
         }
 
-        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(seals.size() * 8192L);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(macs.size() * 8192L);
     }
 
     private static byte[] counting(int length) {

@@ -28,7 +28,7 @@ class WireTest {
     private static final int NOW = VersionRange.CURRENT.newest();
     private static final long TRAILING_WORD = 0x0123_4567_89AB_CDEFL;
 
-    private final PacketMac seal = new PacketMac(Secret.random(new SplittableRandom(1)));
+    private final PacketMac mac = new PacketMac(Secret.random(new SplittableRandom(1)));
     private final Wire present = new Wire(1472, new VersionRange(NOW, NOW));
     private final Wire next = new Wire(1472, new VersionRange(NOW, NOW + 1));
     private final SupplyDecoder supply = new SupplyDecoder();
@@ -39,7 +39,7 @@ class WireTest {
 
         assertThat(deliver(next, present)).isEqualTo(SupplyDecoder.TEMPLATE_ID);
 
-        assertThat(present.bears(seal) && present.read(supply)).isTrue();
+        assertThat(present.bears(mac) && present.read(supply)).isTrue();
         assertThat(supply.position()).isEqualTo(4096);
         assertThat(present.restBytes()).isEqualTo(Long.BYTES);
         assertThat(present.in().getLong(present.restOffset())).isEqualTo(TRAILING_WORD);
@@ -132,7 +132,7 @@ class WireTest {
     }
 
     private int deliver(Wire sender, Wire reader) {
-        byte[] datagram = new byte[sender.finish(seal)];
+        byte[] datagram = new byte[sender.finish(mac)];
         sender.out().getBytes(0, datagram);
         return reader.open(new UnsafeBuffer(datagram), 0, datagram.length);
     }

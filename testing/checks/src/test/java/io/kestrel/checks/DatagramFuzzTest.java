@@ -219,11 +219,11 @@ class DatagramFuzzTest {
         Forger feed = new Forger(rig).overhear(receiver.key.read());
         Forger node = new Forger(rig);
         InquiryDecoder inquiry = new InquiryDecoder();
-        PacketMac statusSeal = new PacketMac(operator.write());
+        PacketMac statusMac = new PacketMac(operator.write());
         node.onEach(
                 inquiry,
                 asked ->
-                        node.sessions.add(new Forger.Overheard(inquiry.nonce(), statusSeal, asked.from(), asked.to())));
+                        node.sessions.add(new Forger.Overheard(inquiry.nonce(), statusMac, asked.from(), asked.to())));
         sender.program.mayDieOf(IllegalStateException.class::isInstance);
         receiver.program.mayDieOf(KestrelException.class::isInstance);
         if (data.consumeBoolean()) {

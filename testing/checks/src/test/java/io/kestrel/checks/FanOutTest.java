@@ -119,9 +119,9 @@ class FanOutTest {
         rig.tap(datagram -> {
             int type = wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length);
             if (type == LoanDecoder.TEMPLATE_ID && wire.read(loan)) {
-                SharedReplayBuffer loans = new SharedReplayBuffer(
+                SharedReplayBuffer replayBuffer = new SharedReplayBuffer(
                         memory.open(name, true).buffer(), rig.cluster.settings().geometry());
-                loans.restamp(loan.slot(), loan.stamp() - 1);
+                replayBuffer.restamp(loan.slot(), loan.stamp() - 1);
                 spoiled.incrementAndGet();
             }
         });

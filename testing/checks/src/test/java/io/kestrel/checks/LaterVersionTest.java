@@ -43,7 +43,7 @@ class LaterVersionTest {
     private final Key key = rig.key(Grant.Role.PUBLISH, 1);
     private final Forger forger = new Forger(rig).overhear(key.write());
     private final Wire wire = new Wire(Wire.USUAL_DATAGRAM_BYTES);
-    private final List<PacketMac> standingSeals = deriveStandingSeals();
+    private final List<PacketMac> standingMacs = deriveStandingMacs();
 
     @Test
     void followersAndClientsSkipTheNewFieldsOfEveryMessage() {
@@ -161,7 +161,7 @@ class LaterVersionTest {
     private byte[] upgraded(byte[] datagram, BiConsumer<Integer, UnsafeBuffer> edit) {
         UnsafeBuffer old = new UnsafeBuffer(datagram);
         int type = wire.open(old, 0, datagram.length);
-        PacketMac seal = seals().stream().filter(wire::bears).findFirst().orElseThrow();
+        PacketMac mac = macs().stream().filter(wire::bears).findFirst().orElseThrow();
         int blockBytes = new MessageHeaderDecoder().wrap(old, 0).blockLength();
         int blockEnd = Wire.HEADER_BYTES + blockBytes;
         int trailingBytes = datagram.length - PacketMac.TAG_BYTES - blockEnd;
@@ -175,18 +175,18 @@ class LaterVersionTest {
         trailing.putBytes(0, datagram, blockEnd, trailingBytes);
         edit.accept(type, trailing);
 
-        byte[] bytes = new byte[wire.finish(seal)];
+        byte[] bytes = new byte[wire.finish(mac)];
         wire.out().getBytes(0, bytes);
         return bytes;
     }
 
-    private List<PacketMac> seals() {
-        List<PacketMac> seals = new ArrayList<>(standingSeals);
-        forger.sessions.forEach(session -> seals.add(session.seal()));
-        return seals;
+    private List<PacketMac> macs() {
+        List<PacketMac> macs = new ArrayList<>(standingMacs);
+        forger.sessions.forEach(session -> macs.add(session.seal()));
+        return macs;
     }
 
-    private List<PacketMac> deriveStandingSeals() {
+    private List<PacketMac> deriveStandingMacs() {
         long id = rig.cluster.id();
         long members = rig.cluster.membersChecksum();
         return List.of(

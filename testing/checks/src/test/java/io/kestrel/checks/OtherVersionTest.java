@@ -61,12 +61,12 @@ class OtherVersionTest {
     @Test
     void versionIsForgottenOnceThatNodeHasStopped() {
         replaceNodes(request -> answerOfRelease(6, request, 0));
-        StatusClient survey = survey();
-        rig.await("the version is known", () -> survey.otherVersions(0).isPresent());
+        StatusClient statusClient = statusClient();
+        rig.await("the version is known", () -> statusClient.otherVersions(0).isPresent());
 
         otherNodes = _ -> null;
 
-        rig.await("the version is forgotten", () -> survey.otherVersions(0).isEmpty());
+        rig.await("the version is forgotten", () -> statusClient.otherVersions(0).isEmpty());
     }
 
     @Test
@@ -74,23 +74,23 @@ class OtherVersionTest {
         List<Long> answerers = new ArrayList<>();
         new Forger(rig).onEach(new VersionsDecoder(), datagram -> answerers.add(datagram.from()));
         rig.fabric.setBlocked(rig.outside, rig.cluster.peerAddress(0), true);
-        StatusClient survey = survey();
+        StatusClient statusClient = statusClient();
 
         rig.world.runFor(SECOND);
 
         assertThat(answerers).containsOnly(rig.cluster.laneAddress(0, 0));
-        assertThat(survey.otherVersions(0)).isEmpty();
+        assertThat(statusClient.otherVersions(0)).isEmpty();
         assertThat(rig.nodes[0].counters().get(Counter.MALFORMED_DATAGRAMS)).isZero();
     }
 
     private void assertThatClientsName(String mismatch) {
-        StatusClient survey = survey();
+        StatusClient statusClient = statusClient();
         Subscriber subscriber =
                 rig.subscribe(rig.outside.start("subscriber"), From.START, Subscriber.Options.DEFAULTS, _ -> {});
 
         assertThat(reasonOfOnePublish()).contains("node 0 " + mismatch).doesNotContain("majority");
         assertThat(subscriber.versionMismatch().orElseThrow()).contains(mismatch);
-        assertThat("speaks " + survey.otherVersions(2).orElseThrow()).isEqualTo(mismatch);
+        assertThat("speaks " + statusClient.otherVersions(2).orElseThrow()).isEqualTo(mismatch);
     }
 
     private String reasonOfOnePublish() {
@@ -102,12 +102,12 @@ class OtherVersionTest {
         return ((Outcome.Refused) gateway.outcomes.getFirst().join()).reason();
     }
 
-    private StatusClient survey() {
+    private StatusClient statusClient() {
         Program program = rig.outside.start("status");
         Network network = program.host().networks().get();
-        StatusClient survey = new StatusClient(program.host(), network, rig.cluster, rig.key(Grant.Role.ADMIN, 0));
-        Rig.run(program, network, survey::poll);
-        return survey;
+        StatusClient statusClient = new StatusClient(program.host(), network, rig.cluster, rig.key(Grant.Role.ADMIN, 0));
+        Rig.run(program, network, statusClient::poll);
+        return statusClient;
     }
 
     private void replaceNodes(Function<ByteBuffer, byte[]> answers) {

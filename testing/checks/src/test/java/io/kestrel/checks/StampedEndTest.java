@@ -27,33 +27,33 @@ class StampedEndTest {
         sender.offer();
         rig.world.runFor(10 * MS);
 
-        StatusClient survey = askAbout(0);
+        StatusClient statusClient = askAbout(0);
 
-        rig.await("the time is over", () -> survey.stampedEnd().isPresent());
+        rig.await("the time is over", () -> statusClient.stampedEnd().isPresent());
         rig.await("the message is acknowledged", () -> !sender.positions.isEmpty());
-        assertThat(survey.stampedEnd().getAsLong()).isGreaterThan(sender.positions.get(1L));
+        assertThat(statusClient.stampedEnd().getAsLong()).isGreaterThan(sender.positions.get(1L));
     }
 
     @Test
     void timeIsNotOverUntilTheLeadersClockHasReachedIt() {
-        StatusClient survey = askAbout(3 * SECOND);
+        StatusClient statusClient = askAbout(3 * SECOND);
         rig.world.runFor(2 * SECOND);
         sender.publish(1);
 
-        assertThat(survey.stampedEnd()).isEmpty();
+        assertThat(statusClient.stampedEnd()).isEmpty();
 
-        assertThat(rig.world.runUntil(() -> survey.stampedEnd().isPresent(), 2 * SECOND))
+        assertThat(rig.world.runUntil(() -> statusClient.stampedEnd().isPresent(), 2 * SECOND))
                 .isTrue();
-        assertThat(survey.stampedEnd().getAsLong()).isGreaterThan(sender.positions.get(1L));
+        assertThat(statusClient.stampedEnd().getAsLong()).isGreaterThan(sender.positions.get(1L));
     }
 
     private StatusClient askAbout(long fromNowNs) {
         long nowNs = rig.programs[rig.leader()].host().wallClock().nanoTime();
         Program program = rig.outside.start("sub");
         Network network = program.host().networks().get();
-        StatusClient survey = new StatusClient(program.host(), network, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0));
-        survey.askWhereTimeEnds(nowNs + fromNowNs);
-        Rig.run(program, network, survey::poll);
-        return survey;
+        StatusClient statusClient = new StatusClient(program.host(), network, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0));
+        statusClient.askWhereTimeEnds(nowNs + fromNowNs);
+        Rig.run(program, network, statusClient::poll);
+        return statusClient;
     }
 }

@@ -176,8 +176,8 @@ class WrongClockTest {
         CanvassDecoder voteRequest = new CanvassDecoder();
         rig.tap(datagram -> {
             int type = wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length);
-            boolean isCanvass = type == CanvassDecoder.TEMPLATE_ID && wire.read(voteRequest);
-            if (candidate < 0 && isCanvass && voteRequest.round() == VoteRequest.Round.VOTE.ordinal()) {
+            boolean isVoteRequest = type == CanvassDecoder.TEMPLATE_ID && wire.read(voteRequest);
+            if (candidate < 0 && isVoteRequest && voteRequest.round() == VoteRequest.Round.VOTE.ordinal()) {
                 candidate = voteRequest.sender();
                 rig.programs[Rig.NODES - first - candidate].pause();
             }

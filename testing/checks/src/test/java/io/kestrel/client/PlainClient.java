@@ -18,15 +18,15 @@ public final class PlainClient {
     public final class Caller {
         public final List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
 
-        private final GatewayState dispatch;
+        private final GatewayState gatewayState;
         private CompletableFuture<Void> hold;
 
-        private Caller(GatewayState dispatch) {
-            this.dispatch = dispatch;
+        private Caller(GatewayState gatewayState) {
+            this.gatewayState = gatewayState;
         }
 
         public Caller anotherThread() {
-            return new Caller(dispatch);
+            return new Caller(gatewayState);
         }
 
         public boolean isHeld() {
@@ -34,19 +34,19 @@ public final class PlainClient {
         }
 
         public boolean hasOpened() {
-            return dispatch.hasOpened();
+            return gatewayState.hasOpened();
         }
 
         public Optional<Failure> endedBy() {
-            return gatewayWorker.endOf(dispatch);
+            return gatewayWorker.endOf(gatewayState);
         }
 
         public boolean mayFence() {
-            return dispatch.mayFence();
+            return gatewayState.mayFence();
         }
 
         public long lastSequenced() {
-            return dispatch.lastSequenced();
+            return gatewayState.lastSequenced();
         }
 
         public void publish(byte[] bytes) {
@@ -54,7 +54,7 @@ public final class PlainClient {
         }
 
         public void publish(long seq, byte[] bytes) {
-            PendingMessage pendingMessage = gatewayWorker.post(dispatch, seq, Topic.NONE, bytes);
+            PendingMessage pendingMessage = gatewayWorker.post(gatewayState, seq, Topic.NONE, bytes);
             hold = pendingMessage.hold;
             outcomes.add(pendingMessage.outcome);
         }
@@ -88,15 +88,15 @@ public final class PlainClient {
     }
 
     public Caller resume(Caller earlier) {
-        return open(earlier.dispatch.client, false, 0, earlier.dispatch.resumeCode());
+        return open(earlier.gatewayState.client, false, 0, earlier.gatewayState.resumeCode());
     }
 
     /** As {@link Kestrel#takeOver}, or as {@link Kestrel#resume(Holder, long)}. */
     public Caller replace(Caller holder, int generation, boolean resumes) {
-        int code = resumes ? holder.dispatch.resumeCode() : FenceRequest.ANEW;
-        FenceRequest opening = new FenceRequest(host.clock().nanoTime(), 0, code);
-        opening.onlyGeneration = generation;
-        return new Caller(gatewayWorker.open(holder.dispatch.client, false, opening));
+        int code = resumes ? holder.gatewayState.resumeCode() : FenceRequest.ANEW;
+        FenceRequest fenceRequest = new FenceRequest(host.clock().nanoTime(), 0, code);
+        fenceRequest.onlyGeneration = generation;
+        return new Caller(gatewayWorker.open(holder.gatewayState.client, false, fenceRequest));
     }
 
     public Caller twin(int client) {

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 /** A process that asks who leads, checks the answer, and may then ask that leader to step down. */
 final class Operator extends Actor {
     private final Key key;
-    private final StatusClient survey;
+    private final StatusClient statusClient;
     private final long committedBefore;
     private final OptionalInt successor;
     private Connection connection;
@@ -24,7 +24,7 @@ final class Operator extends Actor {
     private Operator(Venue venue, Machine machine, OptionalInt successor) {
         super(venue, machine, "operator");
         this.key = venue.key(Grant.Role.ADMIN, 0, Integer.MAX_VALUE);
-        this.survey = new StatusClient(program.host(), network(), venue.cluster, key);
+        this.statusClient = new StatusClient(program.host(), network(), venue.cluster, key);
         this.committedBefore = venue.chronicle.end();
         this.successor = successor;
     }
@@ -39,8 +39,8 @@ final class Operator extends Actor {
     @Override
     public int doWork() {
         if (connection == null) {
-            int work = survey.poll();
-            survey.confirmedLeader().ifPresent(this::onConfirmed);
+            int work = statusClient.poll();
+            statusClient.confirmedLeader().ifPresent(this::onConfirmed);
             return work;
         }
         int work = connection.poll();
@@ -64,7 +64,7 @@ final class Operator extends Actor {
                     leader.node(), leader.commit(), committedBefore);
         }
         venue.chronicle.claim(leader.commit(), program);
-        survey.close();
+        statusClient.close();
         if (successor.isEmpty()) {
             program.kill();
             return;

@@ -35,7 +35,7 @@ final class RelayTicket {
     boolean isTrusted;
 
     /** What the reader shares with the nodes; null until the source has called itself a relay. */
-    private PacketMac seal;
+    private PacketMac mac;
     /** Null unless it holds a ticket. */
     private Grant relay;
 
@@ -78,16 +78,16 @@ final class RelayTicket {
             expiresNs = nowNs;
             return;
         }
-        seal = seal == null ? new PacketMac(key.read()) : seal;
+        mac = mac == null ? new PacketMac(key.read()) : mac;
         ask(referral.relayKeyId(), referral.relayFirstClient(), referral.relayLastClient(), nowNs);
     }
 
     /** Takes the open datagram. Returns true if it holds a ticket for another relay than before, for which the reader must shake hands anew. */
     boolean onTicket(long nowNs) {
-        if (seal == null
+        if (mac == null
                 || !wire.read(answer)
                 || wire.restBytes() != Secret.WRAPPED_BYTES
-                || !wire.bears(seal)
+                || !wire.bears(mac)
                 || answer.echoNs() + Feeds.TICKET_LIFETIME_NS <= (relay == null ? nowNs : Math.max(nowNs, expiresNs))) {
             return false;
         }
@@ -124,6 +124,6 @@ final class RelayTicket {
                 .role(grant.role().ordinal())
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient());
-        wire.send(socket, address, seal);
+        wire.send(socket, address, mac);
     }
 }

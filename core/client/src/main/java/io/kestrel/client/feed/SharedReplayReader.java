@@ -22,7 +22,7 @@ public final class SharedReplayReader implements AutoCloseable {
     private Session session;
     private boolean isLocal;
     private Memory.Region region;
-    private SharedReplayBuffer loans;
+    private SharedReplayBuffer replayBuffer;
     private long pausedUntilNs = Long.MIN_VALUE;
 
     public SharedReplayReader(Host host, Geometry geometry) {
@@ -51,8 +51,8 @@ public final class SharedReplayReader implements AutoCloseable {
                 && slot < SharedReplayBuffer.SLOTS
                 && loan.length() <= geometry.strideBytes() - offset
                 && isMapped()) {
-            receiveWindow.accept(loan.position(), loans.slot(slot), offset, loan.length(), ring, limit, nowNs);
-            if (loans.stamp(slot) == loan.stamp()) {
+            receiveWindow.accept(loan.position(), replayBuffer.slot(slot), offset, loan.length(), ring, limit, nowNs);
+            if (replayBuffer.stamp(slot) == loan.stamp()) {
                 return true;
             }
         }
@@ -67,15 +67,15 @@ public final class SharedReplayReader implements AutoCloseable {
             region.close();
         }
         region = null;
-        loans = null;
+        replayBuffer = null;
     }
 
     private boolean isMapped() {
-        if (loans == null && session != null) {
+        if (replayBuffer == null && session != null) {
             region = LocalStream.tryOpen(host.memory(), Cluster.loansName(host.current(session.address())));
             boolean fits = region != null && region.buffer().capacity() == SharedReplayBuffer.regionBytes(geometry);
-            loans = fits ? new SharedReplayBuffer(region.buffer(), geometry) : null;
+            replayBuffer = fits ? new SharedReplayBuffer(region.buffer(), geometry) : null;
         }
-        return loans != null;
+        return replayBuffer != null;
     }
 }

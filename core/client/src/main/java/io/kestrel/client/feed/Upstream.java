@@ -58,7 +58,7 @@ public final class Upstream implements AutoCloseable {
     private final StreamFilter filter;
     private final FlowReceiver flow;
     private final StatusSender statusSender;
-    private final SeekRequest search = new SeekRequest();
+    private final SeekRequest seekRequest = new SeekRequest();
     private final Socket.Listener receiver = this::onDatagram;
     private final OfferDecoder offer = new OfferDecoder();
 
@@ -190,11 +190,11 @@ public final class Upstream implements AutoCloseable {
         flow.stop();
         restart(atNs);
         statusSender.readPosition = -1;
-        search.start(from);
+        seekRequest.start(from);
     }
 
     public Place place() {
-        return search.place();
+        return seekRequest.place();
     }
 
     /** Starts to fill the ring from that position, as far as each {@link #poll} allows. */
@@ -216,7 +216,7 @@ public final class Upstream implements AutoCloseable {
     public void stop() {
         flow.stop();
         statusSender.readPosition = -1;
-        search.stop();
+        seekRequest.stop();
         for (FeedSource source : sourceSelector.sources) {
             source.leave(wire, socket);
         }
@@ -394,7 +394,7 @@ public final class Upstream implements AutoCloseable {
     }
 
     private void restart(long atNs) {
-        search.stop();
+        seekRequest.stop();
         startedNs = atNs;
         sourceSelector.restart();
         nowNs = atNs;
@@ -411,11 +411,11 @@ public final class Upstream implements AutoCloseable {
     }
 
     private boolean isWanted() {
-        return flow.isOn() || search.isOn() || reportsPosition();
+        return flow.isOn() || seekRequest.isOn() || reportsPosition();
     }
 
     private long needed() {
-        return flow.isOn() ? received() : search.needed();
+        return flow.isOn() ? received() : seekRequest.needed();
     }
 
     private SourceSelector judge() {
@@ -425,7 +425,7 @@ public final class Upstream implements AutoCloseable {
     /** Keeps in touch with the present source, and with the others while that one is less than ideal. */
     private void review() {
         FeedSource left = sourceSelector.active();
-        boolean isOwed = !flow.isOn() ? search.isOn() : left.holds(received()) && flow.limit > received();
+        boolean isOwed = !flow.isOn() ? seekRequest.isOn() : left.holds(received()) && flow.limit > received();
         if (stallDetector.isStalled(isOwed && judge().fitness() != FeedSource.Fitness.SILENT, received(), nowNs)) {
             left.onStalled(nowNs);
         }
@@ -434,10 +434,10 @@ public final class Upstream implements AutoCloseable {
             newFlow();
             ask(left, 0);
         }
-        if (search.isOn() && expiredBefore() >= 0) {
-            search.end(Place.failure(Place.Result.EXPIRED, expiredBefore()));
-        } else if (search.isOn() && isMissing()) {
-            search.end(Place.failure(Place.Result.MISSING, 0));
+        if (seekRequest.isOn() && expiredBefore() >= 0) {
+            seekRequest.end(Place.failure(Place.Result.EXPIRED, expiredBefore()));
+        } else if (seekRequest.isOn() && isMissing()) {
+            seekRequest.end(Place.failure(Place.Result.MISSING, 0));
         }
         long gapNs = ASK_GAP_NS + spreadNs;
         // While bytes keep coming, they show that the source lives and reveal any loss, so a busy one is asked less.
@@ -464,8 +464,8 @@ public final class Upstream implements AutoCloseable {
         } else {
             statusSender.sendWithoutFlow(source, source == sourceSelector.active(), flow.id(), nowNs);
         }
-        if (source == sourceSelector.active() && search.isOn()) {
-            search.send(source.session, filter.historyId(), wire, socket);
+        if (source == sourceSelector.active() && seekRequest.isOn()) {
+            seekRequest.send(source.session, filter.historyId(), wire, socket);
         }
     }
 
@@ -575,13 +575,13 @@ public final class Upstream implements AutoCloseable {
 
     private void onFound(FeedSource source) {
         boolean isOfOwnStream = filter.isOfOwnStream(source);
-        Place.Result result = search.onFound(wire, isOfOwnStream);
+        Place.Result result = seekRequest.onFound(wire, isOfOwnStream);
         if (result == Place.Result.FOUND && isOfOwnStream) {
             streamOfPlace = source.streamId;
         }
         if (result == Place.Result.UNAVAILABLE || result == Place.Result.MISSING) {
             if (judge().onDeclined(source, result == Place.Result.MISSING)) {
-                search.end(Place.failure(result, 0));
+                seekRequest.end(Place.failure(result, 0));
             }
             reviewDueNs = Long.MIN_VALUE;
         }

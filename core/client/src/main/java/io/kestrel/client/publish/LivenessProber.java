@@ -20,7 +20,7 @@ public final class LivenessProber {
     }
 
     /** First the leader, for a lost datagram; soon all the nodes, for a new leader whose call was lost. Returns when to call again. */
-    public long probeIfOverdue(Outbox outbox, NodeSession[] lines, NodeSession leader, long nowNs) {
+    public long probeIfOverdue(Outbox outbox, NodeSession[] nodeSessions, NodeSession leader, long nowNs) {
         if (outbox.isEmpty()) {
             return Long.MAX_VALUE;
         }
@@ -30,9 +30,9 @@ public final class LivenessProber {
             return waitingSinceNs + firstGapNs;
         }
         long gapNs = Math.max(firstGapNs, Math.min(waitedNs / 4, MAX_GAP_NS));
-        for (NodeSession line : lines) {
-            if (line == leader || leader == null || waitedNs >= 8 * firstGapNs) {
-                line.probe(gapNs, nowNs);
+        for (NodeSession nodeSession : nodeSessions) {
+            if (nodeSession == leader || leader == null || waitedNs >= 8 * firstGapNs) {
+                nodeSession.probe(gapNs, nowNs);
             }
         }
         return nowNs + gapNs;

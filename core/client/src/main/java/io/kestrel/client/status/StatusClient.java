@@ -31,7 +31,7 @@ public final class StatusClient implements AutoCloseable {
     private final NanoClock clock;
     private final Cluster cluster;
     private final Key key;
-    private final PacketMac seal;
+    private final PacketMac mac;
     private final Socket socket;
     private final Wire wire;
     private final long nonce;
@@ -48,7 +48,7 @@ public final class StatusClient implements AutoCloseable {
         this.clock = host.clock();
         this.cluster = cluster;
         this.key = key;
-        this.seal = new PacketMac(key.write());
+        this.mac = new PacketMac(key.write());
         this.socket = network.open(0);
         this.wire = new Wire(cluster.settings().datagramBytes());
         this.nonce = host.random().nextLong();
@@ -74,7 +74,7 @@ public final class StatusClient implements AutoCloseable {
             int answerBytes = StateDecoder.BLOCK_LENGTH + Counter.values().length * Long.BYTES;
             int padding = Math.clamp(answerBytes - InquiryEncoder.BLOCK_LENGTH, 0, wire.room());
             wire.out().setMemory(wire.extend(padding), padding, (byte) 0);
-            cluster.nodes().forEach(node -> wire.send(socket, node, seal));
+            cluster.nodes().forEach(node -> wire.send(socket, node, mac));
             for (VersionProbe probe : probes) {
                 probe.onRequest(wire, nowNs);
             }
@@ -120,7 +120,7 @@ public final class StatusClient implements AutoCloseable {
                 probe.onRefused(buffer, offset, length);
             }
         }
-        if (type != StateDecoder.TEMPLATE_ID || !wire.read(decoder) || decoder.nonce() != nonce || !wire.bears(seal)) {
+        if (type != StateDecoder.TEMPLATE_ID || !wire.read(decoder) || decoder.nonce() != nonce || !wire.bears(mac)) {
             return;
         }
         boolean knownRole = decoder.role() >= 0 && decoder.role() < NodeState.Role.values().length;

@@ -15,19 +15,19 @@ public final class StartLocator implements AutoCloseable {
     private static final long ASKED = Long.MAX_VALUE;
 
     private final From from;
-    private final Supplier<StatusClient> surveys;
+    private final Supplier<StatusClient> statusClients;
 
     private History history = History.ORIGINAL;
-    private StatusClient survey;
+    private StatusClient statusClient;
 
     /** Where a confirmed leader first said that the stream ends. A source that trails would never reach what it says later. */
     private long confirmedEnd = Long.MAX_VALUE;
 
     private long seekDueNs = Long.MIN_VALUE;
 
-    public StartLocator(From from, Supplier<StatusClient> surveys) {
+    public StartLocator(From from, Supplier<StatusClient> statusClients) {
         this.from = from;
-        this.surveys = surveys;
+        this.statusClients = statusClients;
     }
 
     /** Asks afresh, in that history. */
@@ -47,8 +47,8 @@ public final class StartLocator implements AutoCloseable {
             upstream.seek(inLog(), nowNs);
         }
         upstream.poll(0, nowNs);
-        if (survey != null) {
-            survey.poll();
+        if (statusClient != null) {
+            statusClient.poll();
         }
         Place place = upstream.place();
         if (place == null || seekDueNs != ASKED) {
@@ -70,9 +70,9 @@ public final class StartLocator implements AutoCloseable {
 
     @Override
     public void close() {
-        if (survey != null) {
-            survey.close();
-            survey = null;
+        if (statusClient != null) {
+            statusClient.close();
+            statusClient = null;
         }
     }
 
@@ -109,9 +109,9 @@ public final class StartLocator implements AutoCloseable {
 
     /** The source may be behind, so only one that has all that a confirmed leader has committed can say where it ends. */
     private void retryAhead(Place place, long nowNs) {
-        survey = survey == null ? surveys.get() : survey;
+        statusClient = statusClient == null ? statusClients.get() : statusClient;
         seekDueNs = nowNs + RETRY_NS;
-        survey.confirmedLeader().ifPresent(leader -> confirmedEnd = Math.min(confirmedEnd, leader.commit()));
+        statusClient.confirmedLeader().ifPresent(leader -> confirmedEnd = Math.min(confirmedEnd, leader.commit()));
         if (confirmedEnd <= history.positionOf(place.position())) {
             throw new KestrelException("That is past the end of the stream, which is at position "
                     + history.positionOf(place.position()) + "; start at or before it.");

@@ -13,13 +13,13 @@ class StalenessTrackerTest {
     private static final long LIMIT_NS = 1000 * MS;
 
     private final CommitTimes times = new CommitTimes();
-    private final StalenessTracker backlog = new StalenessTracker(this::readClock, this::tick, LIMIT_NS);
+    private final StalenessTracker staleness = new StalenessTracker(this::readClock, this::tick, LIMIT_NS);
     private long nowNs = 5000 * MS;
     private int clockReads;
 
     StalenessTrackerTest() {
         times.record(Long.MAX_VALUE, nowNs);
-        backlog.readFrom(times);
+        staleness.readFrom(times);
     }
 
     @Test
@@ -66,24 +66,24 @@ class StalenessTrackerTest {
     /** A node that was cut off publishes old messages as new, and the next source knows better. */
     @Test
     void aMessageIsStaleAtOnceIfAnotherSourceSaysThatItIsOlderThanTheOneBefore() {
-        assertThat(backlog.isStale(100)).isFalse();
+        assertThat(staleness.isStale(100)).isFalse();
 
         times.record(1000, nowNs - 2 * LIMIT_NS);
-        backlog.onPoll();
+        staleness.onPoll();
 
-        assertThat(backlog.isStale(200)).isTrue();
+        assertThat(staleness.isStale(200)).isTrue();
     }
 
     @Test
     void aMessageIsStaleAtOnceIfItComesFromOtherMemoryWhereItIsOld() {
-        assertThat(backlog.isStale(100)).isFalse();
+        assertThat(staleness.isStale(100)).isFalse();
         CommitTimes other = new CommitTimes();
         other.record(1000, nowNs - 2 * LIMIT_NS);
 
-        backlog.readFrom(other);
-        backlog.onPoll();
+        staleness.readFrom(other);
+        staleness.onPoll();
 
-        assertThat(backlog.isStale(200)).isTrue();
+        assertThat(staleness.isStale(200)).isTrue();
     }
 
     @Test
@@ -91,9 +91,9 @@ class StalenessTrackerTest {
         handleFast(1000);
 
         nowNs += 2 * LIMIT_NS;
-        backlog.onPoll();
+        staleness.onPoll();
 
-        assertThat(backlog.isStale(0)).isTrue();
+        assertThat(staleness.isStale(0)).isTrue();
     }
 
     @Test
@@ -114,7 +114,7 @@ class StalenessTrackerTest {
         int stale = 0;
         for (int i = 0; i < messages; i++) {
             nowNs += 100;
-            stale += backlog.isStale(i) ? 1 : 0;
+            stale += staleness.isStale(i) ? 1 : 0;
         }
         return stale;
     }

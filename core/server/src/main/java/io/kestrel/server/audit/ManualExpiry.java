@@ -49,7 +49,7 @@ public final class ManualExpiry implements AutoCloseable {
     private final Geometry geometry;
     private final long timeoutNs;
     private final Network network;
-    private final ArchiveStatusClient accounts;
+    private final ArchiveStatusClient statusClient;
     private final Upstream upstream;
     private final Map<Integer, ArchiveStatus> answers = new TreeMap<>();
     private ExpiryOrder given = ExpiryOrder.NONE;
@@ -65,8 +65,8 @@ public final class ManualExpiry implements AutoCloseable {
         this.geometry = cluster.settings().geometry();
         this.timeoutNs = timeoutNs;
         this.network = host.networks().get();
-        this.accounts =
-                new ArchiveStatusClient(host, network, cluster, key, account -> answers.put(account.node(), account));
+        this.statusClient =
+                new ArchiveStatusClient(host, network, cluster, key, status -> answers.put(status.node(), status));
         List<Long> feeds = IntStream.range(0, cluster.size())
                 .mapToObj(cluster::feedAddress)
                 .toList();
@@ -189,10 +189,10 @@ public final class ManualExpiry implements AutoCloseable {
         for (long askDueNs = startNs; !condition.getAsBoolean() && nowNs() - startNs < patienceNs; ) {
             if (nowNs() >= askDueNs) {
                 askDueNs = nowNs() + ASK_GAP_NS;
-                accounts.order(given);
+                statusClient.order(given);
             }
             network.await(NAP_NS);
-            accounts.poll();
+            statusClient.poll();
             upstream.poll(readLimit, nowNs());
         }
         return condition.getAsBoolean();

@@ -64,7 +64,7 @@ public final class PeerRetryLookup implements Worker {
         this.archives = archives;
     }
 
-    /** For the core's thread, once the last has its result: begins a search of the stream before {@code end}. The client's previous message is {@code before}, unless that is null. */
+    /** For the consensus thread, once the last has its result: begins a search of the stream before {@code end}. The client's previous message is {@code before}, unless that is null. */
     CompletableFuture<RetryLookup> search(int client, long seq, RetryLookup.Last before, long end) {
         Job next = new Job(client, seq, before, end, new CompletableFuture<>());
         job = next;

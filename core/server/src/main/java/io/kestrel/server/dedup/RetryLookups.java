@@ -15,7 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Has retries that are too old for memory looked up by the {@link ArchiveReader}, or else by {@link PeerRetryLookup}, and remembers the latest answers. It belongs
- * to the core's thread and is asked over and over, so it allocates only to start a search. Turns go to sessions and not to client IDs, as
+ * to the consensus thread and is asked over and over, so it allocates only to start a search. Turns go to sessions and not to client IDs, as
  * each twin of an ID lags by a distance of its own.
  */
 public final class RetryLookups {
@@ -45,7 +45,7 @@ public final class RetryLookups {
     private final PeerRetryLookup peers;
     private final LookupBufferPool pool;
     private final Counters counters;
-    /** Holds the frames of the kept recalls, each new one in the place of the oldest. */
+    /** Holds the frames of the kept look-ups, each new one in the place of the oldest. */
     private final UnsafeBuffer ring;
     /** Oldest first. */
     private final List<RetryLookup> kept = new ArrayList<>();
@@ -60,7 +60,7 @@ public final class RetryLookups {
     private long lackedEnd;
 
     private long missingFromNs;
-    /** Where in the ring the next recall goes. */
+    /** Where in the ring the next look-up goes. */
     private int ringAt;
 
     /** How often {@link #forget} has been called. A search that began before the last time counts for nothing. */
@@ -102,7 +102,7 @@ public final class RetryLookups {
         return retryLookup;
     }
 
-    /** For a number that the recall lacks, though it is past {@code expiredEnd}: whether it is too soon to call it missing. */
+    /** For a number that the look-up lacks, though it is past {@code expiredEnd}: whether it is too soon to call it missing. */
     public boolean awaitsPeers(
             RetryLookup retryLookup, long keyId, int session, int client, long seq, long expiredEnd, long nowNs) {
         if (retryLookup.staleNs == Long.MAX_VALUE && nowNs >= peersFailedUntilNs) {

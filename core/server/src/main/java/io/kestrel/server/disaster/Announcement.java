@@ -11,7 +11,7 @@ import io.kestrel.server.replica.Founding;
  *
  * @param nonce drawn when the node starts, and again whenever it has had a leader
  * @param knownEnd how far it has evidence that the stream once reached
- * @param cut where its log breaks off, if its disk says that more was committed
+ * @param logBreak where its log breaks off, if its disk says that more was committed
  * @param acceptsLoss it was started with {@code --accept-loss}, and that is not settled yet
  * @param founding how its history began, if it was there
  * @param stored where the cold tier ends, if it has the flag and its own log lacks some of that; otherwise empty
@@ -24,7 +24,7 @@ record Announcement(
         LogEnd log,
         LogEnd commit,
         long knownEnd,
-        LogBreak cut,
+        LogBreak logBreak,
         long wallTimeNs,
         DiskState disk,
         boolean standing,

@@ -72,9 +72,9 @@ final class Announcer {
                 .knownEnd(own.knownEnd())
                 .storedEnd(own.stored().position())
                 .storedEpoch(own.stored().epoch())
-                .cutAt(own.cut().position())
-                .statedCommit(own.cut().statedCommit())
-                .hasRemains(Wire.flag(own.cut().hasRemains()))
+                .cutAt(own.logBreak().position())
+                .statedCommit(own.logBreak().statedCommit())
+                .hasRemains(Wire.flag(own.logBreak().hasRemains()))
                 .wallTimeNs(own.wallTimeNs())
                 .disk((byte) own.disk().ordinal())
                 .standing(Wire.flag(own.standing()))
@@ -95,7 +95,7 @@ final class Announcer {
 
     private void sendTo(int peer) {
         if (peer != node.id()) {
-            peers.send(node.cluster().peerAddress(peer), peers.announcementSeal, peers.challenges.of(peer));
+            peers.send(node.cluster().peerAddress(peer), peers.announcementMac, peers.challenges.of(peer));
         }
     }
 

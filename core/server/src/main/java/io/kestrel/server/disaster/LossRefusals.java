@@ -88,11 +88,11 @@ final class LossRefusals {
     }
 
     KestrelException refusalOf(Announcement damaged) {
-        long segment = node.geometry().segmentStart(damaged.cut().position());
+        long segment = node.geometry().segmentStart(damaged.logBreak().position());
         return new KestrelException("The only copy of the stream is damaged in " + Segments.name(segment) + " of node "
                 + damaged.node()
                 + ", and is sound after that; put back a sound copy of that file, or, to give up what"
-                + " follows, cut the file to " + (damaged.cut().position() - segment) + " bytes and move all later"
+                + " follows, cut the file to " + (damaged.logBreak().position() - segment) + " bytes and move all later"
                 + " segments aside. Then start that node again, and accept the loss again.");
     }
 }

@@ -81,7 +81,7 @@ record Survivors(List<Announcement> present, Membership members) {
 
     /** A node whose disk may hold, beyond a break in its log, committed bytes that no log reaches. */
     Optional<Announcement> damagedCopy() {
-        return cutBeyondEveryLog().filter(it -> it.cut().hasRemains()).findFirst();
+        return cutBeyondEveryLog().filter(it -> it.logBreak().hasRemains()).findFirst();
     }
 
     /**
@@ -148,7 +148,7 @@ record Survivors(List<Announcement> present, Membership members) {
 
     private Stream<Announcement> cutBeyondEveryLog() {
         long end = longest().log().position();
-        return present.stream().filter(it -> it.cut().statedCommit() > end);
+        return present.stream().filter(it -> it.logBreak().statedCommit() > end);
     }
 
     private long count(Predicate<Announcement> condition) {

@@ -92,7 +92,7 @@ public final class Feed implements Worker {
     public final RevocationGuard revocationGuard;
     final ReaderAuth auth;
     /** For hints, whose tags mean nothing. */
-    final PacketMac hintSeal;
+    final PacketMac hintMac;
 
     final SupplyEncoder supply = new SupplyEncoder();
     final LoanEncoder loan = new LoanEncoder();
@@ -103,9 +103,9 @@ public final class Feed implements Worker {
     private final Network network;
     private final Station station;
     private final ArchiveReader archive;
-    private final Acceptor gate;
+    private final Acceptor acceptor;
     private final VersionMismatchLog mismatches = new VersionMismatchLog();
-    private final SeekService searches;
+    private final SeekService seekService;
 
     private final Socket.Listener receiver = this::onDatagram;
     private final DemandDecoder demand = new DemandDecoder();
@@ -155,15 +155,15 @@ public final class Feed implements Worker {
         this.feedGroup = station.feedGroup;
         this.link = station.link;
         this.revocationGuard = new RevocationGuard(SharedStream.leaseNs(settings));
-        this.searches = new SeekService(this, archive);
+        this.seekService = new SeekService(this, archive);
         this.subscriberSessions = new SubscriberSessions(
                 this, station.replicatedState, reader.geometry().segmentBytes());
         Key key = station.key;
-        this.hintSeal = new PacketMac(feedGroup.cookies.derive("reject"));
+        this.hintMac = new PacketMac(feedGroup.cookies.derive("reject"));
         this.auth = isRelay()
                 ? new RelayAuth(this, station, network.open(0), host.random().nextLong(), nowNs)
                 : new NodeAuth(this, key, station.replicatedState.revokedKeys());
-        this.gate = new Acceptor(
+        this.acceptor = new Acceptor(
                 key.clusterId(), auth::proofOf, feedGroup.cookies, host.random(), wire, socket, subscriberSessions);
     }
 
@@ -179,12 +179,12 @@ public final class Feed implements Worker {
         }
     }
 
-    /** For the mirror's thread, which must not change the array afterwards. */
+    /** For the relay receiver's thread, which must not change the array afterwards. */
     public void setRelays(int[] path) {
         relays = path;
     }
 
-    /** For the mirror's thread: the feed from which the relay takes the stream. */
+    /** For the relay receiver's thread: the feed from which the relay takes the stream. */
     public void setSource(long address) {
         ((RelayAuth) auth).setSource(address);
     }
@@ -212,7 +212,7 @@ public final class Feed implements Worker {
         while (socket.receive(receiver) > 0 && receives < RECEIVES_PER_CYCLE) {
             receives++;
         }
-        searches.poll(nowNs);
+        seekService.poll(nowNs);
         // In this order, because a stream's ID is set before its first byte is published.
         long commit = terms.commit();
         endSessionsOfEarlierStream();
@@ -243,7 +243,7 @@ public final class Feed implements Worker {
         if (gathers()) {
             return Math.min(subscriberSessions.gatherNs(), BUDGET_WAIT_NS);
         }
-        return searches.awaitsConfirmation() || subscriberSessions.anyIsWaiting(terms.commit())
+        return seekService.awaitsConfirmation() || subscriberSessions.anyIsWaiting(terms.commit())
                 ? BUDGET_WAIT_NS
                 : SWEEP_NS;
     }
@@ -260,14 +260,14 @@ public final class Feed implements Worker {
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
         if (type == Wire.MALFORMED) {
-            if (gate.answerProbe(from, buffer, offset, length)) {
+            if (acceptor.answerProbe(from, buffer, offset, length)) {
                 return;
             }
             mismatches.onRefused(from, buffer, offset, length, nowNs);
         }
         boolean understood = switch (type) {
             case Wire.MALFORMED -> false;
-            case HelloDecoder.TEMPLATE_ID -> gate.onHello(from, nowNs);
+            case HelloDecoder.TEMPLATE_ID -> acceptor.onHello(from, nowNs);
             case TicketRequestDecoder.TEMPLATE_ID, ReceiptDecoder.TEMPLATE_ID -> auth.onRequest(type, from, nowNs);
             default -> onSessionDatagram(type, subscriberSessions.get(wire.session()));
         };
@@ -293,7 +293,7 @@ public final class Feed implements Worker {
             return true;
         }
         return type == SeekDecoder.TEMPLATE_ID
-                ? searches.onSeek(subscriberSession, clock.nanoTime())
+                ? seekService.onSeek(subscriberSession, clock.nanoTime())
                 : wire.isFromLaterVersion();
     }
 

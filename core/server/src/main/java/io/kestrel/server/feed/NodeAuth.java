@@ -141,7 +141,7 @@ final class NodeAuth implements ReaderAuth {
             reject(
                     from,
                     request.clusterId() != nodeKey.clusterId() ? Rejection.OTHER_CLUSTER : Rejection.BAD_KEY,
-                    feed.hintSeal);
+                    feed.hintMac);
             return false;
         }
         issued = use(reader, issued, seal, nowNs);

@@ -62,7 +62,7 @@ final class RelayAuth implements ReaderAuth {
         this.strangers = new TokenBucket(STRANGERS_PER_SECOND, STRANGERS_PER_SECOND, nowNs);
     }
 
-    /** For the mirror's thread: the feed from which the relay takes the stream. */
+    /** For the relay receiver's thread: the feed from which the relay takes the stream. */
     void setSource(long address) {
         if (source != address) {
             source = address;
@@ -116,7 +116,7 @@ final class RelayAuth implements ReaderAuth {
         boolean hasLooped = routedSessions[route] == session && routedFrom[route] != 0 && routedFrom[route] != from;
         if (!feed.revocationGuard.isInTouch()) {
             wire.begin(new RejectEncoder()).session(session).reason(Rejection.OUT_OF_TOUCH.ordinal());
-            wire.send(feed.socket, from, feed.hintSeal);
+            wire.send(feed.socket, from, feed.hintMac);
         } else if (hasLooped) {
             routedFrom[route] = 0;
         } else if (mayForward(session, from, nowNs)) {

@@ -23,7 +23,7 @@ final class RevocationReceipts {
     private static final int PER_ROUND = 32;
 
     private final Grant relay;
-    private final PacketMac seal;
+    private final PacketMac mac;
     private final RevokedKeys revoked;
     private final List<Long> nodeFeeds;
     private final Wire wire;
@@ -40,7 +40,7 @@ final class RevocationReceipts {
 
     RevocationReceipts(Key key, RevokedKeys revoked, List<Long> nodeFeeds, Wire wire, Socket socket, long nonce) {
         this.relay = key.grant();
-        this.seal = new PacketMac(key.read());
+        this.mac = new PacketMac(key.read());
         this.revoked = revoked;
         this.nodeFeeds = nodeFeeds;
         this.wire = wire;
@@ -70,7 +70,7 @@ final class RevocationReceipts {
 
     /** Takes the open datagram, and returns false unless it is an answer to this relay. */
     boolean onReceipt() {
-        if (!wire.read(in) || in.isAnswer() == 0 || in.session() != (nonce ^ in.revokedKeyId()) || !wire.bears(seal)) {
+        if (!wire.read(in) || in.isAnswer() == 0 || in.session() != (nonce ^ in.revokedKeyId()) || !wire.bears(mac)) {
             return false;
         }
         if (in.proof() != NO_PROOF) {
@@ -87,6 +87,6 @@ final class RevocationReceipts {
                 .relayKeyId(relay.keyId())
                 .relayFirstClient(relay.firstClient())
                 .relayLastClient(relay.lastClient());
-        wire.send(socket, to, seal);
+        wire.send(socket, to, mac);
     }
 }

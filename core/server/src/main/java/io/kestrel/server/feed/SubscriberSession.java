@@ -232,7 +232,7 @@ final class SubscriberSession implements SendWindow.Source {
         // A datagram has one commit time, so old bytes and new ones do not share it.
         int bytes =
                 (int) Math.min(Math.min(maxBytes, wire.roomWithin(session.datagramBytes())), committed.end - position);
-        // In this order: the ledger knows of a revocation before anything after it is published.
+        // In this order: the replicated state knows of a revocation before anything after it is published.
         if (position + bytes > feed.terms.commit() || feed.subscriberSessions.isRevoked(session.grant())) {
             return 0;
         }

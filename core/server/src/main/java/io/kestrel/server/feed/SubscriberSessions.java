@@ -238,7 +238,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
                 .relayFirstClient(relay == null ? 0 : relay.firstClient())
                 .relayLastClient(relay == null ? 0 : relay.lastClient())
                 .isRelay(Wire.flag(relay != null));
-        feed.wire.send(feed.socket, from, feed.hintSeal);
+        feed.wire.send(feed.socket, from, feed.hintMac);
     }
 
     @Override

@@ -10,7 +10,7 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * Works out when each part of the log was committed, and writes that in the {@link CommitTimes} from which subscribers learn that they
- * are behind. Readers are given only what has been dated. It belongs to the core's thread.
+ * are behind. Readers are given only what has been dated. It belongs to the consensus thread.
  *
  * <ol>
  *   <li>A leader dates a commit as it makes it, and puts the date in its next marker. If no majority has confirmed the leader lately, its

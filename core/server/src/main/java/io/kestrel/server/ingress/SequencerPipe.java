@@ -31,7 +31,7 @@ public final class SequencerPipe {
     final int quantumBytes;
 
     public final Network laneNetwork;
-    /** Set by the core; null unless this node leads. */
+    /** Set by the consensus thread; null unless this node leads. */
     public volatile Leadership leadership;
     /** Set by the lane. */
     public volatile boolean isLaneSaturated;

@@ -125,7 +125,7 @@ public final class Backfill implements AutoCloseable {
         if (wanted < 0 || Math.min(durable, reader.commit()) < oldest + geometry.strideBytes()) {
             return false;
         }
-        aside = wanted == failed ? null : segments.aside().shelfOf(wanted);
+        aside = wanted == failed ? null : segments.aside().strideSourceOf(wanted);
         boolean isAvailable = aside != null || (anyPeerHas.test(wanted) && retention.hasRoomToSpare(durable));
         file = isAvailable && retention.wouldKeepMore(durable) ? segments.createEarlier() : null;
         if (file != null && segment != oldest && segment != wanted) {

@@ -55,18 +55,18 @@ public final class DigestQuorum {
         disputes.clear();
     }
 
-    void onAccount(ArchiveStatus account) {
-        SegmentDigest theirs = account.imprint();
-        if (theirs == null || theirs.segment() != account.asked()) {
-            onDenied(account.node(), account.asked());
+    void onAccount(ArchiveStatus status) {
+        SegmentDigest theirs = status.imprint();
+        if (theirs == null || theirs.segment() != status.asked()) {
+            onDenied(status.node(), status.asked());
         }
         if (theirs == null) {
             return;
         }
         SegmentDigest ours = digester.read(theirs.segment());
-        boolean anchors = !digester.isAnchored() && joins(account);
+        boolean anchors = !digester.isAnchored() && joins(status);
         if (ours == null) {
-            if (anchors || (theirs.segment() == account.asked() && theirs.end() <= digester.sealedEnd())) {
+            if (anchors || (theirs.segment() == status.asked() && theirs.end() <= digester.sealedEnd())) {
                 digester.record(theirs);
             }
         } else if (ours.equals(theirs)) {
@@ -74,9 +74,9 @@ public final class DigestQuorum {
                 // A failed sync or read can leave in the catalog an imprint that the chain has not been joined to.
                 digester.record(theirs);
             }
-            onAgreed(account.node(), theirs.end());
+            onAgreed(status.node(), theirs.end());
         } else {
-            onDisputed(account.node(), ours, theirs);
+            onDisputed(status.node(), ours, theirs);
         }
     }
 
@@ -85,13 +85,13 @@ public final class DigestQuorum {
      * The leader has them if anybody does, as the copy starts within its log. No imprint is taken before its segment
      * is on this disk, as a start would hold that against the disk.
      */
-    private boolean joins(ArchiveStatus account) {
-        long segment = account.imprint().segment();
-        boolean noneIsBetter = account.asked() == digester.frontier() && (account.leads() || leads.getAsBoolean());
+    private boolean joins(ArchiveStatus status) {
+        long segment = status.imprint().segment();
+        boolean noneIsBetter = status.asked() == digester.frontier() && (status.leads() || leads.getAsBoolean());
         return segment == digester.frontier()
                 || (segment > digester.frontier()
                         && noneIsBetter
-                        && account.imprint().end() <= durable.getAsLong());
+                        && status.imprint().end() <= durable.getAsLong());
     }
 
     /** A bad block may have held a record that was blank, and that no node has. */

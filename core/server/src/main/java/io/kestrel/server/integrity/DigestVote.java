@@ -50,7 +50,7 @@ final class DigestVote {
     private final NodeContext node;
     private final NodeStorage storage;
     private final SegmentDigester digester;
-    private final ArchiveStatusClient accounts;
+    private final ArchiveStatusClient statusClient;
     /** Whether a reader waits for a segment. */
     private final LongPredicate hasReader;
 
@@ -67,7 +67,7 @@ final class DigestVote {
         this.storage = storage;
         this.digester = digester;
         this.unanswered = new int[node.cluster().size()];
-        this.accounts = new ArchiveStatusClient(node.host(), network, node.cluster(), node.key(), this::onAccount);
+        this.statusClient = new ArchiveStatusClient(node.host(), network, node.cluster(), node.key(), this::onAccount);
     }
 
     void poll(long nowNs) {
@@ -80,7 +80,7 @@ final class DigestVote {
         if (nowNs > countedNs + SILENCE_IS_REMEMBERED_NS) {
             Arrays.fill(unanswered, 0);
         }
-        accounts.poll();
+        statusClient.poll();
         if (!tallies.isEmpty()) {
             tallies.values().removeIf(tally -> isOutdated(tally.subject) || conclude(tally, nowNs));
         }
@@ -133,7 +133,7 @@ final class DigestVote {
             countedNs = nowNs;
             Arrays.setAll(unanswered, peer -> Math.min(QUESTIONS + 1, unanswered[peer] + 1));
         }
-        accounts.ask(segment, node.id(), storage.replicatedState.streamId());
+        statusClient.ask(segment, node.id(), storage.replicatedState.streamId());
     }
 
     /** A peer whose seals have not got that far has not answered, as it may have one in a moment. */

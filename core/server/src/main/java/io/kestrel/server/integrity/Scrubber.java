@@ -55,7 +55,7 @@ public final class Scrubber {
     private final UnsafeBuffer scrubbed;
     private final long scrubGapNs;
     private final long hurriedGapNs;
-    private final HintFile<Long> bookmark;
+    private final HintFile<Long> hintFile;
     private final RandomGenerator random;
 
     private int pieceBytes;
@@ -105,9 +105,9 @@ public final class Scrubber {
         this.scrubGapNs = bytesPerSecond == 0 ? 0 : (long) (1e9 * geometry.strideBytes() / bytesPerSecond);
         this.hurriedGapNs = Math.min(scrubGapNs, (long) (1e9 * geometry.strideBytes() / HURRIED_BYTES_PER_SECOND));
         this.hurriedBytes = geometry.strideStart(durable) - segments.oldest();
-        this.bookmark = segments.bookmark(RecordType.ofLong("scrubbed"));
+        this.hintFile = segments.bookmark(RecordType.ofLong("scrubbed"));
         // Files that are missing from the log's start are known at once, and need not wait for their turn.
-        this.scrubAt = segments.firstFile() > segments.oldest() ? 0 : geometry.segmentStart(bookmark.get());
+        this.scrubAt = segments.firstFile() > segments.oldest() ? 0 : geometry.segmentStart(hintFile.get());
         this.roundStartedNs = host.clock().nanoTime();
         this.saveDueNs = roundStartedNs + SAVE_GAP_NS;
         this.scrubDueNs = bytesPerSecond == 0 ? Long.MAX_VALUE : roundStartedNs;
@@ -170,7 +170,7 @@ public final class Scrubber {
             // Damage is known only in memory, so the next process must find again what is not yet repaired.
             // But if it began at a hole every time, it might never come to the rest.
             Long unrepaired = hasAskedInVain ? null : segments.damaged().ceiling(0);
-            bookmark.save(unrepaired == null ? scrubAt : Math.min(scrubAt, unrepaired));
+            hintFile.save(unrepaired == null ? scrubAt : Math.min(scrubAt, unrepaired));
         }
     }
 

@@ -68,7 +68,7 @@ final class StoreAdoption {
         return probe;
     }
 
-    /** For the notary's thread. */
+    /** For the digest worker's thread. */
     void onAccount(ArchiveStatus peer) {
         furthestPeerStart = Math.max(furthestPeerStart, peer.oldest());
         peersProbes.set(peer.node(), peer.storeProbe());

@@ -38,7 +38,7 @@ public final class StoreGuard {
     private final StoreAdoption adoption;
     private final Store store;
 
-    private StoreInUseCheck rollCall;
+    private StoreInUseCheck inUseCheck;
     private long rollCallHistory = NO_HISTORY;
 
     private volatile long foundedHistory = NO_HISTORY;
@@ -98,7 +98,7 @@ public final class StoreGuard {
 
     /** For any thread. */
     public boolean mayWrite() {
-        return rollCall().isCleared();
+        return inUseCheck().isCleared();
     }
 
     /**
@@ -106,17 +106,17 @@ public final class StoreGuard {
      * the release that wrote it would not answer.
      */
     public boolean mayExpire() {
-        return mayWrite() || (identity() == null && rollCall().isUnopposed());
+        return mayWrite() || (identity() == null && inUseCheck().isUnopposed());
     }
 
     /** For any thread: another copy of the cluster may be using the store. One that has no identity, or takes no call, cannot be asked. */
     public boolean awaitsRollCall() {
-        return identity() != null && !rollCall().isUnopposed();
+        return identity() != null && !inUseCheck().isUnopposed();
     }
 
     /** No other copy of the cluster uses the store, as when this node's last process on this host was cleared to write. */
     public void resumeWriting() {
-        rollCall().clear();
+        inUseCheck().clear();
     }
 
     /** This node is a founder of that history, so no clone of it can exist yet. */
@@ -134,11 +134,11 @@ public final class StoreGuard {
         StoreIdentity identity = identity();
         boolean isSuperseded = identity != null && identity.owner() > history().id();
         if (!isSuperseded && stores.stream().allMatch(GuardedStore::isRecognised)) {
-            rollCall().review(hasLeader);
+            inUseCheck().review(hasLeader);
         }
     }
 
-    /** For the notary's thread. */
+    /** For the digest worker's thread. */
     public void onAccount(ArchiveStatus peer) {
         record.onSeen(peer.storeGeneration());
         if (peer.isClearedToWrite() && peer.history() == history().id()) {
@@ -248,15 +248,15 @@ public final class StoreGuard {
     }
 
     /** Each history has a call of its own, and clearance in one says nothing of the next. */
-    private synchronized StoreInUseCheck rollCall() {
+    private synchronized StoreInUseCheck inUseCheck() {
         long own = history().id();
         if (rollCallHistory != own) {
             rollCallHistory = own;
-            rollCall = new StoreInUseCheck(node, MirroredStore.of(List.copyOf(stores)), own);
+            inUseCheck = new StoreInUseCheck(node, MirroredStore.of(List.copyOf(stores)), own);
             if (own == foundedHistory) {
-                rollCall.clear();
+                inUseCheck.clear();
             }
         }
-        return rollCall;
+        return inUseCheck;
     }
 }

@@ -22,14 +22,14 @@ import io.kestrel.transport.wire.VoteEncoder;
 import java.util.Arrays;
 
 /**
- * The core's socket, and the tagged datagrams that it exchanges with the other nodes. Each is numbered, and echoes one of its
+ * The consensus thread's socket, and the tagged datagrams that it exchanges with the other nodes. Each is numbered, and echoes one of its
  * receiver's {@link PeerChallenges}, so that a replayed one is dropped before any message is read from it.
  */
 public final class PeerChannel {
     public final Socket socket;
     public final Wire wire;
     public final PeerChallenges challenges;
-    public final PacketMac announcementSeal;
+    public final PacketMac announcementMac;
     public final VersionMismatchLog mismatches;
     /** Changes with the history. */
     public PacketMac seal;
@@ -53,7 +53,7 @@ public final class PeerChannel {
         this.socket = node.open(network, cluster.peerAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
         this.challenges = new PeerChallenges(node);
-        this.announcementSeal = seal(node, "announcements", 0);
+        this.announcementMac = seal(node, "announcements", 0);
         this.mismatches = new VersionMismatchLog(cluster.nodes(), node.host()::current);
         this.fromCores = new ReplayWindow[addresses.length];
         this.fromReplicators = new ReplayWindow[addresses.length];

@@ -37,7 +37,7 @@ public final class PeerHandshake {
     private final PeerChallenges challenges;
     private final Listener listener;
     private final LongSupplier streamId;
-    private final PacketMac seal;
+    private final PacketMac mac;
     private final long members;
     private final SettingDigests digests;
     private final long retryNs;
@@ -66,7 +66,7 @@ public final class PeerHandshake {
         this.peers = peers;
         this.challenges = peers.challenges;
         this.listener = listener;
-        this.seal = new PacketMac(
+        this.mac = new PacketMac(
                 node.key().root().derive("greetings", node.cluster().id()));
         this.members = node.cluster().membersChecksum();
         this.digests = new SettingDigests(node.settings());
@@ -96,7 +96,7 @@ public final class PeerHandshake {
     /** Takes the open datagram. Returns false if it is malformed or forged. */
     public boolean onDatagram(long from, long nowNs) {
         Wire wire = peers.wire;
-        if (!wire.bears(seal) || !wire.readTrailer() || !wire.read(in)) {
+        if (!wire.bears(mac) || !wire.readTrailer() || !wire.read(in)) {
             return false;
         }
         int sender = in.sender();
@@ -196,6 +196,6 @@ public final class PeerHandshake {
                 .challenge(challenges.issue(nowNs))
                 .step(step);
         digests.appendTo(wire);
-        peers.send(address, seal, echo);
+        peers.send(address, mac, echo);
     }
 }

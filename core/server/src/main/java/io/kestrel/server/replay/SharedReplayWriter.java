@@ -19,7 +19,7 @@ final class SharedReplayWriter implements AutoCloseable {
     private final String name;
 
     private Memory.Region region;
-    private SharedReplayBuffer loans;
+    private SharedReplayBuffer replayBuffer;
     private boolean failed;
     private long lastStamp;
 
@@ -38,10 +38,10 @@ final class SharedReplayWriter implements AutoCloseable {
 
     /** Returns false if the host has no room, which costs its readers only speed. */
     boolean open() {
-        if (loans == null && !failed) {
+        if (replayBuffer == null && !failed) {
             try {
                 region = memory.publish(name, SharedReplayBuffer.regionBytes(geometry));
-                loans = new SharedReplayBuffer(region.buffer(), geometry);
+                replayBuffer = new SharedReplayBuffer(region.buffer(), geometry);
             } catch (UncheckedIOException e) {
                 LOG.warn("Replays on this host will go over UDP: {}", e.getMessage());
                 failed = true;
@@ -51,16 +51,16 @@ final class SharedReplayWriter implements AutoCloseable {
     }
 
     long stamp(int slot) {
-        return loans.stamp(slot);
+        return replayBuffer.stamp(slot);
     }
 
     UnsafeBuffer slot(int slot) {
-        return loans.slot(slot);
+        return replayBuffer.slot(slot);
     }
 
     /** Before the slot is refilled. */
     void restamp(int slot) {
-        loans.restamp(slot, ++lastStamp);
+        replayBuffer.restamp(slot, ++lastStamp);
     }
 
     @Override

@@ -204,7 +204,7 @@ public final class StrideCache implements AutoCloseable {
         return shared.open();
     }
 
-    /** What the borrower of a lent slot checks after it has copied. */
+    /** What the reader of a lent slot checks after it has copied. */
     public long stamp(Slot slot) {
         return shared.stamp(slot.index);
     }

@@ -20,7 +20,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * The epoch of each committed byte on this node's disk, for any thread that may wait for that disk.
  *
  * <p>A stride that still holds a truncated tail has the right positions and checksums, and only its epoch gives it
- * away. The ledger remembers a bounded number of epochs. Earlier ones are in earlier checkpoints, but those could be
+ * away. The replicated state remembers a bounded number of epochs. Earlier ones are in earlier checkpoints, but those could be
  * stale too. So this walks back from the oldest known epoch to its segment's checkpoint, believing each stride only if
  * the one after it names its checksum. That reads at most one segment for each thousand or so elections.
  */

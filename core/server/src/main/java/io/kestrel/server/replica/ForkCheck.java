@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares this node's committed messages with the cold tier's, before a history is founded on the cold tier's copy. Old copies
- * that went on by themselves may have uploaded another stream, and this folder may then be the last with the true one. The core
+ * that went on by themselves may have uploaded another stream, and this folder may then be the last with the true one. The consensus thread
  * asks and reads the answer; the comparison runs on a thread that may wait for the store.
  */
 public final class ForkCheck {

@@ -131,8 +131,8 @@ record Standing(
     }
 
     /** The verdict once the start has changed the log, so that neither witness nor operator speaks for it any more. */
-    Standing forfeited(HardState newState, LogBreak newCut) {
-        return new Standing(newState, false, Vouching.NONE, newCut, knownEnd, remarks);
+    Standing forfeited(HardState newState, LogBreak newBreak) {
+        return new Standing(newState, false, Vouching.NONE, newBreak, knownEnd, remarks);
     }
 
     /** A mark outlasts restarts. That of a copy from the cold tier says more than the operator's word of a backup. */

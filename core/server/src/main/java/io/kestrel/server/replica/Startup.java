@@ -29,7 +29,7 @@ final class Startup implements Recovery.Listener {
 
     private final NodeContext node;
     private final NodeStorage storage;
-    private final HardStateFile identity;
+    private final HardStateFile hardStateFile;
     private final Segments segments;
     private final DurabilityMark witness;
     private final Chain chain;
@@ -45,7 +45,7 @@ final class Startup implements Recovery.Listener {
     Startup(NodeContext node, NodeStorage storage) {
         this.node = node;
         this.storage = storage;
-        this.identity = storage.identity;
+        this.hardStateFile = storage.identity;
         this.segments = storage.segments;
         this.witness = storage.witness;
         this.chain = storage.chain;
@@ -54,11 +54,11 @@ final class Startup implements Recovery.Listener {
 
     /** Throws if the verdict refuses the start. Otherwise {@link #finish} must follow. */
     void begin() {
-        storage.setHistory(identity.found() != null ? identity.found().history() : History.ORIGINAL);
+        storage.setHistory(hardStateFile.found() != null ? hardStateFile.found().history() : History.ORIGINAL);
         Recovery recovery = recover();
         Anchor found = new Anchor(segments.smallFiles().disk());
         List<TwoSlotFile<?>> boundFiles =
-                List.of(identity.file(), segments.commitRecord().file());
+                List.of(hardStateFile.file(), segments.commitRecord().file());
         judge(recovery, found.showsCopy() || boundFiles.stream().anyMatch(TwoSlotFile::isCopy));
 
         // The verdict is on disk, so the evidence for it may go.
@@ -73,16 +73,16 @@ final class Startup implements Recovery.Listener {
     }
 
     /** Before the log or its history is changed: neither the witness nor the operator speaks for the disk any more. */
-    void forfeitStanding(HardState state, LogBreak cut) {
+    void forfeitStanding(HardState state, LogBreak logBreak) {
         witness.withdraw();
-        standing = standing.forfeited(state, cut);
+        standing = standing.forfeited(state, logBreak);
     }
 
     /** After {@link #forfeitStanding}: loads the log again, as its files have been replaced. */
     void reload() {
         Recovery recovery = recover();
         standing = standing.forfeited(
-                standing.state(), recovery.findCut(storage.history().id()));
+                standing.state(), recovery.findBreak(storage.history().id()));
         recovery.finish(standing.cut());
     }
 
@@ -96,10 +96,10 @@ final class Startup implements Recovery.Listener {
             return;
         }
         try {
-            identity.save(standing.state());
+            hardStateFile.save(standing.state());
         } catch (Disk.NoRoom e) {
             // A disk that takes no write for lack of room need not stop a start that has nothing new to record.
-            if (!standing.state().equals(identity.found())) {
+            if (!standing.state().equals(hardStateFile.found())) {
                 throw e;
             }
         }
@@ -153,14 +153,14 @@ final class Startup implements Recovery.Listener {
     }
 
     private void judge(Recovery recovery, boolean isCopy) {
-        HardState found = identity.found();
+        HardState found = hardStateFile.found();
         History history = storage.history();
         standing = Standing.decide(new Standing.Evidence(
                 node.id(),
                 found,
                 logEnd(),
                 replicatedState.epochs()::before,
-                () -> recovery.findCut(history.id()),
+                () -> recovery.findBreak(history.id()),
                 isCopy,
                 witness.resume(),
                 storage.mode));
@@ -174,20 +174,20 @@ final class Startup implements Recovery.Listener {
             witness.setOwesComparison(true);
             witness.setClearedStore(0);
             if (found != null && found.disk() != mark) {
-                identity.save(standing.state());
+                hardStateFile.save(standing.state());
             }
             witness.setMayBeBackup(mark == DiskState.INTACT || mark == DiskState.COPIED);
         }
     }
 
     private void announce() {
-        LogBreak cut = standing.cut();
-        if (!cut.equals(LogBreak.NONE)) {
+        LogBreak logBreak = standing.cut();
+        if (!logBreak.equals(LogBreak.NONE)) {
             LOG.warn(
                     "The log is {} at position {}, in {}; the stream was committed beyond that, and must be copied from a peer",
-                    cut.isDamage() ? "damaged" : "torn or damaged",
-                    cut.position(),
-                    Segments.name(node.geometry().segmentStart(cut.position())));
+                    logBreak.isDamage() ? "damaged" : "torn or damaged",
+                    logBreak.position(),
+                    Segments.name(node.geometry().segmentStart(logBreak.position())));
         }
         for (Standing.Remark remark : standing.remarks()) {
             if (remark.refusesStart()) {

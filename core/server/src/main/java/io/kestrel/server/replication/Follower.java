@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What the core does while it follows one leader. It first finds where the two logs part, and cuts its own there. From
+ * What the consensus thread does while it follows one leader. It first finds where the two logs part, and cuts its own there. From
  * then on its log is a prefix of the leader's, and grows from the leader's term buffers or, when it is too far behind
  * for those, from any node's feed.
  *
@@ -48,7 +48,7 @@ final class Follower {
     private final ColdTierCheck coldTierCheck;
     private final PeerChannel peers;
     private final Election election;
-    private final LogMatcher matching;
+    private final LogMatcher matcher;
     private final CatchUp catchUp;
     private final IntSupplier peersHeard;
     private final LeaderHealth watch;
@@ -110,7 +110,7 @@ final class Follower {
         this.lease = new FollowerLease(replica);
         this.replicatorAddress = node.cluster().replicatorAddress(leader, node.id());
         this.windowBytes = Math.min(MAX_WINDOW_BYTES, node.geometry().segmentBytes() / 2);
-        this.matching = new LogMatcher(node, replica, peers, catchUp, leader, epoch);
+        this.matcher = new LogMatcher(node, replica, peers, catchUp, leader, epoch);
         LOG.info("Node {} follows node {} in epoch {}", node.id(), leader, epoch);
     }
 
@@ -147,7 +147,7 @@ final class Follower {
         mayAskAgain = true;
         reportOwed = true;
         wantOwed = true;
-        matching.onHeartbeat();
+        matcher.onHeartbeat();
         // On a quiet stream no batch comes to join. Old copies would have had to end on this very byte, in this epoch.
         if (stage == Stage.LIVE && replica.logEnd().equals(new LogEnd(epoch, heartbeat.end()))) {
             replica.onJoined();
@@ -169,9 +169,9 @@ final class Follower {
     }
 
     void onMatch(MatchDecoder match, long nowNs) {
-        if (stage == Stage.CATCHING_UP && matching.isOvertaken(match, nowNs)) {
+        if (stage == Stage.CATCHING_UP && matcher.isOvertaken(match, nowNs)) {
             enter(Stage.MATCHING, nowNs);
-        } else if (stage == Stage.MATCHING && matching.cutTo(match, coldTierCheck.isOwed(), nowNs)) {
+        } else if (stage == Stage.MATCHING && matcher.cutTo(match, coldTierCheck.isOwed(), nowNs)) {
             admission.setLeaderIsAnchored(match.anchored() != 0);
             enter(Stage.LIVE, nowNs);
         }
@@ -187,7 +187,7 @@ final class Follower {
         }
         long before = replica.end();
         switch (stage) {
-            case MATCHING -> matching.probe();
+            case MATCHING -> matcher.probe();
             case CATCHING_UP -> pull(nowNs);
             case LIVE -> absorb(nowNs);
         }
@@ -224,7 +224,7 @@ final class Follower {
     private void absorb(long nowNs) {
         long before = replica.end();
         if (replica.absorb(receiveWindow.received()) == Chain.Link.BROKEN) {
-            if (matching.isRefuted()) {
+            if (matcher.isRefuted()) {
                 enter(Stage.MATCHING, nowNs);
                 return;
             }
@@ -252,8 +252,8 @@ final class Follower {
 
     /** It goes on probing, to hear at once if the leader recycles what is needed next. */
     private void pull(long nowNs) {
-        matching.probe();
-        if (!catchUp.poll(limit(), behindBytes(), nowNs) && matching.isRefuted()) {
+        matcher.probe();
+        if (!catchUp.poll(limit(), behindBytes(), nowNs) && matcher.isRefuted()) {
             enter(Stage.MATCHING, nowNs);
         } else if (replica.end() >= leaderFloor && behindBytes() <= windowBytes / 2) {
             enter(Stage.LIVE, nowNs);

@@ -81,7 +81,7 @@ public final class ClusterExpiryRule implements ExpiryRule {
         return applies(latest) ? latest : new ExpiryOrder(streamId(), history(), 0);
     }
 
-    /** For the notary's thread, as is {@link #take}. */
+    /** For the digest worker's thread, as is {@link #take}. */
     public void onPeersOrder(ExpiryOrder peers, boolean peerLeads) {
         if (peerLeads) {
             leadersStreamId = peers.streamId();

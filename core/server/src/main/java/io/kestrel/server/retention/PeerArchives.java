@@ -17,7 +17,7 @@ public final class PeerArchives {
     private static final int TICKS_UNTIL_SILENT = 20;
 
     private final NodeContext node;
-    private final ArchiveStatus[] accounts;
+    private final ArchiveStatus[] statuses;
     private final long[] heardNs;
     private final long[] retentionsNs;
     /** As {@link ArchiveStatus#sizeLimits}. */
@@ -32,20 +32,20 @@ public final class PeerArchives {
 
     public PeerArchives(NodeContext node) {
         this.node = node;
-        this.accounts = new ArchiveStatus[node.members().size()];
-        this.heardNs = new long[accounts.length];
-        this.retentionsNs = new long[accounts.length];
-        this.sizeLimits = new long[accounts.length];
+        this.statuses = new ArchiveStatus[node.members().size()];
+        this.heardNs = new long[statuses.length];
+        this.retentionsNs = new long[statuses.length];
+        this.sizeLimits = new long[statuses.length];
         this.startedNs = node.nowNs();
     }
 
-    public synchronized void onAccount(ArchiveStatus account) {
-        accounts[account.node()] = account;
-        heardNs[account.node()] = node.nowNs();
-        for (int id = 0; id < account.sizeLimits().size(); id++) {
+    public synchronized void onAccount(ArchiveStatus status) {
+        statuses[status.node()] = status;
+        heardNs[status.node()] = node.nowNs();
+        for (int id = 0; id < status.sizeLimits().size(); id++) {
             // A node that was wiped may never hear from one that is down.
-            sizeLimits[id] = id == account.node() || sizeLimits[id] == 0
-                    ? account.sizeLimits().get(id)
+            sizeLimits[id] = id == status.node() || sizeLimits[id] == 0
+                    ? status.sizeLimits().get(id)
                     : sizeLimits[id];
         }
     }
@@ -114,7 +114,7 @@ public final class PeerArchives {
     }
 
     public boolean allAnswer() {
-        return IntStream.range(0, accounts.length).allMatch(id -> id == node.id() || live(id) != null);
+        return IntStream.range(0, statuses.length).allMatch(id -> id == node.id() || live(id) != null);
     }
 
     /** This node counts too. */
@@ -138,7 +138,7 @@ public final class PeerArchives {
      */
     public long firstUnstored(long leaderOldest, long latest) {
         long first = latest;
-        for (int id = 0; id < accounts.length; id++) {
+        for (int id = 0; id < statuses.length; id++) {
             ArchiveStatus peer = live(id);
             if (peer != null && peer.commit() >= leaderOldest) {
                 first = Math.min(first, Math.max(peer.oldest(), peer.storedEnd()));
@@ -159,11 +159,11 @@ public final class PeerArchives {
         long doubtedFrom = Long.MAX_VALUE;
         int answering = 1;
         long mostKeptBytes = Math.max(sizeLimits[node.id()], furthest(peer -> sizeLimits[peer.node()]));
-        for (int id = 0; id < accounts.length; id++) {
+        for (int id = 0; id < statuses.length; id++) {
             ArchiveStatus peer = live(id);
             answering += peer == null ? 0 : 1;
             if (peer == null && sizeLimits[id] > mostKeptBytes) {
-                end = Math.min(end, accounts[id] == null ? 0 : accounts[id].oldest());
+                end = Math.min(end, statuses[id] == null ? 0 : statuses[id].oldest());
             }
             // What a peer has from before a gap is no start of the stream.
             long keptFrom = peer == null || peer.commit() < oldest ? Long.MAX_VALUE : peer.oldest();
@@ -182,7 +182,7 @@ public final class PeerArchives {
         // What is too old has expired whoever still holds it: that node may be unable to read it, and so to let it go.
         long aged = Math.min(agedEnd, Math.min(recordedEnd, oldest));
         end = Math.max(end, aged);
-        boolean isTooSoon = answering < accounts.length && node.nowNs() - startedNs < silenceNs();
+        boolean isTooSoon = answering < statuses.length && node.nowNs() - startedNs < silenceNs();
         // Age is judged by a majority's clocks and settings, but size by each node alone.
         boolean needsMajority = recordedEnd < oldest || node.settings().expireBySize();
         return oldest > 0
@@ -196,7 +196,7 @@ public final class PeerArchives {
     /** No peer that answers has anything before this on its disk; {@link Long#MAX_VALUE} if none answers. */
     public long oldest() {
         long oldest = Long.MAX_VALUE;
-        for (int id = 0; id < accounts.length; id++) {
+        for (int id = 0; id < statuses.length; id++) {
             ArchiveStatus peer = live(id);
             oldest = peer == null ? oldest : Math.min(oldest, peer.oldest());
         }
@@ -206,7 +206,7 @@ public final class PeerArchives {
     /** The greatest value of any peer that answers, or -1. */
     public long furthest(ToLongFunction<ArchiveStatus> field) {
         long furthest = -1;
-        for (int id = 0; id < accounts.length; id++) {
+        for (int id = 0; id < statuses.length; id++) {
             ArchiveStatus peer = live(id);
             furthest = peer == null ? furthest : Math.max(furthest, field.applyAsLong(peer));
         }
@@ -215,7 +215,7 @@ public final class PeerArchives {
 
     /** Null for this node, and for a peer that has fallen silent. */
     public synchronized ArchiveStatus live(int id) {
-        return node.nowNs() - heardNs[id] < silenceNs() ? accounts[id] : null;
+        return node.nowNs() - heardNs[id] < silenceNs() ? statuses[id] : null;
     }
 
     private long silenceNs() {

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * How far a leader's followers have room for the log. Clients' messages are taken only into room that a majority has, as
  * they could not be committed otherwise. The majority may shrink afterwards, and the leader's own records must always fit,
- * so a follower that the majority needs is told to go past its budget. It belongs to the core's thread.
+ * so a follower that the majority needs is told to go past its budget. It belongs to the consensus thread.
  */
 public final class QuorumSpace {
     /** Followers free room a little later than the leader may, so a shortage is waited out for this long. */

@@ -10,13 +10,13 @@ import java.util.concurrent.TimeUnit;
  * leader append at a rate that shrinks with the room that is left. The second is the end of the room.
  *
  * <p>The rate depends on nothing but the room, so it settles at the speed at which the cold store frees room without
- * measuring that, and a new leader goes on at the rate of the last. It belongs to the core's thread.
+ * measuring that, and a new leader goes on at the rate of the last. It belongs to the consensus thread.
  */
 public final class SpaceThrottle {
     /** The last of the room is spread over this time. It is long, so that the rate sags little between slow uploads. */
     private static final double SPREAD_NS = TimeUnit.SECONDS.toNanos(20);
 
-    /** Unused tokens are kept for this long, which covers the longest sleep of the core's thread. */
+    /** Unused tokens are kept for this long, which covers the longest sleep of the consensus thread. */
     private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** A longer time would smooth more, but leaves that much of the store's work unused as room. */

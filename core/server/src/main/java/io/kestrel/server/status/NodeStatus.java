@@ -14,7 +14,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** What the core tells the other threads, and the operator, of the node's state. */
+/** What the consensus thread tells the other threads, and the operator, of the node's state. */
 public final class NodeStatus {
     private final NodeContext node;
     private final StrideSource strideSource;

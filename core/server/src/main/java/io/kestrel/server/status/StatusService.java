@@ -20,7 +20,7 @@ import java.util.Queue;
  */
 public final class StatusService {
     private static final int MAX_WAITING = 64;
-    /** Checking a key costs the core some microseconds, and anyone can make it do so. */
+    /** Checking a key costs the consensus thread some microseconds, and anyone can make it do so. */
     private static final int CHECKS_PER_SECOND = 4000;
 
     /** How a leader proves that its answer is current, as with Raft's read index. */

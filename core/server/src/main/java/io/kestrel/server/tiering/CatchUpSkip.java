@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * How many of the leader's oldest segments a fresh copy may skip, so that the recycling does not overtake it. A segment that is
  * skipped has one copy fewer, just as one that is recycled, so it takes the same proof: the leader has just found it in the store.
- * The core asks, and the janitor looks.
+ * The consensus thread asks, and the janitor looks.
  */
 public final class CatchUpSkip {
     /** From {@link #ask}: the janitor is still looking. */

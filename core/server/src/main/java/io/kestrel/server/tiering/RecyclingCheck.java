@@ -147,7 +147,7 @@ public final class RecyclingCheck {
     }
 
     private boolean lookAhead() {
-        long segment = parts.headStart().next();
+        long segment = parts.skip().next();
         if (segment < 0) {
             return false;
         }
@@ -155,7 +155,7 @@ public final class RecyclingCheck {
         if (sound) {
             parts.guard().confirm();
         }
-        parts.headStart().onLooked(segment, sound);
+        parts.skip().onLooked(segment, sound);
         return sound;
     }
 

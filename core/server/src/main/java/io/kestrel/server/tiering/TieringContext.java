@@ -39,7 +39,7 @@ public record TieringContext(
         ColdTier tier,
         PeerArchives peers,
         UploadLease lease,
-        CatchUpSkip headStart,
+        CatchUpSkip skip,
         ColdScrub scrub,
         ScrubSchedule schedule,
         ColdAccess access) {

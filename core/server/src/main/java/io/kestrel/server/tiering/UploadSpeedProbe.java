@@ -20,7 +20,7 @@ public final class UploadSpeedProbe {
     private final Network network;
     private final TieringContext parts;
     private final StreamReader reader;
-    private final SampleUpload rehearsal;
+    private final SampleUpload sampleUpload;
     private final String name;
 
     private long startedNs = NOT_STARTED;
@@ -33,7 +33,7 @@ public final class UploadSpeedProbe {
         this.network = network;
         this.parts = parts;
         this.reader = parts.readers().apply(network);
-        this.rehearsal =
+        this.sampleUpload =
                 new SampleUpload(parts.store(), node.geometry(), node.host().memory());
         this.name = PREFIX + node.id() + ".zst";
     }
@@ -43,13 +43,13 @@ public final class UploadSpeedProbe {
         try {
             if (startedNs == NOT_STARTED && parts.lease().wantsTrial()) {
                 startedNs = node.nowNs();
-                succeeded = rehearsal.uploadAByte(name);
+                succeeded = sampleUpload.uploadAByte(name);
             } else if (succeeded && latencyNs == NOT_STARTED) {
                 latencyNs = node.nowNs() - startedNs;
                 startedNs = node.nowNs();
                 succeeded = false;
                 long segment = parts.agreedEnd().getAsLong() - node.geometry().segmentBytes();
-                succeeded = rehearsal.upload(name, segment, reader, network::giveWay);
+                succeeded = sampleUpload.upload(name, segment, reader, network::giveWay);
             } else if (startedNs != NOT_STARTED) {
                 long partNs = node.nowNs() - startedNs;
                 parts.lease().onTrial(succeeded ? SampleUpload.segmentNs(partNs, latencyNs) : UploadLease.FAILED);

@@ -30,7 +30,7 @@ class DigestQuorumTest {
     private FolderDisk disk;
     private Segments segments;
     private SegmentDigester digester;
-    private DigestQuorum agreement;
+    private DigestQuorum digestQuorum;
     private long durable = 10L * SEGMENT;
 
     @BeforeEach
@@ -39,9 +39,9 @@ class DigestQuorumTest {
         segments =
                 new Segments(new SmallFiles(disk, new HostMemory(folder), 1, 0), Geometry.of(SEGMENT), new Counters());
         segments.expireBefore(5L * SEGMENT, segments.resets());
-        digester = newSealer();
+        digester = newDigester();
         digester.advance(5L * SEGMENT);
-        agreement = new DigestQuorum(digester, 0, new Membership(3), () -> false, () -> durable);
+        digestQuorum = new DigestQuorum(digester, 0, new Membership(3), () -> false, () -> durable);
     }
 
     @AfterEach
@@ -51,7 +51,7 @@ class DigestQuorumTest {
 
     @Test
     void lateNodeJoinsTheChainThoughAFailedSyncHasLeftThePeersImprintInItsCatalog() {
-        newSealer().record(imprint(4));
+        newDigester().record(imprint(4));
         assertThat(digester.isAnchored()).isFalse();
 
         hear(false, imprint(4));
@@ -77,12 +77,12 @@ class DigestQuorumTest {
         assertThat(digester.get(9L * SEGMENT)).isNull();
     }
 
-    private SegmentDigester newSealer() {
+    private SegmentDigester newDigester() {
         return new SegmentDigester(segments, null, new HostMemory(folder), new Counters(), () -> {});
     }
 
     private void hear(boolean leads, SegmentDigest theirs) {
-        agreement.onAccount(new ArchiveStatus(
+        digestQuorum.onAccount(new ArchiveStatus(
                 1,
                 leads,
                 false,

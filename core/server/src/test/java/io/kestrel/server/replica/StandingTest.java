@@ -88,7 +88,7 @@ class StandingTest {
                 state(ballot, log),
                 end(log),
                 _ -> END.epoch(),
-                () -> cut(log),
+                () -> logBreak(log),
                 folder.equals("copy"),
                 testimony(witness),
                 mode(flags)));
@@ -118,7 +118,7 @@ class StandingTest {
         };
     }
 
-    private static LogBreak cut(String log) {
+    private static LogBreak logBreak(String log) {
         return log.matches("torn|damaged")
                 ? new LogBreak(END.position(), 850, log.equals("damaged"), false)
                 : LogBreak.NONE;

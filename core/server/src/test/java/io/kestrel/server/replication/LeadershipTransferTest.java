@@ -67,13 +67,13 @@ class LeadershipTransferTest {
             Quorum quorum = new Quorum(0, node.context.members(), null, 0);
             ConsensusWorker.Parts parts =
                     new ConsensusWorker.Parts(node.replica, null, null, null, null, retention, CUSTODY, null, null);
-            LeadershipTransfer handover = new LeadershipTransfer(node.context, parts, null, quorum, 1);
+            LeadershipTransfer transfer = new LeadershipTransfer(node.context, parts, null, quorum, 1);
             for (int follower = 1; follower <= 2; follower++) {
                 quorum.onReport(follower, 1, true, 0, othersHadRoomNs, othersHadRoomNs);
                 quorum.progress(follower).setRoomEnd(othersRoomEndSegments * SEGMENT);
             }
-            handover.poll(othersHadRoomNs);
-            return handover.isUnderWay();
+            transfer.poll(othersHadRoomNs);
+            return transfer.isUnderWay();
         }
     }
 

@@ -7,24 +7,24 @@ import org.junit.jupiter.api.Test;
 class DelayedPositionTest {
     private static final long PERIOD_NS = 10;
 
-    private final DelayedPosition trail = new DelayedPosition();
+    private final DelayedPosition delayedPosition = new DelayedPosition();
 
     @Test
     void staysOneToTwoPeriodsBehind() {
         for (long nowNs = 0; nowNs < 100; nowNs++) {
-            trail.follow(nowNs, PERIOD_NS, nowNs);
+            delayedPosition.follow(nowNs, PERIOD_NS, nowNs);
 
-            assertThat(trail.position()).isBetween(nowNs - 2 * PERIOD_NS, Math.max(0, nowNs - PERIOD_NS));
+            assertThat(delayedPosition.position()).isBetween(nowNs - 2 * PERIOD_NS, Math.max(0, nowNs - PERIOD_NS));
         }
     }
 
     @Test
     void nothingFromBeforeALongGapIsRecent() {
-        trail.follow(0, PERIOD_NS, 0);
-        trail.follow(500, PERIOD_NS, 1);
+        delayedPosition.follow(0, PERIOD_NS, 0);
+        delayedPosition.follow(500, PERIOD_NS, 1);
 
-        trail.follow(500, PERIOD_NS, 100);
+        delayedPosition.follow(500, PERIOD_NS, 100);
 
-        assertThat(trail.position()).isEqualTo(500);
+        assertThat(delayedPosition.position()).isEqualTo(500);
     }
 }

@@ -57,7 +57,7 @@ class UploadLeaseTest {
             lease.review(leader == id, agreedEnd, storedEnd, objectReadNs);
         }
 
-        ArchiveStatus account() {
+        ArchiveStatus status() {
             return new ArchiveStatus(
                     id,
                     leader == id,
@@ -343,7 +343,7 @@ class UploadLeaseTest {
         for (int i = 0; i < timeouts; i++) {
             nowNs += SETTINGS.electionTimeoutNs();
             for (Member member : awake) {
-                awake.stream().filter(peer -> peer != member).forEach(peer -> member.peers.onAccount(peer.account()));
+                awake.stream().filter(peer -> peer != member).forEach(peer -> member.peers.onAccount(peer.status()));
                 member.review();
             }
         }

@@ -78,18 +78,18 @@ public final class Watch implements AutoCloseable {
 
     private void inquire(Network network, Diary diary) {
         long askedNs = System.nanoTime();
-        try (StatusClient survey = new StatusClient(venue.host, network, venue.cluster, venue.key)) {
-            for (survey.poll(); System.nanoTime() - askedNs < INQUIRY_NS; survey.poll()) {
+        try (StatusClient statusClient = new StatusClient(venue.host, network, venue.cluster, venue.key)) {
+            for (statusClient.poll(); System.nanoTime() - askedNs < INQUIRY_NS; statusClient.poll()) {
                 network.await(StatusClient.PATIENCE_NS);
             }
-            survey.confirmedLeader()
+            statusClient.confirmedLeader()
                     .ifPresent(leader -> diary.write(new Event.Confirmed(
                             askedNs, System.nanoTime(), leader.node(), leader.epoch(), leader.commit())));
             List<Optional<NodeState>> nodes = IntStream.range(0, venue.cluster.size())
-                    .mapToObj(survey::state)
+                    .mapToObj(statusClient::state)
                     .toList();
             nodes.stream().flatMap(Optional::stream).forEach(this::tally);
-            view = new View(askedNs, nodes, survey.confirmedLeader());
+            view = new View(askedNs, nodes, statusClient.confirmedLeader());
         }
     }
 
