@@ -84,7 +84,8 @@ final class Operator {
                 SortedMap<Integer, VersionRange> otherVersions = new TreeMap<>();
                 IntStream.range(0, cluster.size())
                         .filter(id -> statusClient.state(id).isEmpty())
-                        .forEach(id -> statusClient.otherVersions(id).ifPresent(theirs -> otherVersions.put(id, theirs)));
+                        .forEach(id ->
+                                statusClient.otherVersions(id).ifPresent(theirs -> otherVersions.put(id, theirs)));
                 Answers answers = new Answers(
                         IntStream.range(0, cluster.size())
                                 .mapToObj(statusClient::state)

@@ -118,7 +118,9 @@ class RecoveryTest {
 
         try (Archive archive = new Archive(folder)) {
             assertThat(archive.logBreak.isDamage()).isTrue();
-            assertThat(archive.logBreak.position()).isEqualTo(archive.end()).isLessThan(archive.logBreak.statedCommit());
+            assertThat(archive.logBreak.position())
+                    .isEqualTo(archive.end())
+                    .isLessThan(archive.logBreak.statedCommit());
         }
         Archive.flipBit(file(2 * SEGMENT), 1000);
         assertThat(recoveredEnd()).isEqualTo(end);
@@ -330,7 +332,9 @@ class RecoveryTest {
         }
         assertThat(recoveredEnd()).isEqualTo(end);
         try (Archive archive = new Archive(folder)) {
-            assertThat(archive.logBreak).as("what a truncation leaves is no damage").isEqualTo(LogBreak.NONE);
+            assertThat(archive.logBreak)
+                    .as("what a truncation leaves is no damage")
+                    .isEqualTo(LogBreak.NONE);
         }
     }
 

@@ -222,8 +222,7 @@ class DatagramFuzzTest {
         PacketMac statusMac = new PacketMac(operator.write());
         node.onEach(
                 inquiry,
-                asked ->
-                        node.sessions.add(new Forger.Overheard(inquiry.nonce(), statusMac, asked.from(), asked.to())));
+                asked -> node.sessions.add(new Forger.Overheard(inquiry.nonce(), statusMac, asked.from(), asked.to())));
         sender.program.mayDieOf(IllegalStateException.class::isInstance);
         receiver.program.mayDieOf(KestrelException.class::isInstance);
         if (data.consumeBoolean()) {

@@ -66,7 +66,8 @@ class OtherVersionTest {
 
         otherNodes = _ -> null;
 
-        rig.await("the version is forgotten", () -> statusClient.otherVersions(0).isEmpty());
+        rig.await(
+                "the version is forgotten", () -> statusClient.otherVersions(0).isEmpty());
     }
 
     @Test
@@ -105,7 +106,8 @@ class OtherVersionTest {
     private StatusClient statusClient() {
         Program program = rig.outside.start("status");
         Network network = program.host().networks().get();
-        StatusClient statusClient = new StatusClient(program.host(), network, rig.cluster, rig.key(Grant.Role.ADMIN, 0));
+        StatusClient statusClient =
+                new StatusClient(program.host(), network, rig.cluster, rig.key(Grant.Role.ADMIN, 0));
         Rig.run(program, network, statusClient::poll);
         return statusClient;
     }

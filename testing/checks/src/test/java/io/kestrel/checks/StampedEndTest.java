@@ -51,7 +51,8 @@ class StampedEndTest {
         long nowNs = rig.programs[rig.leader()].host().wallClock().nanoTime();
         Program program = rig.outside.start("sub");
         Network network = program.host().networks().get();
-        StatusClient statusClient = new StatusClient(program.host(), network, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0));
+        StatusClient statusClient =
+                new StatusClient(program.host(), network, rig.cluster, rig.key(Grant.Role.SUBSCRIBE, 0));
         statusClient.askWhereTimeEnds(nowNs + fromNowNs);
         Rig.run(program, network, statusClient::poll);
         return statusClient;

@@ -68,7 +68,8 @@ class StaleUnanimityTest {
         stage.faults.partition(List.of(b.machine), List.of(c.machine), LONG);
         boolean[] frozen = {false};
         a.start();
-        // a's real vote request is lost on its way to b. It is the first thing that a sends once it has started an election.
+        // a's real vote request is lost on its way to b. It is the first thing that a sends once it has started an
+        // election.
         long elections = a.count(Counter.ELECTIONS_STARTED);
         stage.venue.aim((moment, member) -> {
             if (moment == Moment.CANVASSED

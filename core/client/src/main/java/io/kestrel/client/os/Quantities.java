@@ -58,7 +58,7 @@ public final class Quantities {
     }
 
     /** As {@link #durationNs}, for a duration that may well be months long, so that even {@code 6m} is ambiguous. */
-    public static long longDurationNs(String text) {
+    static long longDurationNs(String text) {
         refuseMinutesOrMonths(text, "m");
         return durationNs(text);
     }

@@ -72,7 +72,7 @@ public final class CommitWindow {
     }
 
     /** How long a commit has lately taken, or will once the window has drained a queue. */
-    public long commitNs() {
+    long commitNs() {
         return commitNs;
     }
 

@@ -50,14 +50,14 @@ public final class SessionQueue {
     private double bytesPerNs;
     private boolean hadStandingQueue;
 
-    public SessionQueue(int lane, Memory memory, int queueBytes) {
+    SessionQueue(int lane, Memory memory, int queueBytes) {
         this.lane = lane;
         this.ring = new Ring(memory.allocate(queueBytes));
         this.clientTags = memory.allocate(CLIENT_TAGS * Long.BYTES);
     }
 
     /** For the lane: whether it may forward an envelope of that size. */
-    public boolean hasRoomFor(int bytes) {
+    boolean hasRoomFor(int bytes) {
         // The sequencer's counter is read only when it matters, as reading it costs both threads a cache miss.
         if (forwardedBytes + bytes - knownTakenBytes > ring.capacity()) {
             knownTakenBytes = takenBytes.get();
@@ -66,22 +66,22 @@ public final class SessionQueue {
     }
 
     /** For the lane. */
-    public void onForwarded(int bytes) {
+    void onForwarded(int bytes) {
         forwardedBytes += bytes;
     }
 
     /** For the lane. Nobody waits for what is left, and the slot's next session would wait behind it. */
-    public void onSessionEnded() {
+    void onSessionEnded() {
         abandonedBytes = forwardedBytes;
     }
 
     /** For the lane, when the slot gets a new session. */
-    public void liftCredit() {
+    void liftCredit() {
         creditBytes = UNLIMITED;
     }
 
     /** For the lane: how much the session should have unanswered, as {@link Request#costBytes} counts. */
-    public int creditBytes() {
+    int creditBytes() {
         return creditBytes;
     }
 

@@ -17,7 +17,7 @@ import java.util.NavigableSet;
 /** What an operator's commands do to the cold stores: {@code format}, {@code claim-store} and {@code leave-store}. */
 public final class StoreClaims {
     /** The object that marks a store which is being left. A copy of the store has it too, until the copy is claimed. */
-    public static final String LEFT = "left";
+    static final String LEFT = "left";
 
     private final Cluster cluster;
     private final List<Store> stores;
@@ -40,7 +40,7 @@ public final class StoreClaims {
         public static final Heir NONE = new Heir(0, false);
     }
 
-    public static boolean isLeft(Store store, Memory memory) {
+    static boolean isLeft(Store store, Memory memory) {
         return store.get(LEFT, 0, memory.allocate(Long.BYTES), 1) != Store.MISSING;
     }
 

@@ -170,7 +170,7 @@ public final class StoreGuard {
      * Waits for the stores, and returns whether this node's history owns them all. An owner by file format 1's record is
      * written into the identity, so that the record is never needed again.
      */
-    public boolean reviewOwnership() {
+    boolean reviewOwnership() {
         long own = history().id();
         boolean ownsAll = true;
         for (GuardedStore guarded : stores) {

@@ -66,7 +66,7 @@ public final class StoreInUseCheck {
     }
 
     /** For any thread. */
-    public boolean isCleared() {
+    boolean isCleared() {
         return isCleared;
     }
 

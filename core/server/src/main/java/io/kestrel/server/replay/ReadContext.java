@@ -45,7 +45,7 @@ public final class ReadContext {
     }
 
     /** As {@link ArchiveReader#expiredEnd}. */
-    public long expiredEnd() {
+    long expiredEnd() {
         return expiredEnd.getAsLong();
     }
 

@@ -23,7 +23,7 @@ public final class ReadRequest<T> {
         this.asker = asker;
     }
 
-    public static <T> ReadRequest<T> done(T result) {
+    static <T> ReadRequest<T> done(T result) {
         ReadRequest<T> request = new ReadRequest<>(_ -> result, result, null);
         request.finish(result);
         return request;

@@ -24,7 +24,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <p>A slot of format 1 is a magic number, a serial number and some values, of 8 bytes each, and their CRC32C. It says neither how
  * many values it has nor what they are: that follows from the name of its file.
  */
-public final class FormatOne {
+final class FormatOne {
     /** A file, and the number of values with which some release wrote it. */
     private record Layout(String name, int values) {}
 
@@ -71,7 +71,7 @@ public final class FormatOne {
      *
      * @param members the size of the cluster, which the first release did not record
      */
-    public static SmallFiles orPresent(SmallFiles files, int members) {
+    static SmallFiles orPresent(SmallFiles files, int members) {
         FormatOne older = new FormatOne(files.owner(), members);
         return new SmallFiles(files.disk(), files.memory(), files.owner(), (name, block) -> {
             Slot present = Slot.parse(block);

@@ -45,11 +45,11 @@ public record StartMode(
         return new StartMode(false, Origin.UNSTATED, true, history, false, false, false, History.ORIGINAL);
     }
 
-    public boolean isFromBackup() {
+    boolean isFromBackup() {
         return origin == Origin.BACKUP;
     }
 
-    public boolean wasMoved() {
+    boolean wasMoved() {
         return origin == Origin.MOVED;
     }
 

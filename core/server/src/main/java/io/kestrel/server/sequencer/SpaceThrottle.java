@@ -43,7 +43,7 @@ public final class SpaceThrottle {
     private long lastPosition;
     private long lastNs;
 
-    public SpaceThrottle(Counters counters, int maxPayloadBytes) {
+    SpaceThrottle(Counters counters, int maxPayloadBytes) {
         this.maxDebtBytes = maxPayloadBytes;
         this.counters = counters;
     }

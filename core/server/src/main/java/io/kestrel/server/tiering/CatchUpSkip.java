@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class CatchUpSkip {
     /** From {@link #ask}: the janitor is still looking. */
-    public static final long UNDECIDED = -1;
+    static final long UNDECIDED = -1;
 
     /** No copy waits longer than this for the looks, and they count only while no longer gap parts two requests. */
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);

@@ -82,7 +82,8 @@ public final class Watch implements AutoCloseable {
             for (statusClient.poll(); System.nanoTime() - askedNs < INQUIRY_NS; statusClient.poll()) {
                 network.await(StatusClient.PATIENCE_NS);
             }
-            statusClient.confirmedLeader()
+            statusClient
+                    .confirmedLeader()
                     .ifPresent(leader -> diary.write(new Event.Confirmed(
                             askedNs, System.nanoTime(), leader.node(), leader.epoch(), leader.commit())));
             List<Optional<NodeState>> nodes = IntStream.range(0, venue.cluster.size())
