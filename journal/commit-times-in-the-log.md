@@ -91,4 +91,5 @@ Two smaller changes came with it. A marker now gives its commit's age by the run
 true age. And the stale age is added to the counted one, since the old comparison had also covered a follower whose view of the clock trails the leader's.
 That last case is argued, and no seed showed it. `CommitDaterTest` scripts the two bugs: without the fix it finds 1 ms for a commit of 5 s ago, and 300 ms for one of 105.
 
-At bf784dd5, seeds 2004149 and 2006765 made no progress: every publisher was still opening after 5 s. Those are not traced, and none of the 8,000 shows it.
+At bf784dd5, seeds 2004149 and 2006765 made no progress: every publisher was still opening after 5 s. In both, a founding had stopped between two stores' identities.
+With 065a3bf4 alone applied there, both pass.
