@@ -45,7 +45,7 @@ Backups of file format 1, a `--moved` that was left over, and reused inodes all 
 
 | issue | why it is not impossible | the fix, which is not built |
 |---|---|---|
-| wrong-35 | A peer that answers has the true stride. The case of the damaged segment was reproduced; the two short windows after a start were only read. | Compare each unproven stride, and the log's unhashed end, with a peer's before serving it, whenever a peer answers. |
+| wrong-35 | A peer that answers has the true stride. The case of the damaged segment was reproduced; the two short windows after a start were only read. | Compare each unproven stride, and the log's unhashed end, with a peer's before serving it, whenever a peer answers. This was [built afterwards](comparing-unproven-bytes.md). |
 | wrong-171 | Asking the operator is safe in both runs, and an operator is present at every restore. | Demand `claim-store --history` whenever the latest history was never handed the store. This has [since been built](store-ownership.md#a-restore-now-always-asks). |
 
 ## The mitigations

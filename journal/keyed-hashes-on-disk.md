@@ -57,7 +57,7 @@ So the stream costs 95 µs a MiB where it cost 117, in a thread that no message 
 - **Hashes removed and the seal rewritten, while no peer answers.** The first run is an earlier release's folder that is the only copy. The same holds with a damaged stride in place of the seal.
 - **The log beyond the last record.** In one run a leader wrote X and died before it sent or recorded it. In the other a forger wrote X there. Only a keyed hash in each message's own write
   could tell them apart, and only if older records could not be put back. Where peers have those bytes, `TailCheck` finds the difference, but does not withhold them meanwhile. That is a choice:
-  every node has such bytes after a power loss, and all would wait for each other.
+  every node has such bytes after a power loss, and all would wait for each other. [They are now withheld](comparing-unproven-bytes.md).
 
 The Spin model is unchanged. A rejected segment is damage that ends a log before its recorded commit, which `CUTS=1` covers.
 

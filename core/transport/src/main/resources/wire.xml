@@ -17,6 +17,7 @@
       <type name="packetNumber" primitiveType="uint32" description="Reserved for encryption: the low bits of the nonce. Always 0"/>
     </composite>
     <type name="imprint" primitiveType="uint8" length="128"/>
+    <type name="sha256" primitiveType="uint8" length="32"/>
     <type name="perNode" primitiveType="int64" length="8" description="A slot for each member, by its ID; 0 where there is none"/>
   </types>
 
@@ -397,5 +398,19 @@
     <field name="latelyReadEnd" id="27" type="int64"/>
     <field name="retentionNs" id="28" type="int64"/>
     <field name="objectReadNs" id="40" type="int64"/>
+  </sbe:message>
+  <sbe:message name="RangeQuery" id="52" blockLength="56" description="From a peer: the range lies within one stride">
+    <field name="nonce" id="1" type="int64"/>
+    <field name="streamId" id="2" type="int64"/>
+    <field name="history" id="3" type="int64"/>
+    <field name="from" id="4" type="int64"/>
+    <field name="end" id="5" type="int64"/>
+  </sbe:message>
+  <sbe:message name="RangeDigest" id="53">
+    <field name="nonce" id="1" type="int64"/>
+    <field name="hash" id="2" type="sha256"/>
+    <field name="checksum" id="3" type="int32" description="Of the range's last batch"/>
+    <field name="node" id="4" type="int32"/>
+    <field name="hasCopy" id="5" type="int8" description="0 if the node lacks the range or cannot read it"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -44,7 +44,7 @@ final class LoadCheck {
     }
 
     LoadedLog result(long end) {
-        return new LoadedLog(provenEnd, end, hasher.recognises(tail) && provenEnd >= tail.end);
+        return new LoadedLog(provenEnd, end);
     }
 
     private void onProven(long segment, long end) {

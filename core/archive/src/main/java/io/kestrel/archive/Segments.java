@@ -291,6 +291,14 @@ public final class Segments implements StrideSource {
         }
     }
 
+    /** A majority has other bytes in that stride, so it is not read until it has been replaced. */
+    public synchronized void condemnStride(long stride, int expectedResets) {
+        if (resets == expectedResets && stride >= oldest && forged.add(stride)) {
+            countForged();
+            onDamage(stride);
+        }
+    }
+
     /** As {@link #condemn}, for bytes that may have been wrong in memory too, wherever they came from. */
     synchronized void condemnInMemoryToo(long segment, int expectedResets) {
         if (resets == expectedResets) {
@@ -303,7 +311,7 @@ public final class Segments implements StrideSource {
         counters.increment(Counter.FORGED_SEGMENTS);
     }
 
-    /** A majority has another batch at that position, which the start loaded. The caller must stop the node. */
+    /** A majority has other bytes in the stride at that position, which the start loaded. The caller must stop the node. */
     public void rejectAtNextStart(long history, long position) {
         TailHash unmatchable = new TailHash();
         unmatchable.end = position + Long.BYTES;

@@ -48,13 +48,17 @@ public final class Unproven {
         }
     }
 
-    /** While a waiver lasts, the segment's strides are served on their checksums alone. */
-    public void setWaived(long segment, boolean isWaived) {
-        if (isWaived) {
-            waived.add(segment);
-        } else {
-            waived.remove(segment);
-        }
+    /** The stride may be served on its checksums, though its segment is unproven. */
+    public void waive(long stride) {
+        waived.add(stride);
+    }
+
+    public boolean isWaived(long stride) {
+        return waived.contains(stride);
+    }
+
+    public void endWaivers(long from, long end) {
+        waived.subSet(from, end).clear();
     }
 
     /** Whether the stride must not be served yet. The next segment is asked for too, so that a replay waits only for its first. */
@@ -63,7 +67,7 @@ public final class Unproven {
             return false;
         }
         long segment = geometry.segmentStart(stride);
-        boolean isWithheld = !hashes.isFresh(segment) && !hashes.has(segment) && !waived.contains(segment);
+        boolean isWithheld = !hashes.isFresh(segment) && !hashes.has(segment) && !isWaived(stride);
         if (isWithheld && wanted.add(segment)) {
             wakeProver.run();
         }

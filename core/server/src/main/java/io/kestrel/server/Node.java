@@ -295,9 +295,7 @@ public final class Node implements AutoCloseable {
         workers.add(new TailCopyWorker(tail, tailNetwork));
         workers.add(new CommitRecorder(host.clock(), resources.network(), storage, writer));
         Collections.addAll(workers, feeds);
-        SegmentProver prover = new SegmentProver(node, resources.network(), storage, archiveServices.digester);
-        resources.add(prover::close);
-        workers.add(prover);
+        workers.add(new SegmentProver(node, resources.network(), storage, archiveServices.digester));
     }
 
     private Retention addHousekeeping(

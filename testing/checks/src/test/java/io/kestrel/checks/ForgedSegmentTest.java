@@ -153,7 +153,6 @@ class ForgedSegmentTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("wrong-35")
     void changedMessageIsNotServedFromASegmentWithoutHashesThatEveryNodeHasDamagedElsewhere() {
         cluster.world.runFor(World.SECOND);
         site(0).kill();

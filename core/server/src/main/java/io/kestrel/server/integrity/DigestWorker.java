@@ -23,6 +23,7 @@ import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.AccountEncoder;
 import io.kestrel.transport.wire.QueryDecoder;
+import io.kestrel.transport.wire.RangeQueryDecoder;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -68,6 +69,8 @@ public final class DigestWorker implements Worker {
     private final Wire wire;
     private final PacketMac peerSeal;
     private final ArchiveStatusClient accounts;
+    private final RangeResponder ranges;
+    private final RangeQueryDecoder rangeQuery = new RangeQueryDecoder();
     private final Socket.Listener receiver = this::onDatagram;
     private final QueryDecoder query = new QueryDecoder();
     private final AccountEncoder account = new AccountEncoder();
@@ -91,6 +94,7 @@ public final class DigestWorker implements Worker {
         this.wire = new Wire(node.settings().datagramBytes());
         this.peerSeal = ArchiveStatusClient.seal(node.key(), node.cluster());
         this.accounts = new ArchiveStatusClient(node.host(), network, node.cluster(), node.key(), this::onAccount);
+        this.ranges = new RangeResponder(node, network, parts.storage, parts.writer::durable);
     }
 
     @Override
@@ -207,6 +211,13 @@ public final class DigestWorker implements Worker {
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
+        if (type == RangeQueryDecoder.TEMPLATE_ID && wire.read(rangeQuery) && wire.bears(peerSeal)) {
+            if (ranges.answer(rangeQuery, wire)) {
+                wire.send(socket, from, peerSeal);
+                socket.flush();
+            }
+            return;
+        }
         if (type != Wire.MALFORMED && type != QueryDecoder.TEMPLATE_ID && wire.isFromLaterVersion()) {
             return;
         }

@@ -6,6 +6,7 @@ import io.kestrel.archive.SegmentDigester;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.Unproven;
+import io.kestrel.log.TermBuffers;
 import io.kestrel.server.disk.DiskScheduler;
 import io.kestrel.server.disk.ReadClass;
 import io.kestrel.server.replica.NodeStorage;
@@ -21,11 +22,12 @@ import org.agrona.concurrent.UnsafeBuffer;
  * The thread that proves the {@link Unproven} segments which readers ask for. It hashes each whole, as fast as the disk allows, and
  * puts the digest to a {@link DigestVote}. Meanwhile readers are told to try another source. It also runs the {@link TailCheck}.
  */
-public final class SegmentProver implements Worker, AutoCloseable {
+public final class SegmentProver implements Worker {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long TAIL_LOOK_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A damaged segment cannot be hashed whole. If it is not repaired in this time, the rest of it may be the only copy, and is served. */
+    /** A damaged segment cannot be hashed whole. If it is not repaired in this time, the rest of it goes to the {@link StrideCheck}. */
     private static final long REPAIR_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long UNDAMAGED = Long.MAX_VALUE;
@@ -34,7 +36,11 @@ public final class SegmentProver implements Worker, AutoCloseable {
         final long segment;
         long position;
         long dueNs = Long.MIN_VALUE;
-        long waivedFromNs = UNDAMAGED;
+        long repairDueNs = UNDAMAGED;
+        /** Whether the segment's damage has lasted, so that its strides are checked one by one. */
+        boolean goesByStride;
+        /** Whether a reader has asked since the last such pass began. */
+        boolean isWanted;
 
         Job(long segment) {
             this.segment = segment;
@@ -50,7 +56,10 @@ public final class SegmentProver implements Worker, AutoCloseable {
     private final StreamReader reader;
     private final DigestVerifier digestVerifier;
     private final DigestVote vote;
+    private final RangeVote rangeVote;
     private final TailCheck tailCheck;
+    private final StrideCheck strideCheck;
+    private final TermBuffers terms;
     private final UnsafeBuffer stride;
     /** By segment, in the order in which they were asked for. */
     private final SequencedMap<Long, Job> jobs = new LinkedHashMap<>();
@@ -66,7 +75,10 @@ public final class SegmentProver implements Worker, AutoCloseable {
         this.reader = storage.ownReader(ReadGate.OPEN);
         this.digestVerifier = new DigestVerifier(segments, digester, node.host().memory(), network::giveWay);
         this.vote = new DigestVote(node, network, storage, digester, jobs::containsKey);
-        this.tailCheck = new TailCheck(node, network, storage);
+        this.rangeVote = new RangeVote(node, network, storage);
+        this.tailCheck = new TailCheck(node, storage, rangeVote);
+        this.strideCheck = new StrideCheck(storage, rangeVote);
+        this.terms = storage.terms;
         this.stride = node.host().memory().allocate(node.geometry().strideBytes());
         unproven.setProver(network::wake);
     }
@@ -79,15 +91,18 @@ public final class SegmentProver implements Worker, AutoCloseable {
     @Override
     public int doWork() {
         long nowNs = node.nowNs();
-        tailCheck.poll(nowNs);
+        rangeVote.poll(nowNs);
+        boolean tailAdvanced = tailCheck.poll();
+        strideCheck.poll();
         vote.poll(nowNs);
         for (Long segment; (segment = unproven.nextWanted()) != null; ) {
-            jobs.computeIfAbsent(segment, Job::new);
+            jobs.computeIfAbsent(segment, Job::new).isWanted = true;
         }
         if (current == null && !jobs.isEmpty()) {
             current = nextJob(nowNs);
         }
-        return current != null && hashStride(nowNs) ? 1 : 0;
+        boolean jobAdvanced = current != null && (current.goesByStride ? compareStride(nowNs) : hashStride(nowNs));
+        return tailAdvanced || jobAdvanced ? 1 : 0;
     }
 
     @Override
@@ -97,10 +112,13 @@ public final class SegmentProver implements Worker, AutoCloseable {
 
     @Override
     public long patienceNs() {
-        if (current != null || tailCheck.isUrgent()) {
+        if (current != null || rangeVote.awaitsAnswers()) {
             return DiskScheduler.RETRY_NS;
         }
-        return tailCheck.isOver() && jobs.isEmpty() && vote.isIdle() ? IDLE_NS : RETRY_NS;
+        if (!tailCheck.isOver()) {
+            return TAIL_LOOK_NS;
+        }
+        return jobs.isEmpty() && vote.isIdle() ? IDLE_NS : RETRY_NS;
     }
 
     @Override
@@ -108,22 +126,18 @@ public final class SegmentProver implements Worker, AutoCloseable {
         return false;
     }
 
-    @Override
-    public void close() {
-        tailCheck.close();
-    }
-
     /** Round robin among the jobs that can be hashed now; null if there is none. */
     private Job nextJob(long nowNs) {
         for (int left = jobs.size(); left > 0; left--) {
             Job job = jobs.pollFirstEntry().getValue();
             if (!needsProof(job.segment)) {
-                unproven.setWaived(job.segment, false);
+                strideCheck.forget(job.segment, end(job.segment));
                 continue;
             }
             jobs.put(job.segment, job);
             if (!vote.isOpenOn(job.segment) && !awaitsRepair(job, nowNs) && nowNs >= job.dueNs) {
                 job.position = job.segment;
+                job.isWanted &= !job.goesByStride;
                 return job;
             }
         }
@@ -139,9 +153,25 @@ public final class SegmentProver implements Worker, AutoCloseable {
     private boolean awaitsRepair(Job job, long nowNs) {
         Long damaged = segments.damaged().ceiling(job.segment);
         boolean isDamaged = damaged != null && damaged < end(job.segment);
-        job.waivedFromNs = isDamaged ? Math.min(job.waivedFromNs, nowNs + REPAIR_PATIENCE_NS) : UNDAMAGED;
-        unproven.setWaived(job.segment, isDamaged && (nowNs >= job.waivedFromNs || segments.isMissing(damaged)));
-        return isDamaged;
+        job.repairDueNs = isDamaged ? Math.min(job.repairDueNs, nowNs + REPAIR_PATIENCE_NS) : UNDAMAGED;
+        job.goesByStride = isDamaged && (nowNs >= job.repairDueNs || segments.isMissing(damaged));
+        return isDamaged && !(job.goesByStride && job.isWanted);
+    }
+
+    /** Returns false if the peers have yet to answer for the last stride, or the disk has no time. Memory is the tail check's. */
+    private boolean compareStride(long nowNs) {
+        if (rangeVote.awaitsAnswers() || gate.enter() == 0) {
+            return false;
+        }
+        if (current.position < terms.floor()) {
+            strideCheck.begin(current.position);
+        }
+        gate.leave();
+        current.position += stride.capacity();
+        if (current.position == end(current.segment)) {
+            endPass(nowNs);
+        }
+        return true;
     }
 
     /** Returns false if the disk has no time for it now. */
@@ -157,10 +187,14 @@ public final class SegmentProver implements Worker, AutoCloseable {
             current.position += stride.capacity();
         }
         if (!isRead || current.position == end(current.segment)) {
-            current.dueNs = nowNs + RETRY_NS;
-            current = null;
+            endPass(nowNs);
         }
         return true;
+    }
+
+    private void endPass(long nowNs) {
+        current.dueNs = nowNs + RETRY_NS;
+        current = null;
     }
 
     private long end(long segment) {

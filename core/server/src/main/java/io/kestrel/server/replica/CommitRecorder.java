@@ -111,7 +111,8 @@ public final class CommitRecorder implements Worker {
             long commit = storage.knownCommit();
             long position = Math.min(commit, writer.durable());
             EpochTable epochs = storage.replicatedState.epochs().table();
-            TailHash tail = hasher.advance(history, position);
+            // A hash of bytes that are still withheld would prove them to the next start.
+            TailHash tail = hasher.advance(history, Math.min(position, storage.servableEnd()));
             return mayWrite
                     && position > Math.max(epochs.start(), storage.segments.oldest())
                     && record.advance(history, epochs.at(position - 1), position, tail);

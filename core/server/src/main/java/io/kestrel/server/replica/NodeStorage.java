@@ -64,7 +64,8 @@ public final class NodeStorage implements AutoCloseable {
 
     private volatile long sealsErasedFrom;
     private volatile boolean hasJoined;
-    private volatile long servableEnd = Long.MAX_VALUE;
+    private volatile long servableEnd;
+    private volatile long lowestTruncation = Long.MAX_VALUE;
     private volatile History history = History.ORIGINAL;
 
     /** The store, which may be null, is touched only to accept a loss. */
@@ -99,6 +100,8 @@ public final class NodeStorage implements AutoCloseable {
             close();
             throw e;
         }
+        // The replica publishes its commit as soon as it is made, which is before there is a tail check.
+        this.servableEnd = segments.loaded().provenEnd();
         LOG.info(
                 "Node {} has the log up to position {}, and is {}",
                 node.id(),
@@ -179,14 +182,32 @@ public final class NodeStorage implements AutoCloseable {
         }
     }
 
-    /** For any thread: whether the commit has passed bytes that must not leave the node before the {@link io.kestrel.server.integrity.TailCheck} is done with them. */
-    public boolean isWithheld() {
-        return knownCommit() > servableEnd;
+    /** For any thread: whether the commit has passed bytes that must not leave the node before the tail check is done with them. */
+    boolean isWithheld() {
+        long servable = servableEnd;
+        return knownCommit() > servable && loadedEnd() > servable;
     }
 
     /** For any thread: whether a follower that has the log up to that position would be sent such bytes. */
     public boolean isWithheldFrom(long position) {
-        return isWithheld() && position < segments.loaded().end();
+        return isWithheld() && position < loadedEnd();
+    }
+
+    /** For any thread: where the bytes end that the start has loaded and no truncation has dropped since. */
+    public long loadedEnd() {
+        return Math.min(segments.loaded().end(), lowestTruncation);
+    }
+
+    /** For the core's thread. */
+    void onTruncated(long position) {
+        if (position < lowestTruncation) {
+            lowestTruncation = position;
+        }
+    }
+
+    /** For any thread: the {@link io.kestrel.server.integrity.TailCheck} is done with all before this position. */
+    long servableEnd() {
+        return servableEnd;
     }
 
     public void setServableEnd(long position) {

@@ -341,6 +341,7 @@ public final class Replica {
         }
         LOG.info("Dropping {} uncommitted bytes from position {}", end() - position, position);
         counters.increment(Counter.TRUNCATIONS);
+        storage.onTruncated(position);
         dater.onReceived();
         long end = end();
         chain.rewindTo(batchAt(position));

@@ -1,0 +1,65 @@
+package io.kestrel.server.integrity;
+
+import io.kestrel.log.StreamId;
+import io.kestrel.server.replica.NodeStorage;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.TokenBucket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.RangeDigestEncoder;
+import io.kestrel.transport.wire.RangeQueryDecoder;
+import java.util.function.LongSupplier;
+
+/**
+ * Answers the questions of the peers' {@link RangeVote}s. It also answers for bytes that this node withholds, so that nodes which all
+ * withhold the same range do not wait for each other. It belongs to the thread that answers for the seals.
+ */
+final class RangeResponder {
+    /** A fifth of a core. The limit keeps a flood of replayed questions from stopping the thread's other work. */
+    private static final long BYTES_PER_SECOND = 256 << 20;
+
+    private static final long BURST_BYTES = 16 << 20;
+
+    private final NodeContext node;
+    private final NodeStorage storage;
+    private final LongSupplier durable;
+    private final RangeHasher hasher;
+    private final TokenBucket budget;
+    private final RangeDigestEncoder answer = new RangeDigestEncoder();
+
+    RangeResponder(NodeContext node, Network network, NodeStorage storage, LongSupplier durable) {
+        this.node = node;
+        this.storage = storage;
+        this.durable = durable;
+        this.hasher = new RangeHasher(node, network, storage);
+        this.budget = new TokenBucket(BYTES_PER_SECOND, BURST_BYTES, node.nowNs());
+    }
+
+    /**
+     * Begins the answer in the wire, or returns false if there is none for now. A node that has the range, but does not know it to be
+     * committed, stays silent, as it may learn that in a moment.
+     */
+    boolean answer(RangeQueryDecoder query, Wire wire) {
+        long from = query.from();
+        long end = query.end();
+        boolean isOfThisLog = query.history() == storage.history().id()
+                && !StreamId.differ(query.streamId(), storage.replicatedState.streamId());
+        boolean isInOneStride =
+                from >= 0 && from < end && end <= node.geometry().strideEnd(from);
+        boolean awaitsCommit = end > storage.knownCommit() && end <= durable.getAsLong();
+        if (!isOfThisLog || !isInOneStride || awaitsCommit || budget.available(node.nowNs()) == 0) {
+            return false;
+        }
+        budget.spend(node.geometry().strideBytes());
+        RangeHasher.Digest digest = hasher.digest(from, end);
+        wire.begin(answer).nonce(query.nonce()).node(node.id()).hasCopy(Wire.flag(digest != null));
+        if (digest != null) {
+            answer.checksum(digest.checksum())
+                    .buffer()
+                    .putBytes(
+                            answer.offset() + RangeDigestEncoder.hashEncodingOffset(),
+                            digest.hash().bytes());
+        }
+        return true;
+    }
+}

@@ -1,0 +1,212 @@
+package io.kestrel.checks;
+
+import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.Segments;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.log.Counter;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.World;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Bytes that neither a keyed hash nor a seal can prove are compared with the peers' copies before they are served. */
+class PeerComparisonTest extends LossScenario {
+    private long old;
+    private long last;
+
+    @BeforeEach
+    void publish() {
+        begin(1, false);
+        old = writer.publish(400).acknowledged.ceilingKey((long) SEGMENT_BYTES);
+        last = writer.acknowledged.lastKey();
+        cluster.world.runFor(World.SECOND);
+    }
+
+    @Test
+    void messageThatWasForgedInTheLastMomentBeforeACrashIsNotServed() {
+        last = writer.publish(1).acknowledged.lastKey();
+        cluster.world.runFor(World.SECOND / 2000);
+        site(0).kill();
+        new FolderForger(site(0)).changeMessage(last);
+        Disaster.Reader reader = readerOf(0, last);
+
+        site(0).start();
+        assertThat(site(0).counter(Counter.FORGED_SEGMENTS))
+                .as("no hash covers it")
+                .isZero();
+        site(0).hold("disk-prover", World.SECOND);
+
+        requireToStopUnheardAndHeal(site(0), reader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void forgedTailIsNotServedThoughAllNodesHaveANewKey(int forged) {
+        cluster.sites.forEach(Site::kill);
+        cluster.replaceNodeKey();
+        new FolderForger(site(forged)).changeMessage(last);
+        Disaster.Reader reader = readerOf(forged, last);
+
+        cluster.sites.forEach(Site::start);
+
+        requireToStopUnheardAndHeal(site(forged), reader);
+    }
+
+    @Test
+    void disputedTailIsNotServedAfterASecondStart() {
+        site(0).kill();
+        site(2).kill();
+        new FolderForger(site(0)).changeMessage(last).removeHashes();
+        site(0).start();
+        cluster.world.runFor(2 * World.SECOND);
+
+        site(0).start();
+        Disaster.Reader reader = readerOf(0, last);
+        cluster.world.runFor(2 * World.SECOND);
+
+        assertThat(reader.delivered).isEmpty();
+    }
+
+    @Test
+    void tieBetweenTwoUnprovenTailsEndsWhenTheThirdNodeReturns() {
+        cluster.sites.forEach(Site::kill);
+        cluster.replaceNodeKey();
+        new FolderForger(site(0)).changeMessage(last);
+        Disaster.Reader reader = readerOf(0, last);
+        site(0).start();
+        site(1).start();
+        cluster.world.runFor(2 * World.SECOND);
+
+        site(2).start();
+
+        requireToStopUnheardAndHeal(site(0), reader);
+        requireTrueMessage(readerOf(1, last), last);
+    }
+
+    @Test
+    void unprovenTailIsServedIfNoPeerAnswers() {
+        site(0).kill();
+        new FolderForger(site(0)).removeHashes();
+        cluster.sites.subList(1, 3).forEach(peer -> peer.hold("disk-notary", 60 * World.SECOND));
+
+        site(0).start();
+
+        requireTrueMessage(readerOf(0, last), last);
+    }
+
+    @Test
+    void forgedTailThatNoPeerDisputedInTimeIsStillFoundOutWhenThePeersStart() {
+        cluster.sites.forEach(Site::kill);
+        new FolderForger(site(0)).changeMessage(last).removeHashes();
+        site(0).start();
+        cluster.world.runFor(2 * World.SECOND);
+
+        cluster.sites.subList(1, 3).forEach(Site::start);
+
+        cluster.await("node 0 stops", () -> !site(0).runs());
+        assertThat(site(0).lastWords).contains("was changed on this node's disk");
+    }
+
+    @Test
+    void forgedStrideIsReplacedUnservedThoughNoNodeCanHashItsSegment() {
+        stopAllAndSpoilTheOldSegment();
+        new FolderForger(site(0)).changeMessage(old);
+
+        cluster.sites.forEach(Site::start);
+        cluster.world.runFor(10 * World.SECOND);
+
+        cluster.sites.forEach(site -> requireTrueMessage(readerOf(site.id, old), old));
+        assertThat(cluster.sites)
+                .map(site -> site.counter(Counter.FORGED_SEGMENTS))
+                .containsExactly(1L, 0L, 0L);
+    }
+
+    @Test
+    void restOfADamagedSegmentIsServedIfNoPeerAnswers() {
+        stopAllAndSpoilTheOldSegment();
+
+        cluster.sites.forEach(Site::start);
+        cluster.sites.subList(1, 3).forEach(peer -> peer.hold("disk-notary", 60 * World.SECOND));
+        cluster.world.runFor(10 * World.SECOND);
+
+        requireTrueMessage(readerOf(0, old), old);
+    }
+
+    @Test
+    void strideThatOnlyAForgedCopyDisputesIsServedOnceThatCopyIsDeleted() {
+        stopAllAndSpoilTheOldSegment();
+        new FolderForger(site(0)).changeMessage(old);
+        damage(site(2), old);
+        cluster.sites.forEach(Site::start);
+        cluster.world.runFor(10 * World.SECOND);
+        Disaster.Reader reader = readerOf(0, old);
+        cluster.world.runFor(2 * World.SECOND);
+        assertThat(reader.delivered).isEmpty();
+
+        site(0).kill();
+        site(0).smallFiles(site(0).host.start("operator")).disk().delete(Segments.name(SEGMENT_BYTES));
+        site(0).start();
+        cluster.world.runFor(10 * World.SECOND);
+
+        requireTrueMessage(readerOf(1, old), old);
+    }
+
+    @Test
+    @KnownIssue("wrong-35")
+    void forgedTailIsNotServedThoughItsNodeLeadsAndCopiesItToANodeThatWasBehind() {
+        while (!leader().equals(site(1))) {
+            leader().start();
+            cluster.world.runFor(World.SECOND);
+        }
+        site(2).kill();
+        last = writer.publish(1).acknowledged.lastKey();
+        site(0).kill();
+        new FolderForger(site(0)).changeMessage(last);
+        site(1).hold("core", 3 * World.SECOND);
+
+        site(0).start();
+        site(2).start();
+        Disaster.Reader reader = readerOf(2, last);
+        cluster.world.runFor(2 * World.SECOND);
+
+        assertThat(writer.acknowledged).containsAllEntriesOf(reader.delivered);
+    }
+
+    /** Leaves no node with hashes, or with a sound copy of the last stride of the segment that holds the old message. */
+    private void stopAllAndSpoilTheOldSegment() {
+        for (Site site : cluster.sites) {
+            site.kill();
+            new FolderForger(site).removeHashes();
+            damage(site, writer.acknowledged.lowerKey(2L * SEGMENT_BYTES));
+        }
+    }
+
+    private static void damage(Site site, long position) {
+        site.drive.folder().flipBit(Segments.name(position & -SEGMENT_BYTES), (int) (position % SEGMENT_BYTES), 0);
+    }
+
+    private void requireToStopUnheardAndHeal(Site site, Disaster.Reader reader) {
+        cluster.await("the node stops or serves", () -> !site.runs() || !reader.delivered.isEmpty());
+        assertThat(reader.delivered).isEmpty();
+        assertThat(site.lastWords).contains("was changed on this node's disk");
+
+        site.start();
+        requireTrueMessage(reader, last);
+        assertThat(cluster.sites).allMatch(Site::runs);
+    }
+
+    private Disaster.Reader readerOf(int id, long position) {
+        return cluster.new Reader(cluster.outside, From.position(position), List.of(cluster.cluster.feedAddress(id)));
+    }
+
+    private void requireTrueMessage(Disaster.Reader reader, long position) {
+        assertThat(reader.awaitOrError(position).delivered)
+                .as(reader.error)
+                .containsEntry(position, writer.acknowledged.get(position));
+    }
+}
