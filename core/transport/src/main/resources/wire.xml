@@ -399,7 +399,7 @@
     <field name="retentionNs" id="28" type="int64"/>
     <field name="objectReadNs" id="40" type="int64"/>
   </sbe:message>
-  <sbe:message name="RangeQuery" id="52" blockLength="56" description="From a peer: the range lies within one stride">
+  <sbe:message name="RangeQuery" id="52" blockLength="64" description="From a peer: the range lies within one stride">
     <field name="nonce" id="1" type="int64"/>
     <field name="streamId" id="2" type="int64"/>
     <field name="history" id="3" type="int64"/>
@@ -409,8 +409,11 @@
   <sbe:message name="RangeDigest" id="53">
     <field name="nonce" id="1" type="int64"/>
     <field name="hash" id="2" type="sha256"/>
-    <field name="checksum" id="3" type="int32" description="Of the range's last batch"/>
-    <field name="node" id="4" type="int32"/>
-    <field name="hasCopy" id="5" type="int8" description="0 if the node lacks the range or cannot read it"/>
+    <field name="end" id="3" type="int64" description="Where the node's copy of the range ends; 0 if it has none that it can read"/>
+    <field name="checksum" id="4" type="int32" description="Of the copy's last batch"/>
+    <field name="epoch" id="5" type="int32" description="Of the copy's last batch"/>
+    <field name="node" id="6" type="int32"/>
+    <field name="isCommitted" id="7" type="int8"/>
+    <field name="isProven" id="8" type="int8" description="The copy matched a keyed hash, or was never read from the disk"/>
   </sbe:message>
 </sbe:messageSchema>

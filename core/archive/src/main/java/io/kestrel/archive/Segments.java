@@ -291,7 +291,7 @@ public final class Segments implements StrideSource {
         }
     }
 
-    /** A majority has other bytes in that stride, so it is not read until it has been replaced. */
+    /** The peers have disproved that stride, so it is not read until it has been replaced. */
     public synchronized void condemnStride(long stride, int expectedResets) {
         if (resets == expectedResets && stride >= oldest && forged.add(stride)) {
             countForged();
@@ -311,7 +311,7 @@ public final class Segments implements StrideSource {
         counters.increment(Counter.FORGED_SEGMENTS);
     }
 
-    /** A majority has other bytes in the stride at that position, which the start loaded. The caller must stop the node. */
+    /** The peers have disproved the stride at that position, which the start loaded. The caller must stop the node. */
     public void rejectAtNextStart(long history, long position) {
         TailHash unmatchable = new TailHash();
         unmatchable.end = position + Long.BYTES;

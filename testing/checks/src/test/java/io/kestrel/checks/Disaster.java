@@ -368,7 +368,7 @@ final class Disaster {
             failures.add(failure);
         }
 
-        private boolean offer(String payload) {
+        boolean offer(String payload) {
             offered.put(publisher.nextSeq(), payload.strip());
             byte[] bytes = payload.getBytes(StandardCharsets.US_ASCII);
             Publisher.Offer offer = publisher.offer(new UnsafeBuffer(bytes), 0, bytes.length);

@@ -157,16 +157,8 @@ class PeerComparisonTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("wrong-35")
     void forgedTailIsNotServedThoughItsNodeLeadsAndCopiesItToANodeThatWasBehind() {
-        while (!leader().equals(site(1))) {
-            leader().start();
-            cluster.world.runFor(World.SECOND);
-        }
-        site(2).kill();
-        last = writer.publish(1).acknowledged.lastKey();
-        site(0).kill();
-        new FolderForger(site(0)).changeMessage(last);
+        forgeWhatNodeTwoLacks();
         site(1).hold("core", 3 * World.SECOND);
 
         site(0).start();
@@ -175,6 +167,124 @@ class PeerComparisonTest extends LossScenario {
         cluster.world.runFor(2 * World.SECOND);
 
         assertThat(writer.acknowledged).containsAllEntriesOf(reader.delivered);
+        requireForgerToStopAndAllToServeTheTruth();
+    }
+
+    @Test
+    void forgedTailIsDisprovedByAPeerThatHasOnlyItsStart() {
+        makeLead(site(0));
+        site(2).kill();
+        site(0).hold("disk-commit-record", World.SECOND);
+        last = writer.publish(1).acknowledged.lastKey();
+        site(1).hold("core", 3 * World.SECOND);
+        writer.offer("only node 0 gets this");
+        cluster.world.runFor(World.SECOND / 50);
+        site(0).kill();
+        new FolderForger(site(0)).changeMessage(last);
+
+        site(0).start();
+        site(2).start();
+
+        requireForgerToStopAndAllToServeTheTruth();
+    }
+
+    @Test
+    void forgedLeaderReplicatesNothingWhileItsComparisonIsHeldUp() {
+        forgeWhatNodeTwoLacks();
+        site(1).hold("core", 3 * World.SECOND);
+
+        site(0).start();
+        site(0).hold("disk-prover", World.SECOND);
+        site(2).start();
+        cluster.await("node 0 leads", () -> site(0).counter(Counter.ELECTIONS_WON) > 0);
+
+        requireForgerToStopAndAllToServeTheTruth();
+    }
+
+    @Test
+    void silenceOfPeersThatHadNotStartedDoesNotClearAForgedTail() {
+        forgeWhatNodeTwoLacks();
+        cluster.world.runFor(World.SECOND / 20);
+        site(1).kill();
+        site(0).start();
+        cluster.world.runFor(2 * World.SECOND);
+        site(0).hold("disk-prover", World.SECOND);
+
+        site(2).start();
+        site(1).start();
+        site(1).hold("core", 3 * World.SECOND);
+
+        requireForgerToStopAndAllToServeTheTruth();
+    }
+
+    @Test
+    void forgedBytesThatPassedInSilenceAreNotProvenToTheNextStart() {
+        cluster.sites.forEach(Site::kill);
+        last = writer.acknowledged.ceilingKey((last & -SEGMENT_BYTES) - SEGMENT_BYTES);
+        new FolderForger(site(0)).changeMessage(last).reseal(last).removeHashes();
+        site(0).start();
+        cluster.world.runFor(2 * World.SECOND);
+
+        cluster.sites.forEach(Site::start);
+
+        requireForgerToStopAndAllToServeTheTruth();
+    }
+
+    @Test
+    void tailThatOnlyTheLeaderHasIsReplicatedWhileTheThirdNodeIsDown() {
+        publishWithoutNodeTwoAndKillNodeZero();
+        site(1).kill();
+
+        site(0).start();
+        site(2).start();
+
+        requireTrueMessage(readerOf(2, last), last);
+    }
+
+    @Test
+    void tieBetweenTheOnlyTwoCopiesEndsOnceTheForgedOneIsDeleted() {
+        forgeWhatNodeTwoLacks();
+        site(1).kill();
+        cluster.replaceNodeKey();
+        cluster.sites.forEach(Site::start);
+        Disaster.Reader reader = readerOf(2, last);
+        cluster.world.runFor(5 * World.SECOND);
+        assertThat(reader.delivered).isEmpty();
+
+        site(0).kill();
+        site(0).smallFiles(site(0).host.start("operator")).disk().delete(Segments.name(last & -SEGMENT_BYTES));
+        site(0).start();
+
+        requireTrueMessage(reader, last);
+    }
+
+    private void makeLead(Site site) {
+        while (!leader().equals(site)) {
+            leader().start();
+            cluster.world.runFor(World.SECOND);
+        }
+    }
+
+    private void publishWithoutNodeTwoAndKillNodeZero() {
+        makeLead(site(1));
+        site(2).kill();
+        last = writer.publish(1).acknowledged.lastKey();
+        site(0).kill();
+    }
+
+    private void forgeWhatNodeTwoLacks() {
+        publishWithoutNodeTwoAndKillNodeZero();
+        new FolderForger(site(0)).changeMessage(last);
+    }
+
+    private void requireForgerToStopAndAllToServeTheTruth() {
+        Disaster.Reader reader = readerOf(2, last);
+        cluster.await("node 0 stops", () -> !site(0).runs());
+        assertThat(site(0).lastWords).contains("was changed on this node's disk");
+
+        site(0).start();
+        requireTrueMessage(reader, last);
+        cluster.sites.forEach(site -> requireTrueMessage(readerOf(site.id, last), last));
     }
 
     /** Leaves no node with hashes, or with a sound copy of the last stride of the segment that holds the old message. */

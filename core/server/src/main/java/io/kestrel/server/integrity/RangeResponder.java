@@ -22,7 +22,6 @@ final class RangeResponder {
 
     private final NodeContext node;
     private final NodeStorage storage;
-    private final LongSupplier durable;
     private final RangeHasher hasher;
     private final TokenBucket budget;
     private final RangeDigestEncoder answer = new RangeDigestEncoder();
@@ -30,14 +29,13 @@ final class RangeResponder {
     RangeResponder(NodeContext node, Network network, NodeStorage storage, LongSupplier durable) {
         this.node = node;
         this.storage = storage;
-        this.durable = durable;
-        this.hasher = new RangeHasher(node, network, storage);
+        this.hasher = new RangeHasher(node, network, storage, durable);
         this.budget = new TokenBucket(BYTES_PER_SECOND, BURST_BYTES, node.nowNs());
     }
 
     /**
-     * Begins the answer in the wire, or returns false if there is none for now. A node that has the range, but does not know it to be
-     * committed, stays silent, as it may learn that in a moment.
+     * Begins the answer in the wire, or returns false if there is none for now. A range that has left memory can be read only once
+     * it is known to be committed. Until then the node stays silent, as it may learn that in a moment.
      */
     boolean answer(RangeQueryDecoder query, Wire wire) {
         long from = query.from();
@@ -46,15 +44,22 @@ final class RangeResponder {
                 && !StreamId.differ(query.streamId(), storage.replicatedState.streamId());
         boolean isInOneStride =
                 from >= 0 && from < end && end <= node.geometry().strideEnd(from);
-        boolean awaitsCommit = end > storage.knownCommit() && end <= durable.getAsLong();
+        boolean awaitsCommit =
+                from < storage.terms.floor() && from >= storage.segments.oldest() && end > storage.knownCommit();
         if (!isOfThisLog || !isInOneStride || awaitsCommit || budget.available(node.nowNs()) == 0) {
             return false;
         }
         budget.spend(node.geometry().strideBytes());
+        // The commit is read first, as a tail may be replaced by committed bytes after it has been hashed.
+        long commit = storage.knownCommit();
         RangeHasher.Digest digest = hasher.digest(from, end);
-        wire.begin(answer).nonce(query.nonce()).node(node.id()).hasCopy(Wire.flag(digest != null));
+        wire.begin(answer).nonce(query.nonce()).node(node.id());
         if (digest != null) {
-            answer.checksum(digest.checksum())
+            answer.end(digest.end())
+                    .checksum(digest.checksum())
+                    .epoch(digest.epoch())
+                    .isCommitted(Wire.flag(digest.end() <= commit))
+                    .isProven(Wire.flag(storage.isProvenInMemory(from, digest.end())))
                     .buffer()
                     .putBytes(
                             answer.offset() + RangeDigestEncoder.hashEncodingOffset(),

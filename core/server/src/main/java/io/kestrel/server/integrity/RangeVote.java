@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares ranges of the log that no keyed hash or seal can prove with the peers' copies, by their digests. Each copy is one vote, and
- * the peers' come from their {@link RangeResponder}s. It belongs to the prover's thread.
+ * the peers' come from their {@link RangeResponder}s. A peer that has only the start of a range can contradict it, but not confirm it.
+ * It belongs to the prover's thread.
  */
 final class RangeVote {
     private static final Logger LOG = LoggerFactory.getLogger(RangeVote.class);
@@ -32,6 +33,9 @@ final class RangeVote {
      */
     private static final int[] WAITS_MS = {2, 4, 8, 16, 32, 64, 64, 64, 64, 64, 64, 64, 500};
 
+    /** While nothing waits for a range, the backoff stops after this many questions, so no peer comes to count as silent. */
+    private static final int UNHURRIED_QUESTIONS = 5;
+
     /** A run of ranges waits for a silent peer once, and not at each range. */
     private static final long SILENCE_IS_REMEMBERED_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -41,8 +45,25 @@ final class RangeVote {
         ACCEPTED,
         /** Some peer has other bytes, and no copy has a majority. The peers are asked until that changes. */
         DISPUTED,
-        /** A majority agrees on other bytes of the same stream. */
+        /** As {@link #DISPUTED}, but a peer that has other bytes can prove its copy. */
+        DISPROVED,
+        /** A majority has other bytes of the same stream. */
         FORGED
+    }
+
+    /** What one node's latest answer says about this node's copy. */
+    private enum Finding {
+        SAME,
+        /** The peer has none of the range, or has the same bytes but not all of them. */
+        LACKING,
+        /** The peer has an uncommitted tail of another epoch. It is waited for like a silent peer, as one of the two tails will be cut. */
+        OTHER_TAIL,
+        /** The peer has other bytes, but this node's tail may be outdated, or one of the two may be an old copy that has gone on. */
+        DIFFERENT,
+        /** The peer has other bytes of the same stream, so one of the two copies is forged. */
+        CONTRADICTS,
+        /** As {@link #CONTRADICTS}, and the peer's copy is proven. */
+        DISPROVES
     }
 
     /** The vote on one range. */
@@ -52,37 +73,56 @@ final class RangeVote {
 
         private final long nonce = node.host().random().nextLong();
         private final RangeHasher.Digest own;
-        private final BitSet answered = new BitSet();
-        /** The latest digest of each node that has a copy. */
-        private final Map<Integer, RangeHasher.Digest> copies = new TreeMap<>();
+        /** By node ID, for each node that has answered. */
+        private final Map<Integer, Finding> findings = new TreeMap<>();
 
+        private boolean isUrgent;
         private int questions;
         private long askDueNs = Long.MIN_VALUE;
 
-        private Tally(long from, long end, RangeHasher.Digest own) {
+        private Tally(long from, RangeHasher.Digest own, boolean isUrgent) {
             this.from = from;
-            this.end = end;
+            this.end = own.end();
             this.own = own;
-            record(node.id(), own);
+            this.isUrgent = isUrgent;
+            findings.put(node.id(), Finding.SAME);
         }
 
         Verdict verdict() {
-            if (hasMajority(own)) {
+            int majority = node.members().majoritySize();
+            int against = count(Finding.CONTRADICTS) + count(Finding.DISPROVES);
+            if (count(Finding.SAME) >= majority) {
                 return Verdict.ACCEPTED;
             }
-            if (copies.values().stream().anyMatch(copy -> hasMajority(copy) && isOfSameStream(copy))) {
+            if (against >= majority) {
                 return Verdict.FORGED;
             }
             if (IntStream.range(0, node.cluster().size()).anyMatch(this::awaits)) {
                 return Verdict.PENDING;
             }
-            return copies.values().stream().allMatch(own::equals) ? Verdict.ACCEPTED : Verdict.DISPUTED;
+            if (count(Finding.DISPROVES) > 0) {
+                return Verdict.DISPROVED;
+            }
+            return against + count(Finding.DIFFERENT) == 0 ? Verdict.ACCEPTED : Verdict.DISPUTED;
         }
 
-        /** Whether no later answer can overturn an acceptance. */
+        /** Whether the range is accepted without resting on any peer's silence. */
         boolean isConfirmed() {
-            return hasMajority(own)
-                    || (answered.cardinality() == node.cluster().size() && verdict() == Verdict.ACCEPTED);
+            return count(Finding.SAME) >= node.members().majoritySize()
+                    || count(Finding.SAME) + count(Finding.LACKING)
+                            == node.cluster().size();
+        }
+
+        boolean isUrgent() {
+            return isUrgent;
+        }
+
+        /** Something now waits for the range. Earlier silence does not count, as a peer may have started a moment ago. */
+        void hurry() {
+            isUrgent = true;
+            questions = 0;
+            silent.clear();
+            ask(this, node.nowNs());
         }
 
         /** Stops asking. */
@@ -90,32 +130,52 @@ final class RangeVote {
             tallies.remove(nonce);
         }
 
-        private boolean hasMajority(RangeHasher.Digest copy) {
-            return Collections.frequency(copies.values(), copy)
-                    >= node.members().majoritySize();
+        private int count(Finding finding) {
+            return Collections.frequency(findings.values(), finding);
         }
 
-        /** Unless the checksums show both logs to be of one stream, the peers may be old copies that have gone on by themselves. */
-        private boolean isOfSameStream(RangeHasher.Digest copy) {
-            return copy.checksum() == own.checksum() || storage.hasJoined();
+        private boolean isUndecided(int peer) {
+            return !findings.containsKey(peer) || findings.get(peer) == Finding.OTHER_TAIL;
         }
 
         private boolean awaits(int peer) {
-            return !answered.get(peer) && !silent.get(peer) && questions < WAITS_MS.length;
+            return isUndecided(peer) && (!isUrgent || (!silent.get(peer) && questions < WAITS_MS.length));
         }
 
-        /** The digest is null if that node has no readable copy. */
-        private void record(int id, RangeHasher.Digest copy) {
-            answered.set(id);
-            if (copy == null) {
-                copies.remove(id);
-            } else if (!copy.equals(copies.put(id, copy)) && !copy.equals(own)) {
+        private void onAnswer() {
+            Finding finding = judgeAnswer();
+            boolean isAlarming = finding == Finding.CONTRADICTS
+                    || finding == Finding.DISPROVES
+                    || (finding == Finding.DIFFERENT && answer.epoch() <= own.epoch());
+            if (findings.put(answer.node(), finding) != finding && isAlarming) {
                 LOG.warn(
                         "Node {} has other bytes between positions {} and {}; start every node, and run `kestrel verify`",
-                        id,
+                        answer.node(),
                         from,
                         end);
             }
+        }
+
+        private Finding judgeAnswer() {
+            if (answer.end() <= from || answer.end() > end) {
+                return Finding.LACKING;
+            }
+            RangeHasher.Digest shared = answer.end() == end ? own : hasher.digest(from, answer.end());
+            if (shared == null || shared.end() != answer.end()) {
+                // This node's own tail has just been cut.
+                return Finding.OTHER_TAIL;
+            }
+            Hash hash = Hash.read(answer.buffer(), answer.offset() + RangeDigestDecoder.hashEncodingOffset());
+            if (hash.equals(shared.hash())) {
+                return answer.end() == end ? Finding.SAME : Finding.LACKING;
+            }
+            boolean isCommitted = answer.isCommitted() != 0;
+            if (answer.checksum() == shared.checksum()
+                    || (isCommitted && answer.end() <= storage.knownCommit() && storage.hasJoined())) {
+                boolean isProof = answer.isProven() != 0 && answer.checksum() == shared.checksum();
+                return isProof ? Finding.DISPROVES : Finding.CONTRADICTS;
+            }
+            return isCommitted || answer.epoch() == shared.epoch() ? Finding.DIFFERENT : Finding.OTHER_TAIL;
         }
     }
 
@@ -142,15 +202,19 @@ final class RangeVote {
         this.node = node;
         this.network = network;
         this.storage = storage;
-        this.hasher = new RangeHasher(node, network, storage);
+        this.hasher = new RangeHasher(node, network, storage, storage::loadedEnd);
         this.wire = new Wire(node.settings().datagramBytes());
         this.seal = ArchiveStatusClient.seal(node.key(), node.cluster());
     }
 
-    /** Opens a vote on a committed range within one stride. Returns null if this node cannot read the range. */
-    Tally open(long from, long end) {
+    /**
+     * Opens a vote on a range within one stride. Returns null if this node cannot read the range.
+     *
+     * @param isUrgent whether something waits for the range; until then, no peer's silence counts
+     */
+    Tally open(long from, long end, boolean isUrgent) {
         RangeHasher.Digest own = hasher.digest(from, end);
-        if (own == null) {
+        if (own == null || own.end() < end) {
             return null;
         }
         long nowNs = node.nowNs();
@@ -158,7 +222,7 @@ final class RangeVote {
             silent.clear();
         }
         socket = socket != null ? socket : network.open(0);
-        Tally tally = new Tally(from, end, own);
+        Tally tally = new Tally(from, own, isUrgent);
         tallies.put(tally.nonce, tally);
         ask(tally, nowNs);
         return tally;
@@ -174,12 +238,13 @@ final class RangeVote {
     }
 
     boolean awaitsAnswers() {
-        return !tallies.isEmpty() && tallies.values().stream().anyMatch(tally -> tally.verdict() == Verdict.PENDING);
+        return !tallies.isEmpty()
+                && tallies.values().stream().anyMatch(tally -> tally.isUrgent && tally.verdict() == Verdict.PENDING);
     }
 
     private void ask(Tally tally, long nowNs) {
         askedNs = nowNs;
-        tally.questions = Math.min(tally.questions + 1, WAITS_MS.length);
+        tally.questions = Math.min(tally.questions + 1, tally.isUrgent ? WAITS_MS.length : UNHURRIED_QUESTIONS);
         tally.askDueNs = nowNs + TimeUnit.MILLISECONDS.toNanos(WAITS_MS[tally.questions - 1]);
         wire.begin(query)
                 .nonce(tally.nonce)
@@ -188,10 +253,10 @@ final class RangeVote {
                 .from(tally.from)
                 .end(tally.end);
         for (int peer = 0; peer < node.cluster().size(); peer++) {
-            if (!tally.own.equals(tally.copies.get(peer))) {
+            if (tally.findings.get(peer) != Finding.SAME) {
                 wire.send(socket, node.cluster().notaryAddress(peer), seal);
             }
-            if (tally.questions == WAITS_MS.length && !tally.answered.get(peer)) {
+            if (tally.questions == WAITS_MS.length && tally.isUndecided(peer)) {
                 silent.set(peer);
             }
         }
@@ -207,11 +272,12 @@ final class RangeVote {
                 || answer.node() == node.id()) {
             return;
         }
-        silent.clear(answer.node());
         Tally tally = tallies.get(answer.nonce());
         if (tally != null) {
-            Hash hash = Hash.read(answer.buffer(), answer.offset() + RangeDigestDecoder.hashEncodingOffset());
-            tally.record(answer.node(), answer.hasCopy() == 0 ? null : new RangeHasher.Digest(hash, answer.checksum()));
+            tally.onAnswer();
+        }
+        if (tally == null || !tally.isUndecided(answer.node())) {
+            silent.clear(answer.node());
         }
     }
 }

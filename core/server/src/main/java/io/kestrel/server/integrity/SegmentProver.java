@@ -24,7 +24,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class SegmentProver implements Worker {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long TAIL_LOOK_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long TAIL_LOOK_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** A damaged segment cannot be hashed whole. If it is not repaired in this time, the rest of it goes to the {@link StrideCheck}. */
@@ -115,7 +115,7 @@ public final class SegmentProver implements Worker {
         if (current != null || rangeVote.awaitsAnswers()) {
             return DiskScheduler.RETRY_NS;
         }
-        if (!tailCheck.isOver()) {
+        if (!tailCheck.isIdle()) {
             return TAIL_LOOK_NS;
         }
         return jobs.isEmpty() && vote.isIdle() ? IDLE_NS : RETRY_NS;

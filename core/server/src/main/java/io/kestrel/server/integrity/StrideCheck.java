@@ -30,7 +30,7 @@ final class StrideCheck {
     void begin(long stride) {
         if (!segments.unproven().isWaived(stride)) {
             tallies.computeIfAbsent(
-                    stride, _ -> vote.open(stride, segments.geometry().strideEnd(stride)));
+                    stride, _ -> vote.open(stride, segments.geometry().strideEnd(stride), true));
         }
     }
 
@@ -57,7 +57,7 @@ final class StrideCheck {
     /** Returns whether the vote is over. */
     private boolean conclude(RangeVote.Tally tally) {
         switch (tally.verdict()) {
-            case PENDING, DISPUTED -> {
+            case PENDING, DISPUTED, DISPROVED -> {
                 return false;
             }
             case ACCEPTED -> segments.unproven().waive(tally.from);

@@ -111,8 +111,7 @@ public final class CommitRecorder implements Worker {
             long commit = storage.knownCommit();
             long position = Math.min(commit, writer.durable());
             EpochTable epochs = storage.replicatedState.epochs().table();
-            // A hash of bytes that are still withheld would prove them to the next start.
-            TailHash tail = hasher.advance(history, Math.min(position, storage.servableEnd()));
+            TailHash tail = hasher.advance(history, Math.min(position, storage.clearance.confirmedEnd()));
             return mayWrite
                     && position > Math.max(epochs.start(), storage.segments.oldest())
                     && record.advance(history, epochs.at(position - 1), position, tail);

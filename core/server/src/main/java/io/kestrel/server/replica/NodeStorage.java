@@ -55,6 +55,7 @@ public final class NodeStorage implements AutoCloseable {
     public final StoreGuard guard;
 
     public final StartMode mode;
+    public final TailClearance clearance;
 
     private final NodeContext node;
     private final SharedStream stream;
@@ -64,7 +65,6 @@ public final class NodeStorage implements AutoCloseable {
 
     private volatile long sealsErasedFrom;
     private volatile boolean hasJoined;
-    private volatile long servableEnd;
     private volatile long lowestTruncation = Long.MAX_VALUE;
     private volatile History history = History.ORIGINAL;
 
@@ -101,7 +101,7 @@ public final class NodeStorage implements AutoCloseable {
             throw e;
         }
         // The replica publishes its commit as soon as it is made, which is before there is a tail check.
-        this.servableEnd = segments.loaded().provenEnd();
+        this.clearance = new TailClearance(segments.loaded().provenEnd());
         LOG.info(
                 "Node {} has the log up to position {}, and is {}",
                 node.id(),
@@ -184,13 +184,14 @@ public final class NodeStorage implements AutoCloseable {
 
     /** For any thread: whether the commit has passed bytes that must not leave the node before the tail check is done with them. */
     boolean isWithheld() {
-        long servable = servableEnd;
+        long servable = clearance.servableEnd();
         return knownCommit() > servable && loadedEnd() > servable;
     }
 
-    /** For any thread: whether a follower that has the log up to that position would be sent such bytes. */
-    public boolean isWithheldFrom(long position) {
-        return isWithheld() && position < loadedEnd();
+    /** For any thread: whether memory holds that range, and none of it came from the disk without a keyed hash. */
+    public boolean isProvenInMemory(long from, long end) {
+        return from >= Math.max(terms.floor(), segments.forgedInMemoryEnd())
+                && Math.max(from, segments.loaded().provenEnd()) >= Math.min(end, loadedEnd());
     }
 
     /** For any thread: where the bytes end that the start has loaded and no truncation has dropped since. */
@@ -203,15 +204,6 @@ public final class NodeStorage implements AutoCloseable {
         if (position < lowestTruncation) {
             lowestTruncation = position;
         }
-    }
-
-    /** For any thread: the {@link io.kestrel.server.integrity.TailCheck} is done with all before this position. */
-    long servableEnd() {
-        return servableEnd;
-    }
-
-    public void setServableEnd(long position) {
-        servableEnd = position;
     }
 
     /** For the node's care of its own disk, which must not wait for standing: it may need room to gain that. */

@@ -207,7 +207,7 @@ public final class Replicator implements Worker, SendWindow.Source {
             flow = 0;
         }
         echoNs = Math.max(echoNs, want.echoNs());
-        if (want.flow() > flow && !storage.isWithheldFrom(want.received())) {
+        if (want.flow() > flow && storage.clearance.askToReplicate()) {
             flow = want.flow();
             sendWindow.restartAt(want.received());
             wire.begin(replicate);
