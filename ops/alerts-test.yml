@@ -103,3 +103,28 @@ tests:
           - {labels: '{alertname="KestrelExpiryOverdue", instance="overdue"}', value: 1}
           - {labels: '{alertname="KestrelLateExpiryFillsDisk", instance="filling"}', value: 1}
           - {labels: '{alertname="KestrelTimestampsUncertain", instance="leader"}', value: 1}
+
+  - name: two slow requests in a hundred raise an alert, and one in a thousand, a single stall or an idle node does not
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="slow", le="0.002"}', values: 0+980x24}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="slow", le="0.02"}', values: 0+980x24}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="slow", le="0.05"}', values: 0+1000x24}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="slow", le="+Inf"}', values: 0+1000x24}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="fine", le="0.002"}', values: 0+999x24}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="fine", le="0.02"}', values: 0+999x24}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="fine", le="0.05"}', values: 0+1000x24}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="fine", le="+Inf"}', values: 0+1000x24}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="stall", le="0.002"}', values: 0+1000x24}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="stall", le="0.02"}', values: 0+1000x24}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="stall", le="0.05"}', values: 0+1000x17 19000+1000x6}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="stall", le="+Inf"}', values: 0+1000x17 19000+1000x6}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="idle", le="0.002"}', values: 0+0x24}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="idle", le="0.02"}', values: 0+0x24}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="idle", le="0.05"}', values: 0+0x24}
+      - {series: 'kestrel_request_duration_seconds_bucket{instance="idle", le="+Inf"}', values: 0+0x24}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="KestrelSlowRequests", instance="slow"}', value: 1}

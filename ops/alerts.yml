@@ -106,6 +106,13 @@ groups:
         annotations:
           summary: "Commits on {{ $labels.instance }} take {{ $value | humanizeDuration }}. Compare the nodes' sync times."
 
+      - alert: KestrelSlowRequests
+        expr: histogram_quantile(0.99, rate(kestrel_request_duration_seconds_bucket[1m])) > 0.02
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of requests on {{ $labels.instance }} is {{ $value | humanizeDuration }}. Find the stage as docs/latency.md describes."
+
       - alert: KestrelSlowSyncs
         expr: rate(kestrel_sync_seconds_total[1m]) / rate(kestrel_syncs_total[1m]) > 0.005
         for: 2m

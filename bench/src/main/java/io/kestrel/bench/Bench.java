@@ -28,6 +28,8 @@ public final class Bench {
     private static final long EXISTING_START_NS = TimeUnit.SECONDS.toNanos(10);
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
     private static final Duration GLANCE = Duration.ofMillis(5);
+    /** A node has written a sample to its trace within this time. */
+    private static final Duration TRACE_DELAY = Duration.ofMillis(50);
 
     private final Rig rig;
     /** Null if the cluster is not the run's own. */
@@ -50,7 +52,8 @@ public final class Bench {
             case Plan.Existing(Cluster cluster, Key key) ->
                 new Bench(new Rig(plan, cluster, key), null, progress).run();
             case Plan.Own own -> {
-                try (LocalCluster local = new LocalCluster(own)) {
+                try (LocalCluster local = new LocalCluster(
+                        own, SampledMessages.spacingBytes(plan.load().traffic()))) {
                     Key key =
                             local.start(plan.has(Fault.Kind.ISOLATE_LEADER) || plan.has(Fault.Kind.SLOW_FOLLOWER_DISK));
                     progress.accept("started " + local.clusterFile() + "; the nodes' pids are "
@@ -61,7 +64,7 @@ public final class Bench {
         };
     }
 
-    private Result run() throws InterruptedException {
+    private Result run() throws IOException, InterruptedException {
         Census census = awaitCluster();
         try (Subscribers subscribers = new Subscribers(rig, census.leader().orElseThrow())) {
             await("The subscribers did not find the stream", () -> subscribers.slowestPosition() >= 0);
@@ -79,7 +82,8 @@ public final class Bench {
         }
     }
 
-    private Result drive(Census census, Publishers publishers, Subscribers subscribers) throws InterruptedException {
+    private Result drive(Census census, Publishers publishers, Subscribers subscribers)
+            throws IOException, InterruptedException {
         // A first reading loads classes in the node, which must not happen under load.
         Meters.readPages(rig);
         // Setting up left garbage. The run makes next to none, so no collection should follow.
@@ -100,7 +104,10 @@ public final class Bench {
             drain(() -> subscribers.slowestPosition() > last, subscribers::slowestPosition);
             subscribers.close();
             casualties().forEach(rig.mishaps()::add);
-            return new Result(rig, tally, publishers, subscribers, strikes, meters);
+            Thread.sleep(TRACE_DELAY);
+            StageBreakdown stages =
+                    new StageBreakdown(tally.sampled.measured(), local == null ? List.of() : local.traces(rig.clock()));
+            return new Result(rig, tally, publishers, subscribers, strikes, meters, stages);
         }
     }
 

@@ -96,6 +96,26 @@ final class Chart {
             }
         }
         svg.append("'/>");
+        addToLegend(series);
+    }
+
+    /** Draws a bar for each point, from its {@code x} to {@code x + width}, with the value above it. */
+    void bars(Series series, double width) {
+        for (int i = 0; i < series.x().length; i++) {
+            double left = x(series.x()[i]);
+            double right = x(series.x()[i] + width);
+            double top = y(series.y()[i]);
+            draw(
+                    "<rect x='%.1f' y='%.1f' width='%.1f' height='%.1f' fill='%s'/>",
+                    left, top, right - left, BOTTOM - top, series.colour());
+            draw(
+                    "<text x='%.1f' y='%.1f' text-anchor='middle'>%s</text>",
+                    (left + right) / 2, top - 4, number(Math.rint(series.y()[i])));
+        }
+        addToLegend(series);
+    }
+
+    private void addToLegend(Series series) {
         draw("<rect x='%d' y='%d' width='18' height='3' fill='%s'/>", legendX, LEGEND_Y - 6, series.colour());
         draw("<text x='%d' y='%d'>%s</text>", legendX + 24, LEGEND_Y, series.name());
         legendX += 40 + LETTER_WIDTH * series.name().length();

@@ -10,16 +10,20 @@ final class Gateway implements Publisher.Listener, Comparable<Gateway> {
     final Ledger ledger;
     private final Loader loader;
     private final Tally tally;
+    private final GatewayTally ownTally;
     private final Arrivals arrivals;
     private final Publisher publisher;
 
     private long nextDueNs;
+    private long unblockedNs = Long.MIN_VALUE;
     /** Its waiting has been booked up to here. */
     private long bookedNs = Long.MIN_VALUE;
 
-    Gateway(Loader loader, Loader.Link link, Ledger ledger, Arrivals arrivals) {
+    Gateway(Loader loader, Loader.Link link, int index, Ledger ledger, Arrivals arrivals) {
         this.loader = loader;
         this.tally = loader.tally;
+        this.ownTally = new GatewayTally(index);
+        tally.gateways.add(ownTally);
         this.link = link;
         this.ledger = ledger;
         this.arrivals = arrivals;
@@ -29,6 +33,10 @@ final class Gateway implements Publisher.Listener, Comparable<Gateway> {
 
     long nextDueNs() {
         return nextDueNs;
+    }
+
+    void onUnblocked(long nowNs) {
+        unblockedNs = nowNs;
     }
 
     Publisher.State state() {
@@ -41,8 +49,8 @@ final class Gateway implements Publisher.Listener, Comparable<Gateway> {
         payloads.fill(scratch, bytes, ledger.client, seq, nextDueNs);
         Publisher.Offer offer = publisher.offer(scratch, 0, bytes);
         if (offer == Publisher.Offer.ACCEPTED) {
-            ledger.onOffered(seq, nextDueNs, Payloads.digest(scratch, 0, bytes));
-            tally.onOffered(nextDueNs, nowNs);
+            ledger.onOffered(seq, nextDueNs, Payloads.digest(scratch, 0, bytes), bytes, nowNs);
+            tally.onOffered(nextDueNs, unblockedNs, nowNs);
             advance();
         }
         return offer;
@@ -55,6 +63,10 @@ final class Gateway implements Publisher.Listener, Comparable<Gateway> {
             long nowNs = loader.onAnswer();
             bookWait(dueNs, nowNs, true);
             tally.onSequenced(dueNs, nowNs);
+            ownTally.onSequenced(dueNs);
+            recordLatency(dueNs, nowNs);
+            tally.sampled.onSequenced(
+                    position, ledger.lastPayloadBytes(), dueNs, dueNs + ledger.lastOfferDelayNs(), nowNs);
         }
     }
 
@@ -64,7 +76,7 @@ final class Gateway implements Publisher.Listener, Comparable<Gateway> {
         if (dueNs != Ledger.UNEXPECTED) {
             long nowNs = loader.onAnswer();
             bookWait(dueNs, nowNs, failure != Failure.CLOSED);
-            tally.latencies.record(dueNs, nowNs);
+            recordLatency(dueNs, nowNs);
             tally.refused += failure.isRefusal() ? 1 : 0;
             tally.unknown += failure.isRefusal() ? 0 : 1;
         }
@@ -74,7 +86,7 @@ final class Gateway implements Publisher.Listener, Comparable<Gateway> {
     void abandonBacklog(long nowNs) {
         for (; nextDueNs != Arrivals.NEVER; advance()) {
             bookWait(Math.min(nextDueNs, nowNs), nowNs, false);
-            tally.latencies.record(nextDueNs, nowNs);
+            recordLatency(nextDueNs, nowNs);
             tally.neverSent++;
         }
     }
@@ -82,6 +94,11 @@ final class Gateway implements Publisher.Listener, Comparable<Gateway> {
     @Override
     public int compareTo(Gateway other) {
         return Long.compare(nextDueNs, other.nextDueNs);
+    }
+
+    private void recordLatency(long dueNs, long nowNs) {
+        tally.recordLatency(dueNs, nowNs);
+        ownTally.recordLatency(dueNs, nowNs);
     }
 
     private void advance() {

@@ -1,5 +1,6 @@
 package io.kestrel.bench;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.stream.Collectors;
 
 /** A result as one page with no scripts: its complaints, summary, charts and JSON. */
@@ -33,8 +34,10 @@ record HtmlReport(Result result) {
                         "<tr><th>" + row.getKey() + "</th><td>" + row.getValue().replace(" us", " µs") + "</td></tr>")
                 .collect(Collectors.joining());
         RunCharts.Timeline timeline = RunCharts.Timeline.of(result, 0, Integer.MAX_VALUE);
+        JsonNode stages = scorecard.json().path("stages_us");
         String charts = RunCharts.percentiles(RunCharts.Curves.of(result, STEPS_PER_NINE))
                         .svg()
+                + (stages.isEmpty() ? "" : RunCharts.stages(stages).svg())
                 + RunCharts.latency(timeline).svg()
                 + RunCharts.rate(timeline).svg();
         String figures = escape(scorecard.json().toPrettyString());

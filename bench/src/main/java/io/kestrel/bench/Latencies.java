@@ -114,7 +114,7 @@ final class Latencies {
         return new Histogram(64, MAX_NS, 3);
     }
 
-    private static IntCountsHistogram coarse() {
+    static IntCountsHistogram coarse() {
         return new IntCountsHistogram(512, MAX_NS, 1);
     }
 }

@@ -13,6 +13,10 @@ final class Ledger {
     private static final int SEQ = 0;
     private static final int DUE = 1;
     private static final int DIGEST = 2;
+    /** The offer's delay in nanoseconds, above {@link #SIZE_BITS} of the payload's size. Two entries thus still share a cache line. */
+    private static final int OFFER = 3;
+
+    private static final int SIZE_BITS = 20;
 
     final int client;
     private final Findings violations;
@@ -33,7 +37,7 @@ final class Ledger {
         this.waiting = new long[WORDS * BitUtil.findNextPositivePowerOfTwo(Math.max(1, expectedWaiting))];
     }
 
-    void onOffered(long seq, long dueNs, long digest) {
+    void onOffered(long seq, long dueNs, long digest, int payloadBytes, long nowNs) {
         if ((tail - head) * WORDS == waiting.length) {
             // Each entry is then at both of the places that it could have in the larger ring.
             long[] doubled = Arrays.copyOf(waiting, 2 * waiting.length);
@@ -44,6 +48,7 @@ final class Ledger {
         waiting[at + SEQ] = seq;
         waiting[at + DUE] = dueNs;
         waiting[at + DIGEST] = digest;
+        waiting[at + OFFER] = (nowNs - dueNs) << SIZE_BITS | payloadBytes;
     }
 
     /** Returns when the message was due. */
@@ -74,6 +79,16 @@ final class Ledger {
         }
         unknown += failure.isRefusal() ? 0 : 1;
         return waiting[index(head++) + DUE];
+    }
+
+    /** Of the message that was answered last: how long after its due time it was offered. */
+    long lastOfferDelayNs() {
+        return waiting[index(head - 1) + OFFER] >>> SIZE_BITS;
+    }
+
+    /** Of the message that was answered last. */
+    int lastPayloadBytes() {
+        return (int) waiting[index(head - 1) + OFFER] & ((1 << SIZE_BITS) - 1);
     }
 
     long unanswered() {

@@ -67,8 +67,8 @@ final class Loader implements Worker {
     }
 
     /** Before the thread starts. */
-    void addGateway(Link link, Ledger ledger, Arrivals arrivals) {
-        Gateway gateway = new Gateway(this, link, ledger, arrivals);
+    void addGateway(Link link, int index, Ledger ledger, Arrivals arrivals) {
+        Gateway gateway = new Gateway(this, link, index, ledger, arrivals);
         gateways.add(gateway);
         byDueTime.add(gateway);
     }
@@ -182,7 +182,9 @@ final class Loader implements Worker {
         if (work > 0) {
             systemNs = System.nanoTime();
             for (; !link.blocked.isEmpty(); blocked--) {
-                byDueTime.add(link.blocked.remove());
+                Gateway gateway = link.blocked.remove();
+                gateway.onUnblocked(clock.of(systemNs));
+                byDueTime.add(gateway);
             }
         }
         return work;

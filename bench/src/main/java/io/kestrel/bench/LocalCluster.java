@@ -27,6 +27,7 @@ final class LocalCluster implements AutoCloseable {
     private static final long DISK_BUDGET_BYTES = 2L << 30;
 
     private final Plan.Own wanted;
+    private final long traceSpacingBytes;
     private final Thread shutdownHook = new Thread(this::remove, "bench-cleanup");
     private final List<Program> relays = new ArrayList<>();
     private final Program[] nodes;
@@ -37,7 +38,8 @@ final class LocalCluster implements AutoCloseable {
     private Site site;
     private IsolationSwitch isolation;
 
-    LocalCluster(Plan.Own wanted) {
+    LocalCluster(Plan.Own wanted, long traceSpacingBytes) {
+        this.traceSpacingBytes = traceSpacingBytes;
         this.wanted = wanted;
         this.nodes = new Program[wanted.nodes()];
         Runtime.getRuntime().addShutdownHook(shutdownHook);
@@ -80,11 +82,26 @@ final class LocalCluster implements AutoCloseable {
     }
 
     synchronized void restart(int node) {
-        nodes[node] = site.startNode(node, data(node));
+        nodes[node] = site.startNode(
+                node,
+                data(node),
+                "--trace",
+                traceFile(node),
+                "--trace-every",
+                Quantities.formatBytes(traceSpacingBytes));
     }
 
     synchronized void restartRelay(int relay) {
         relays.set(relay, launchRelay(relay));
+    }
+
+    /** What each node has traced so far, in all its lives. */
+    List<NodeTrace> traces(RunClock clock) throws IOException {
+        List<NodeTrace> traces = new ArrayList<>();
+        for (int node = 0; node < nodes.length; node++) {
+            traces.add(new NodeTrace(Files.readString(traceFile(node)), clock::of));
+        }
+        return traces;
     }
 
     /** The node must be down. */
@@ -149,6 +166,10 @@ final class LocalCluster implements AutoCloseable {
 
     private synchronized Path data(int node) {
         return freshFolders.getOrDefault(node, folder).resolve("node-" + node);
+    }
+
+    private synchronized Path traceFile(int node) {
+        return folder.resolve("trace-" + node + ".csv");
     }
 
     private synchronized void remove() {

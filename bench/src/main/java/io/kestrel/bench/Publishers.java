@@ -118,7 +118,7 @@ final class Publishers implements AutoCloseable {
     private void addGateway(Loader loader, Loader.Link link, int gateway, double rate, Arrivals arrivals) {
         int expectedWaiting = Math.clamp((long) (rate * BUFFERED_SECONDS), 64, 1 << 16);
         ledgers.add(new Ledger(rig.plan().load().firstClient() + gateway, expectedWaiting, rig.violations()));
-        loader.addGateway(link, ledgers.getLast(), arrivals);
+        loader.addGateway(link, gateway, ledgers.getLast(), arrivals);
     }
 
     /** Up to a third of the cores, but only as many as it must have once the readers need the rest. */

@@ -5,6 +5,7 @@ import static io.kestrel.bench.Scorecard.rounded;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +27,8 @@ public final class Result {
             Publishers publishers,
             Subscribers subscribers,
             List<Saboteur.Strike> strikes,
-            Meters meters) {
+            Meters meters,
+            StageBreakdown stages) {
         this.tally = tally;
         this.deliveries = subscribers.latencies();
         this.strikes = strikes;
@@ -45,12 +47,18 @@ public final class Result {
         json.put("subscribers_complete", complete);
         json.put("offered", acks.getTotalCount()).put("sequenced", tally.sequenced);
         putPercentiles(json.putObject("offer_us"), tally.offerDelays());
+        putPercentiles(json.putObject("generator_late_us"), tally.lateness);
+        stages.writeTo(json);
         json.put("refused", tally.refused).put("unknown", tally.unknown);
         publishers
                 .runawayTally()
                 .ifPresent(runaway -> json.put("runaway_per_s", sequencedPerSecond(runaway, durationNs)));
         putWorkload(rig.plan());
         meters.writeTo(json);
+        ArrayNode byGateway = json.putArray("by_gateway");
+        tally.gateways.stream()
+                .sorted(Comparator.comparingInt(each -> each.gateway))
+                .forEachOrdered(each -> each.writeTo(byGateway.addObject()));
         scorecard.conclude(rig, tally.unacknowledged(), complete);
         json.put("sketch", sketch().line());
     }
@@ -91,6 +99,7 @@ public final class Result {
             long gapNs = tally.silences.longestNs(strike.atNs(), strike.atNs() + SECOND_NS);
             entry.put("at_ms", rounded(strike.atNs() / 1e6, 1))
                     .put("gap_ms", rounded(gapNs / 1e6, 2))
+                    .put("worst_wait_ms", rounded(tally.worstWaits.aroundNs(strike.atNs()) / 1e6, 2))
                     .put("recovered_ms", rounded(recoveredMs(strike), 0));
             if (strike.node() >= 0) {
                 entry.put("node", strike.node());

@@ -1,8 +1,10 @@
 package io.kestrel.bench;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.HdrHistogram.AbstractHistogram;
@@ -13,6 +15,7 @@ final class RunCharts {
     private static final String PALE_BLUE = "#8db8e8";
     private static final String ORANGE = "#d9822b";
     private static final String GREY = "#a0a6ad";
+    private static final double BAR_WIDTH = 0.42;
     private static final double SLOT_SECONDS = Latencies.SLOT_NS / 1e9;
 
     /** Microseconds at even steps from the 0th percentile to that many nines. */
@@ -100,6 +103,35 @@ final class RunCharts {
                 List.of(bySlot("due", GREY, timeline.due), bySlot("acknowledged", BLUE, timeline.acknowledged));
         Chart.Axis up = Chart.Axis.linear(Math.max(10, 1.1 * values(series).getMax()), Chart::number);
         return overTime("Messages a second", timeline, series, up);
+    }
+
+    /** @param stages the result's {@code stages_us}, which must not be empty */
+    static Chart stages(JsonNode stages) {
+        List<String> names = stages.properties().stream().map(Map.Entry::getKey).toList();
+        int count = names.size();
+        List<Chart.Series> series = List.of(
+                new Chart.Series(
+                        "messages near p50",
+                        PALE_BLUE,
+                        each(0, count, i -> i + 0.5 - BAR_WIDTH),
+                        each(
+                                0,
+                                count,
+                                i -> stages.get(names.get(i)).get("in_p50").asDouble())),
+                new Chart.Series(
+                        "messages near p99",
+                        BLUE,
+                        each(0, count, i -> i + 0.5),
+                        each(
+                                0,
+                                count,
+                                i -> stages.get(names.get(i)).get("in_p99").asDouble())));
+        Chart chart = new Chart(
+                "Mean time in each stage, in µs",
+                new Chart.Axis(each(0, count, i -> i + 0.5), count, false, x -> names.get((int) x)),
+                Chart.Axis.linear(Math.max(10, 1.1 * values(series).getMax()), Chart::number));
+        series.forEach(bars -> chart.bars(bars, BAR_WIDTH));
+        return chart;
     }
 
     private static Chart overTime(String title, Timeline timeline, List<Chart.Series> series, Chart.Axis up) {

@@ -16,6 +16,7 @@ final class Summary {
             "runaway|{runaway_per_s} msg/s more, not counted elsewhere",
             "acknowledged|p50 {ack_us/p50} us, p99 {ack_us/p99} us, p99.9 {ack_us/p999} us, max {ack_us/max} us",
             "of which held|p50 {offer_us/p50} us, p99 {offer_us/p99} us before the client library took the message",
+            "generator|late by p50 {generator_late_us/p50} us, p99 {generator_late_us/p99} us, max {generator_late_us/max} us, back-pressure aside",
             "delivered|p50 {delivery_us/p50} us, p99 {delivery_us/p99} us, p99.9 {delivery_us/p999} us, max {delivery_us/max} us",
             "longest gap|{longest_gap_ms} ms",
             "elections|{elections}",
@@ -38,7 +39,17 @@ final class Summary {
                 rows.put(parts[0], FIELD.matcher(parts[1]).replaceAll(field -> figure(json, field.group(1))));
             }
         }
+        if (!json.path("stages_us").isEmpty()) {
+            rows.put("p50 by stage", stages(json, "in_p50"));
+            rows.put("p99 by stage", stages(json, "in_p99"));
+        }
         return rows;
+    }
+
+    private static String stages(JsonNode json, String field) {
+        return json.get("stages_us").properties().stream()
+                .map(stage -> stage.getKey() + " " + figure(stage.getValue(), field))
+                .collect(Collectors.joining(", ", "", " us"));
     }
 
     static String text(JsonNode json) {

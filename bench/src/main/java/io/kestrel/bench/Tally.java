@@ -1,12 +1,19 @@
 package io.kestrel.bench;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.HdrHistogram.Histogram;
 
 /** What became of one loader's messages. Failures count over the whole run; the rest, over its measured part. */
 final class Tally {
     final Latencies latencies;
     final Silences silences;
+    final WorstWaits worstWaits;
+    final SampledMessages sampled;
+    final List<GatewayTally> gateways = new ArrayList<>();
+    /** How long after a message could have been offered the loader did so. Unlike {@link #offerDelays}, this leaves out back-pressure. */
+    final Histogram lateness = Latencies.fine();
     /** By the slot in which the acknowledgment came. */
     final long[] sequencedBySlot;
 
@@ -25,10 +32,15 @@ final class Tally {
         long endNs = traffic.durationNs() + Bench.MAX_DRAIN_NS;
         latencies = new Latencies(plan);
         silences = new Silences(-traffic.warmupNs(), endNs);
+        worstWaits = new WorstWaits(-traffic.warmupNs(), traffic.durationNs());
+        sampled = new SampledMessages(traffic);
         sequencedBySlot = new long[(int) (endNs / Latencies.SLOT_NS) + 1];
     }
 
-    void onOffered(long dueNs, long nowNs) {
+    /** @param unblockedNs when back-pressure on the message's gateway last ended */
+    void onOffered(long dueNs, long unblockedNs, long nowNs) {
+        lateness.recordValueWithCount(
+                Math.clamp(nowNs - Math.max(dueNs, unblockedNs), 0, Latencies.MAX_NS), isMeasured(dueNs));
         offerDelays[isMeasured(dueNs)].recordValue(Math.min(nowNs - dueNs, Latencies.MAX_NS));
     }
 
@@ -41,7 +53,12 @@ final class Tally {
         sequenced += isMeasured(dueNs);
         sequencedBySlot[Math.clamp(nowNs / Latencies.SLOT_NS, 0, sequencedBySlot.length - 1)] += isMeasured(nowNs);
         lastSequencedNs = nowNs;
+    }
+
+    /** For every message, whatever its outcome. */
+    void recordLatency(long dueNs, long nowNs) {
         latencies.record(dueNs, nowNs);
+        worstWaits.record(dueNs, nowNs);
     }
 
     long unacknowledged() {
@@ -52,6 +69,10 @@ final class Tally {
         latencies.add(other.latencies);
         offerDelays().add(other.offerDelays());
         silences.add(other.silences);
+        worstWaits.add(other.worstWaits);
+        sampled.add(other.sampled);
+        gateways.addAll(other.gateways);
+        lateness.add(other.lateness);
         Arrays.setAll(sequencedBySlot, slot -> sequencedBySlot[slot] + other.sequencedBySlot[slot]);
         sequenced += other.sequenced;
         lastSequencedNs = Math.max(lastSequencedNs, other.lastSequencedNs);
@@ -61,7 +82,7 @@ final class Tally {
     }
 
     /** 1 or 0, without a branch, for the reason given in {@link Latencies}. */
-    private static int isMeasured(long atNs) {
+    static int isMeasured(long atNs) {
         return (int) (~atNs >>> 63);
     }
 }

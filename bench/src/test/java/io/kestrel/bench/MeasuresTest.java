@@ -34,6 +34,17 @@ class MeasuresTest {
     }
 
     @Test
+    void worstWaitCoversWhatWaitedAtTheFaultOrWasDueInTheSecondAfter() {
+        WorstWaits waits = new WorstWaits(-1000 * MS, 5000 * MS);
+        waits.record(1000 * MS, 1990 * MS);
+        waits.record(3010 * MS, 4000 * MS);
+        waits.record(1950 * MS, 2010 * MS);
+        assertThat(waits.aroundNs(2000 * MS)).isEqualTo(60 * MS);
+        waits.record(2990 * MS, 3060 * MS);
+        assertThat(waits.aroundNs(2000 * MS)).isEqualTo(70 * MS);
+    }
+
+    @Test
     void latencyThatStaysHighNeverRecovers() {
         record(0, 2100, 1);
         record(2100, 5000, 3);

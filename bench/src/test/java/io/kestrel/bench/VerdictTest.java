@@ -28,7 +28,7 @@ class VerdictTest {
         for (int i = 0; i < MESSAGES; i++) {
             Sent sent = new Sent(i % 2, i / 2 + 1, 1000L * (i + 1), new byte[BYTES + Payloads.SLACK_BYTES]);
             new Payloads(42).fill(new UnsafeBuffer(sent.payload), BYTES, sent.client, sent.seq, i);
-            ledgers.get(sent.client).onOffered(sent.seq, i, sent.digest());
+            ledgers.get(sent.client).onOffered(sent.seq, i, sent.digest(), 0, i);
             stream.add(sent);
         }
     }

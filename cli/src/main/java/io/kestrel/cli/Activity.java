@@ -22,6 +22,10 @@ record Activity(Status status, Operator.Answers earlier, long intervalNs) {
                     .put("sequenced_per_s", perSecond(id, Counter.MESSAGES_SEQUENCED))
                     .put("commit_us", meanUs(id, Counter.COMMIT_NS, Counter.COMMITS_TIMED))
                     .put("sync_us", meanUs(id, Counter.SYNC_NS, Counter.SYNCS))
+                    .put("request_p50_us", percentileUs(id, Counter.REQUEST_P50_NS))
+                    .put("request_p99_us", percentileUs(id, Counter.REQUEST_P99_NS))
+                    .put("disk_p50_us", percentileUs(id, Counter.DISK_P50_NS))
+                    .put("disk_p99_us", percentileUs(id, Counter.DISK_P99_NS))
                     .put("naks_per_s", perSecond(id, Counter.NAKS_RECEIVED))
                     .put("subscribers", now(id, Counter.SUBSCRIBERS))
                     .put("subscribers_behind", now(id, Counter.SUBSCRIBERS_BEHIND))
@@ -80,7 +84,12 @@ record Activity(Status status, Operator.Answers earlier, long intervalNs) {
         return totalNs == null || times == null || times == 0 ? null : totalNs / times / 1000;
     }
 
-    private static String number(Long value) {
+    private Long percentileUs(int id, Counter counter) {
+        Long timeNs = now(id, counter);
+        return timeNs == null || timeNs == 0 ? null : Math.ceilDiv(timeNs, 1000);
+    }
+
+    static String number(Long value) {
         return value == null ? "-" : String.format(Locale.ROOT, "%,d", value);
     }
 

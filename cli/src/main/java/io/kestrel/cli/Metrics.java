@@ -27,7 +27,7 @@ import java.util.function.IntSupplier;
 
 /** A node's or relay's counters and state in Prometheus's terms. They are read at each scrape, so they cost nothing. */
 final class Metrics {
-    private static final String PREFIX = "kestrel_";
+    static final String PREFIX = "kestrel_";
     private static final double SECOND_NS = 1e9;
     private static final Set<Counter> GAUGES = EnumSet.of(
             Counter.SUBSCRIBERS,
@@ -64,11 +64,11 @@ final class Metrics {
 
     private Metrics() {}
 
-    static MultiCollector of(Node node, Watchdog watchdog) {
+    static MultiCollector of(Node node, Watchdog watchdog, StageHistograms stages) {
         return () -> {
             NodeState state = node.state();
             Bottleneck bottleneck = Bottleneck.values()[(int) node.counters().get(Counter.BOTTLENECK)];
-            return counters(node.counters(), watchdog)
+            return stages.addTo(counters(node.counters(), watchdog))
                     .metricSnapshot(oneOf(
                             "role", "1 for the node's present role.", "role", state.role(), !watchdog.isCoreStuck()))
                     .metricSnapshot(oneOf(

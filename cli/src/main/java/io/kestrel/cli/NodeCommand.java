@@ -114,6 +114,9 @@ final class NodeCommand implements Runnable {
     boolean skipColdCheck;
 
     @Mixin
+    TraceOptions trace;
+
+    @Mixin
     Output output;
 
     @Override
@@ -147,12 +150,14 @@ final class NodeCommand implements Runnable {
         System.gc();
         Store store = ColdStores.open(cluster, id);
         // The store closes first, or a thread that waits for it would hold up the rest.
-        try (FolderDisk disk = new FolderDisk(data);
+        try (TraceFile traceFile = trace.open();
+                FolderDisk disk = new FolderDisk(data);
                 Node node = new Node(Hosts.of(cluster), cluster, key, id, impaired(disk, cluster), store, mode);
+                StageCollector stages = new StageCollector(id, node.counters(), traceFile);
                 Watchdog watchdog = new Watchdog();
                 MetricsServer metrics = new MetricsServer(
                         address,
-                        Metrics.of(node, watchdog),
+                        Metrics.of(node, watchdog, stages.histograms),
                         () -> watchdog.stuckThreads() == 0 && node.state().isReady(cluster.settings()));
                 Crew crew = Crew.ofNode(workers(node, revoked), cluster.settings(), again);
                 store) {

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Console;
 import java.time.Duration;
 import java.util.Optional;
@@ -42,6 +43,7 @@ final class TopCommand implements Runnable {
         boolean redraws = Optional.ofNullable(System.console())
                 .filter(Console::isTerminal)
                 .isPresent();
+        LatencyHistory history = new LatencyHistory(System.out.charset());
         long earlierNs = System.nanoTime();
         Operator.Answers earlier = operator.surveyAll(MAX_PATIENCE);
         for (long shown = 0; shown < count && !System.out.checkError(); shown++) {
@@ -54,7 +56,8 @@ final class TopCommand implements Runnable {
             long nowNs = System.nanoTime();
             Operator.Answers answers = operator.surveyAll(MAX_PATIENCE);
             Activity activity = new Activity(new Status(client.cluster(), answers), earlier, nowNs - earlierNs);
-            output.print((redraws ? HOME_AND_ERASE : "") + activity.text() + "\n", activity.json());
+            ObjectNode json = activity.json();
+            output.print((redraws ? HOME_AND_ERASE : "") + activity.text() + "\n\n" + history.add(json) + "\n", json);
             earlier = answers;
             earlierNs = nowNs;
         }

@@ -48,7 +48,13 @@ class BenchIT {
 
         assertThat(result.get("sequenced").asLong()).isEqualTo(51_600);
         assertThat(result.get("subscribers_complete").asInt()).isEqualTo(3);
-        assertThat(Files.readString(folder.resolve("report.html"))).contains("passed", "<polyline");
+        assertThat(Files.readString(folder.resolve("report.html")))
+                .contains("passed", "<polyline", "Mean time in each stage");
+        assertThat(result.get("by_gateway").findValuesAsText("sequenced")).containsExactly("1500", "100", "50000");
+        assertThat(result.at("/stage_samples/followed").asInt())
+                .isGreaterThan(200)
+                .isEqualTo(result.at("/stage_samples/taken").asInt());
+        assertThat(result.at("/stages_us/sync/p99").asDouble()).isPositive();
     }
 
     @ParameterizedTest
@@ -57,6 +63,8 @@ class BenchIT {
         JsonNode result = run(LIGHT + "--seconds 4 --fault 1s:" + fault);
 
         assertThat(result.get("elections").asInt()).isPositive();
+        assertThat(result.at("/faults/0/worst_wait_ms").asDouble())
+                .isGreaterThan(result.at("/faults/0/gap_ms").asDouble() - 1);
         assertThat(result.get("sequenced")).isEqualTo(result.get("offered"));
         assertThat(result.get("subscribers_complete").asInt()).isEqualTo(4);
     }

@@ -5,6 +5,8 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
+import io.kestrel.log.trace.StageTrace;
+import io.kestrel.log.trace.TraceStage;
 import java.io.UncheckedIOException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -53,6 +55,10 @@ public final class DiskWriter implements AutoCloseable {
     private final TailCopy tail;
     private final NanoClock clock;
     private final Counters counters;
+    private final StageTrace.Sampler sampler;
+    private final StageTrace.Stamper waitStage;
+    private final StageTrace.Stamper writeStage;
+    private final StageTrace.Stamper syncStage;
     private final Listener listener;
     private final Runnable onProgress;
     private final int blockBytes;
@@ -95,6 +101,11 @@ public final class DiskWriter implements AutoCloseable {
         this.tail = tail;
         this.clock = clock;
         this.counters = counters;
+        StageTrace trace = counters.traces().disk();
+        this.sampler = trace.sampler();
+        this.waitStage = trace.stamper(TraceStage.WRITE_WAIT, clock);
+        this.writeStage = trace.stamper(TraceStage.WRITE, clock);
+        this.syncStage = trace.stamper(TraceStage.SYNC, clock);
         this.listener = listener;
         this.onProgress = onProgress;
         this.blockBytes = segments.disk().blockBytes();
@@ -105,6 +116,8 @@ public final class DiskWriter implements AutoCloseable {
 
     /** The log now ends at this batch's end. How far it is committed decides only the size of writes. */
     public void extendTo(long end, long commit) {
+        long start = target.getPlain();
+        sampler.onAppended(start == NOTHING ? end : start, end, 0, clock.nanoTime());
         committed.setRelease(commit);
         target.setRelease(end);
     }
@@ -120,11 +133,13 @@ public final class DiskWriter implements AutoCloseable {
     }
 
     public void cutTo(long end) {
+        sampler.abandon();
         target.set(end);
         order(() -> durable.set(Math.min(durable.get(), end)));
     }
 
     public void resetTo(long segment, long tailStart) {
+        sampler.abandon();
         target.set(NOTHING);
         order(() -> {
             close();
@@ -264,6 +279,7 @@ public final class DiskWriter implements AutoCloseable {
             to = geometry.strideStart(to);
         }
         long backlogEnd = geometry.strideStart(Math.min(end, committed.get()));
+        waitStage.reach(Math.max(to, backlogEnd));
         if (backlogEnd >= to) {
             // A node that is behind must outrun its peers, even on a disk that they keep busy. Whole strides need no
             // copy.
@@ -308,12 +324,14 @@ public final class DiskWriter implements AutoCloseable {
     }
 
     private void sync() {
+        writeStage.reach(written);
         file.sync();
         if (!file.hasItsName()) {
             rewriteSegment();
             return;
         }
         long backlogStrides = Math.max(written - durable.getPlain(), target.get() - written) / geometry.strideBytes();
+        syncStage.reach(written);
         durable.set(written);
         written = NOTHING;
         onProgress.run();

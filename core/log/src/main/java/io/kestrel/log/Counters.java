@@ -1,5 +1,6 @@
 package io.kestrel.log;
 
+import io.kestrel.log.trace.Traces;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** One value for each {@link Counter}, on its own cache line, for any thread. */
@@ -7,6 +8,13 @@ public final class Counters {
     private static final int SPACING = 16;
 
     private final AtomicLongArray values = new AtomicLongArray(Counter.values().length * SPACING);
+
+    private final Traces traces = new Traces();
+
+    /** The times of sampled messages, which go wherever the counters go. */
+    public Traces traces() {
+        return traces;
+    }
 
     public void increment(Counter counter) {
         add(counter, 1);

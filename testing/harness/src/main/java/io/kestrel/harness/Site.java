@@ -69,8 +69,12 @@ public final class Site implements AutoCloseable {
         }
     }
 
-    public Program startNode(int node, Path data) {
-        return launch("node-" + node, "node", "--id", node, "--data", data);
+    public Program startNode(int node, Path data, Object... moreFlags) {
+        return launch(
+                "node-" + node,
+                "node",
+                Stream.concat(Stream.of("--id", node, "--data", data), Stream.of(moreFlags))
+                        .toArray());
     }
 
     /** Starts a verb against this cluster. Processes of one name share a log. */

@@ -49,7 +49,7 @@ public final class Envelope {
         return ring.getLong(at + KEY_ID);
     }
 
-    static long forwardedNs(Ring ring, long at) {
+    public static long forwardedNs(Ring ring, long at) {
         return ring.getLong(at + FORWARDED_NS);
     }
 }

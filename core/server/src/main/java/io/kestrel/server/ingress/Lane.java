@@ -3,6 +3,8 @@ package io.kestrel.server.ingress;
 import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Ring;
+import io.kestrel.log.trace.StageTrace;
+import io.kestrel.log.trace.TraceStage;
 import io.kestrel.server.runtime.Leadership;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.VersionMismatchLog;
@@ -46,6 +48,8 @@ public final class Lane implements Worker, AutoCloseable {
     private final Acceptor gate;
     private final VersionMismatchLog mismatches = new VersionMismatchLog();
     private final CoalescingDelay pace;
+    private final StageTrace.Stamper releaseStage;
+    private final StageTrace.Stamper answerStage;
     private final Socket.Listener receiver = this::onDatagram;
     private final ArrayDeque<PublisherSession> ready = new ArrayDeque<>();
     private final ArrayDeque<PublisherSession> dirty = new ArrayDeque<>();
@@ -81,6 +85,9 @@ public final class Lane implements Worker, AutoCloseable {
                 publisherSessions);
         this.nowNs = node.nowNs();
         this.sweepDueNs = nowNs;
+        StageTrace trace = node.counters().traces().requests();
+        this.releaseStage = trace.stamper(TraceStage.RELEASE, node.host().clock(), index);
+        this.answerStage = trace.stamper(TraceStage.ANSWER, node.host().clock(), index);
         this.pace = new CoalescingDelay(node.counters(), nowNs);
     }
 
@@ -111,8 +118,11 @@ public final class Lane implements Worker, AutoCloseable {
             datagrams += more;
             work += forward();
         }
-        work += releaseAnswers();
+        long commit = leadership == null ? -1 : leadership.commit();
+        releaseStage.reach(commit);
+        work += releaseAnswers(commit);
         flush();
+        answerStage.reach(commit);
         pace.onCycle(datagrams, work > 0, nowNs);
         if (nowNs >= sweepDueNs) {
             sweepDueNs = nowNs + SWEEP_NS;
@@ -228,10 +238,9 @@ public final class Lane implements Worker, AutoCloseable {
         return moved;
     }
 
-    private int releaseAnswers() {
+    private int releaseAnswers(long commit) {
         Pipe pipe = sequencerPipe.lane;
         Ring replies = pipe.in();
-        long commit = leadership == null ? -1 : leadership.commit();
         int released = 0;
         for (int left = pipe.readable(); left > 0; left -= SequencerPipe.REPLY_BYTES, released++) {
             long reply = pipe.consumed();

@@ -303,7 +303,17 @@ final class Leader implements StatusService.ReadIndex {
         return 1;
     }
 
+    /** A bit for each voter that has synced nothing beyond the commit position. The next commit waits for one of them. */
+    private long awaitedNodes() {
+        long awaited = 0;
+        for (int id = 0; id < node.members().size(); id++) {
+            awaited |= node.members().isVoter(id) && quorum.durable(id) <= leadership.commit() ? 1L << id : 0;
+        }
+        return awaited;
+    }
+
     private void beat(long nowNs) {
+        node.counters().traces().commitWaits().onHeartbeat(heartbeatDueNs, nowNs, leadership.commit(), awaitedNodes());
         heartbeatNs = nowNs;
         heartbeatDueNs = nowNs + Math.min(MAX_HEARTBEAT_GAP_NS, timeoutNs / HEARTBEATS_PER_TIMEOUT);
         if (quorum.heardNs(nowNs) < nowNs - TIMEOUTS_WITHOUT_MAJORITY * timeoutNs) {

@@ -13,6 +13,8 @@ import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Ring;
+import io.kestrel.log.trace.StageTrace;
+import io.kestrel.log.trace.TraceStage;
 import io.kestrel.server.dedup.RetryLookups;
 import io.kestrel.server.ingress.CommitWindow;
 import io.kestrel.server.ingress.Envelope;
@@ -61,6 +63,9 @@ public final class Sequencer {
     private final ReplicatedState replicatedState;
     private final SequencerPipe[] sequencerPipes;
     private final Counters counters;
+    private final StageTrace.Sampler sampler;
+    private final StageTrace.Stamper queueStage;
+    private final StageTrace.Stamper commitStage;
     private final RequestProcessor requestProcessor;
     private final Appender appender;
     private final Leadership leadership;
@@ -119,6 +124,10 @@ public final class Sequencer {
         this.replicatedState = replica.replicatedState;
         this.sequencerPipes = parts.sequencerPipes();
         this.counters = node.counters();
+        StageTrace trace = counters.traces().requests();
+        this.sampler = trace.sampler();
+        this.queueStage = trace.stamper(TraceStage.QUEUE, node.host().clock());
+        this.commitStage = trace.stamper(TraceStage.COMMIT, node.host().clock());
         this.leadership = leadership;
         this.logClock = logClock;
         this.link = node.link();
@@ -225,6 +234,7 @@ public final class Sequencer {
         flushLanes();
         appender.flush();
         if (replica.end() > before) {
+            queueStage.reach(replica.end());
             unstatedEnd = replica.end();
             restateIfDue(nowNs);
             replica.onAppended();
@@ -248,6 +258,7 @@ public final class Sequencer {
 
     /** Wakes the lanes that hold answers beyond the commit position that they last saw. */
     public void onCommit(long previousCommit, long commit, long nowNs) {
+        commitStage.reach(commit);
         long commitNs = window.onCommitted(commit, link.isFull(nowNs), nowNs);
         if (commitNs >= 0) {
             counters.increment(Counter.COMMITS_TIMED);
@@ -292,6 +303,7 @@ public final class Sequencer {
     public void close() {
         link.setPublishersHeld(false);
         queue.close();
+        sampler.abandon();
     }
 
     /** Only together with messages, or when none is under way, so that it seldom costs any of them a sync. */
@@ -393,10 +405,12 @@ public final class Sequencer {
         if (repliesEnd > replyLimits[lane]) {
             return false;
         }
+        long start = appender.position();
         if (answerRequests(lane, in, envelope) == Answer.AGAIN) {
             voided[lane].put(Envelope.slot(in, envelope), Envelope.ticket(in, envelope));
         }
         holds[lane] = appender.position();
+        sampler.onAppended(start, holds[lane], lane, Envelope.forwardedNs(in, envelope));
         hasReplied[lane] = true;
         return true;
     }

@@ -1,0 +1,43 @@
+package io.kestrel.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The traces here are in microseconds. */
+class StageBreakdownTest {
+    private static final String LEADER = "REQUEST,90,110,3,6,36,45,55\nDISK,90,110,7,8,9,10\n";
+    private static final String DECIDING = "DISK,80,120,10,15,21,28\n";
+
+    @Test
+    void messageIsFollowedThroughTheNodeWhoseSyncCompletedTheMajority() {
+        ObjectNode json = follow("DISK,90,110,8,9,10,500\n", LEADER, DECIDING);
+        assertThat(Summary.rows(json))
+                .containsEntry(
+                        "p99 by stage",
+                        "offer 1, inbound 2, queue 3, replicate 4, write_wait 5, write 6, sync 7, report 8, release 9, answer 10, outbound 11 us");
+    }
+
+    @Test
+    void unfinishedLinesAndSamplesOfOtherBytesAreNotJoined() {
+        String replacedTail = "DISK,90,110,1,2,3,4\n";
+        ObjectNode json = follow(replacedTail, LEADER, "DISK,100,130,10,15,21,28\n" + DECIDING.strip());
+        assertThat(json.get("stage_samples")).hasToString("{\"taken\":1,\"followed\":0}");
+        assertThat(json.get("stages_us")).isEmpty();
+    }
+
+    private static ObjectNode follow(String... traces) {
+        ObjectNode json = JsonNodeFactory.instance.objectNode();
+        new StageBreakdown(
+                        List.of(new SampledMessages.Message(100, 0, 1000, 66_000)),
+                        Stream.of(traces)
+                                .map(csv -> new NodeTrace(csv, us -> us * 1000))
+                                .toList())
+                .writeTo(json);
+        return json;
+    }
+}

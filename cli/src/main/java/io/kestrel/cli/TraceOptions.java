@@ -1,0 +1,33 @@
+package io.kestrel.cli;
+
+import io.kestrel.log.trace.StageTrace;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The options with which a node writes its samples to a {@link TraceFile}. */
+final class TraceOptions {
+    // A trace lets one message be followed across nodes, which histograms cannot do. It is off by default because the
+    // file grows without limit. Turn it on for an experiment, as `bench` does. See journal/stage-timing.md.
+    @Option(
+            names = "--trace",
+            paramLabel = "FILE",
+            description =
+                    "Append the times of sampled messages at each stage to this file, as CSV. It grows until the node stops.")
+    Path file;
+
+    @Option(
+            names = "--trace-every",
+            paramLabel = "SIZE",
+            defaultValue = "1MiB",
+            converter = SizeConverter.class,
+            description = "With --trace: one sample for this much of the stream. Default: ${DEFAULT-VALUE}.")
+    long spacingBytes;
+
+    TraceFile open() {
+        if (spacingBytes < StageTrace.SPACING_BYTES || Long.bitCount(spacingBytes) != 1) {
+            throw new UsageException(
+                    "Give --trace-every a power of two, from " + (StageTrace.SPACING_BYTES >> 10) + "KiB upward.");
+        }
+        return new TraceFile(file, spacingBytes);
+    }
+}
