@@ -25,8 +25,10 @@ import picocli.CommandLine.Parameters;
         name = "key",
         description = "Manage who may do what.",
         footer = {"", "Example:", "  kestrel key add --role publish --client 12 --out gateway-12.key"},
-        subcommands = {KeyCommand.Add.class, KeyCommand.Revoke.class, KeyCommand.Password.class})
+        subcommands = {KeyCommand.Add.class, KeyListCommand.class, KeyCommand.Revoke.class, KeyCommand.Password.class})
 final class KeyCommand {
+    private static final String KEY_ID = "\\p{XDigit}{16}";
+
     private KeyCommand() {}
 
     @Command(
@@ -68,16 +70,23 @@ final class KeyCommand {
         @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the key.")
         Path out;
 
+        @Option(names = "--name", paramLabel = "NAME", description = "Its name in `key list` and `key revoke`. Default: the file's name, without .key.")
+        String name;
+
         @Mixin
         Output output;
 
         @Override
         public void run() {
             Grant grant = grant();
+            if (name != null && (!name.matches("\\P{C}{1,64}") || name.isBlank() || name.matches(KEY_ID))) {
+                throw new UsageException("A key's name has 1 to 64 visible characters, and does not look like an ID; give another --name.");
+            }
             if (FileKind.of(out) != FileKind.ABSENT) {
                 throw new KestrelException(out + " exists already; choose another --out.");
             }
             KeyFile.write(out, cluster.nodeKey(nodeKey).issue(grant));
+            new KeyRegister(cluster.file()).noteIssued(name != null ? name : out.getFileName().toString().replaceFirst("(?<=.)\\.key$", ""), grant);
             String id = HexFormat.of().toHexDigits(grant.keyId());
             output.print(
                     "Wrote " + out + "; `kestrel key revoke " + id + "` withdraws it.",
@@ -121,7 +130,7 @@ final class KeyCommand {
             description = "Withdraw a key for good, on every node and relay. Needs an admin key and a majority.",
             footer = {
                 "",
-                "For a relay's key, and so for any that is named by its ID, it then waits about",
+                "For a relay's key, and so for any not given as a file, it then waits about",
                 "17 s, until no reader believes that relay any more.",
                 "",
                 "It first notes the ID in the file revoked-keys, beside the cluster file; keep",
@@ -135,7 +144,7 @@ final class KeyCommand {
         @Mixin
         ClientOptions client;
 
-        @Parameters(paramLabel = "FILE|ID", description = "The key to revoke, or the ID that `key add` printed.")
+        @Parameters(paramLabel = "ID|FILE|NAME", description = "The key to revoke: its ID, or else its file, or else its name in `key list`.")
         String target;
 
         @Option(
@@ -150,10 +159,10 @@ final class KeyCommand {
 
         @Override
         public Void call() throws InterruptedException {
-            Grant grant = target.matches("\\p{XDigit}{16}")
+            Grant grant = target.matches(KEY_ID) || FileKind.of(Path.of(target)) == FileKind.ABSENT
                     ? null
                     : client.key(Path.of(target), null).grant();
-            long keyId = grant == null ? HexFormat.fromHexDigitsToLong(target) : grant.keyId();
+            long keyId = grant == null ? idOfTarget() : grant.keyId();
             if (keyId == 0) {
                 throw new KestrelException(
                         "The nodes' key cannot be revoked; to change it, see \"Change the nodes' key\" in docs/runbook.md.");
@@ -163,6 +172,7 @@ final class KeyCommand {
                         "A key cannot revoke itself; make another admin key, and pass it with --key.");
             }
             new Operator(client.cluster(), revoker()).command(connection -> askAndNote(connection, keyId), timeout);
+            new KeyRegister(client.file()).noteRevoked(keyId);
             if (grant == null || grant.role() == Grant.Role.RELAY) {
                 Duration wait =
                         Duration.ofNanos(Relay.believedForNs(client.cluster().settings()));
@@ -173,6 +183,10 @@ final class KeyCommand {
             String id = HexFormat.of().toHexDigits(keyId);
             output.print("Revoked key " + id + ".", Output.object().put("revoked", id));
             return null;
+        }
+
+        private long idOfTarget() {
+            return target.matches(KEY_ID) ? HexFormat.fromHexDigitsToLong(target) : new KeyRegister(client.file()).idOf(target);
         }
 
         /** The note comes before the request leaves, as that may be committed though this process times out or is killed. */

@@ -21,6 +21,7 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
         name = "kestrel",
         description = "A sequenced log for an exchange.",
+        versionProvider = Version.class,
         footer = {"", "Start with `kestrel dev`. Every verb has a --help of its own."})
 public final class Main {
     private static final List<Class<?>> VERBS = List.of(
@@ -49,6 +50,9 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean help;
+
+    @Option(names = {"-V", "--version"}, versionHelp = true, description = "Show the release, and its wire and file versions.")
+    boolean version;
 
     private Main() {}
 

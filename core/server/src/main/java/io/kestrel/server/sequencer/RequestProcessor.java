@@ -68,6 +68,7 @@ public final class RequestProcessor {
     private final Long2LongHashMap turnedAwayNs = new Long2LongHashMap(Long.MIN_VALUE);
 
     private final TwinGuard twins;
+    private final AccessLog accessLog;
 
     /** The ID of the history in which this node leads. Publishers that opened in an earlier one hold nothing. */
     private final long history;
@@ -115,6 +116,7 @@ public final class RequestProcessor {
         this.epoch = epoch;
         this.history = replica.history().id();
         this.twins = new TwinGuard(replicatedState.shutOutTwins(), appender);
+        this.accessLog = new AccessLog(node.nowNs());
         this.geometry = node.geometry();
         this.checks = new TokenBucket(CHECKED_BYTES_PER_SECOND, geometry.segmentBytes() / 16, node.nowNs());
         this.fenceReserveBytes = node.geometry().segmentBytes() / 4;
@@ -157,7 +159,7 @@ public final class RequestProcessor {
                 value = describeHolder(clients.get(id), seq);
                 return Answer.HOLDER;
             }
-            return type == Request.OPEN ? open(id, seq, keyId, in, at) : command(type, id, seq);
+            return type == Request.OPEN ? open(id, seq, keyId, in, at) : command(type, id, seq, keyId);
         }
         ClientRecord client = clients.get(id);
         long token = Request.token(in, at);
@@ -360,6 +362,9 @@ public final class RequestProcessor {
             clients.appendFence(appender, id, holds ? client.token() : token, beganNs, keyId, history);
         }
         counters.increment(Counter.FENCES);
+        if (client != null && !holds) {
+            accessLog.onFence(id, value, keyId, nowNs);
+        }
         return Answer.OPENED;
     }
 
@@ -404,7 +409,7 @@ public final class RequestProcessor {
         return measured;
     }
 
-    private Answer command(int type, int client, long argument) {
+    private Answer command(int type, int client, long argument, long keyId) {
         if (type == Request.STEP_DOWN) {
             if (argument == epoch) {
                 stepDown.to(client);
@@ -415,6 +420,7 @@ public final class RequestProcessor {
                 return Answer.FULL;
             }
             replicatedState.appendRevocation(appender, argument);
+            accessLog.onRevocation(argument, keyId);
         }
         return Answer.DONE;
     }
