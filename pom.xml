@@ -40,7 +40,8 @@
     <!-- Checks of taste that fight flyweights, ordinals on the wire and one-line Javadoc. -->
     <errorprone.off>-Xep:EnumOrdinal:OFF -Xep:OperatorPrecedence:OFF -Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF -Xep:ReferenceEquality:OFF -Xep:StringSplitter:OFF -Xep:InlineMeSuggester:OFF -Xep:AddressSelection:OFF -Xep:ThreadPriorityCheck:OFF</errorprone.off>
     <tests.excluded>no-such-tag</tests.excluded>
-    <assembly.skipAssembly>false</assembly.skipAssembly>
+    <!-- When to build what only the release's tarball needs. The launcher's build sets it to none. -->
+    <release.phase>package</release.phase>
     <!-- Whether a test that is @OnManySeeds runs all of them, even if the first is fast enough. -->
     <sim.allSeeds>true</sim.allSeeds>
     <format.goal>check</format.goal>
@@ -141,6 +142,17 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.4.2</version>
+        </plugin>
+        <plugin>
+          <!-- The modules that users program against name this plugin. -->
+          <artifactId>maven-source-plugin</artifactId>
+          <version>3.3.1</version>
+          <executions>
+            <execution>
+              <phase>${release.phase}</phase>
+              <goals><goal>jar-no-fork</goal></goals>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
@@ -299,7 +311,7 @@
       <id>quick</id>
       <properties>
         <maven.test.skip>true</maven.test.skip>
-        <assembly.skipAssembly>true</assembly.skipAssembly>
+        <release.phase>none</release.phase>
         <format.phase>none</format.phase>
       </properties>
       <build>

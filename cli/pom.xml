@@ -134,9 +134,9 @@
           </execution>
           <execution>
             <id>release</id>
+            <phase>${release.phase}</phase>
             <goals><goal>shade</goal></goals>
             <configuration>
-              <skip>${assembly.skipAssembly}</skip>
               <outputFile>${project.build.directory}/release/kestrel.jar</outputFile>
               <artifactSet>
                 <excludes>
@@ -158,17 +158,38 @@
         </executions>
       </plugin>
       <plugin>
+        <!-- Lists each library in the release with the licence that its own POM names. -->
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>license-maven-plugin</artifactId>
+        <version>2.7.0</version>
+        <executions>
+          <execution>
+            <phase>${release.phase}</phase>
+            <goals><goal>add-third-party</goal></goals>
+            <configuration>
+              <includedScopes>compile,runtime</includedScopes>
+              <excludedGroups>io\.kestrel</excludedGroups>
+              <failOnMissing>true</failOnMissing>
+              <force>true</force>
+              <fileTemplate>${project.basedir}/src/assembly/third-party.ftl</fileTemplate>
+              <outputDirectory>${project.build.directory}/release</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.8.0</version>
         <executions>
           <execution>
-            <phase>package</phase>
+            <phase>${release.phase}</phase>
             <goals><goal>single</goal></goals>
             <configuration>
               <descriptors><descriptor>src/assembly/release.xml</descriptor></descriptors>
               <finalName>kestrel-${project.version}</finalName>
               <appendAssemblyId>false</appendAssemblyId>
               <attach>false</attach>
+              <tarLongFileMode>posix</tarLongFileMode>
             </configuration>
           </execution>
         </executions>

@@ -29,4 +29,38 @@
       <artifactId>jackson-dataformat-toml</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin><artifactId>maven-source-plugin</artifactId></plugin>
+      <plugin>
+        <!-- One Javadoc for the whole API, with the few types that it takes from other modules. -->
+        <artifactId>maven-javadoc-plugin</artifactId>
+        <version>3.12.0</version>
+        <executions>
+          <execution>
+            <phase>${release.phase}</phase>
+            <goals><goal>jar</goal></goals>
+            <configuration>
+              <doclint>none</doclint>
+              <quiet>true</quiet>
+              <use>false</use>
+              <bottom>Kestrel ${project.version}</bottom>
+              <detectOfflineLinks>false</detectOfflineLinks>
+              <sourcepath>src/main/java:../log/src/main/java:../transport/src/main/java</sourcepath>
+              <excludePackageNames>*.client.feed:*.client.publish:*.client.subscribe</excludePackageNames>
+              <sourceFileIncludes>
+                <include>io/kestrel/client/**/*.java</include>
+                <include>io/kestrel/log/From.java</include>
+                <include>io/kestrel/transport/Host.java</include>
+                <include>io/kestrel/transport/Key.java</include>
+                <include>io/kestrel/transport/Network.java</include>
+              </sourceFileIncludes>
+              <additionalJOption>-J-XX:TieredStopAtLevel=1</additionalJOption>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -67,6 +67,7 @@
           </execution>
         </executions>
       </plugin>
+      <plugin><artifactId>maven-source-plugin</artifactId></plugin>
     </plugins>
   </build>
 </project>

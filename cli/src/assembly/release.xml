@@ -1,39 +1,87 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- What a host needs besides a JDK. The launcher runs lib/kestrel.jar if that is beside it, and never builds. -->
+<!-- What a host or a programmer needs besides a JDK. The launcher runs lib/kestrel.jar if that is beside it, and never builds. -->
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>release</id>
   <formats><format>tar.gz</format></formats>
   <baseDirectory>kestrel-${project.version}</baseDirectory>
   <files>
     <file>
-      <source>../kestrel</source>
-      <fileMode>0755</fileMode>
-    </file>
-    <file>
       <source>${project.build.directory}/release/kestrel.jar</source>
       <outputDirectory>lib</outputDirectory>
     </file>
     <file>
-      <source>../README.md</source>
+      <source>${project.build.directory}/release/THIRD-PARTY.txt</source>
+      <outputDirectory>notices</outputDirectory>
     </file>
     <file>
-      <source>../CHANGELOG.md</source>
+      <source>../pom.xml</source>
+      <destName>maven/io/kestrel/kestrel/${project.version}/kestrel-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../core/log/pom.xml</source>
+      <destName>maven/io/kestrel/kestrel-log/${project.version}/kestrel-log-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../core/transport/pom.xml</source>
+      <destName>maven/io/kestrel/kestrel-transport/${project.version}/kestrel-transport-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../core/client/pom.xml</source>
+      <destName>maven/io/kestrel/kestrel-client/${project.version}/kestrel-client-${project.version}.pom</destName>
     </file>
   </files>
   <fileSets>
     <fileSet>
-      <directory>../docs</directory>
-      <outputDirectory>docs</outputDirectory>
+      <!-- The manual and all that it links to, each at its path in the checkout, so that no link needs rewriting. -->
+      <directory>..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>kestrel</include>
+        <include>*.md</include>
+        <include>docs/</include>
+        <include>ops/</include>
+        <include>examples/java.args</include>
+        <include>examples/python/</include>
+        <include>examples/src/main/</include>
+        <include>journal/</include>
+        <include>verification/</include>
+        <include>bench/yardsticks/</include>
+        <include>core/transport/src/main/resources/wire.xml</include>
+      </includes>
+      <excludes>
+        <exclude>**/target/</exclude>
+        <exclude>**/__pycache__/</exclude>
+        <exclude>**/.*/</exclude>
+        <exclude>**/*.key</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
-      <directory>../ops</directory>
-      <outputDirectory>ops</outputDirectory>
-      <includes><include>*.*</include></includes>
+      <directory>../core/log/target</directory>
+      <outputDirectory>maven/io/kestrel/kestrel-log/${project.version}</outputDirectory>
+      <includes><include>*-${project.version}*.jar</include></includes>
     </fileSet>
     <fileSet>
-      <directory>../examples/python</directory>
-      <outputDirectory>examples/python</outputDirectory>
-      <fileMode>0755</fileMode>
+      <directory>../core/transport/target</directory>
+      <outputDirectory>maven/io/kestrel/kestrel-transport/${project.version}</outputDirectory>
+      <includes><include>*-${project.version}*.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>../core/client/target</directory>
+      <outputDirectory>maven/io/kestrel/kestrel-client/${project.version}</outputDirectory>
+      <includes><include>*-${project.version}*.jar</include></includes>
     </fileSet>
   </fileSets>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>notices/${artifact.groupId}.${artifact.artifactId}</outputDirectory>
+      <excludes><exclude>io.kestrel:*</exclude></excludes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>**/*LICENSE*</include>
+          <include>**/*NOTICE*</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
+  </dependencySets>
 </assembly>

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.SettingHelp;
+import io.kestrel.transport.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +38,60 @@ class ReferenceIT {
 
                 %s
                 """.formatted(settingsTable(false), settingsTable(true)));
+    }
+
+    /** The page is made from what real processes serve, so that no metric can be left out. */
+    @Test
+    void referenceListsEveryMetricThatANodeOrRelayServes() throws IOException {
+        Map<String, Metric> ofNodes = new TreeMap<>();
+        Map<String, Metric> ofRelay;
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            String relay = "127.0.0.1:" + ProcessCluster.freePorts(1);
+            Run starting = cluster.run("relay", "--json", "--listen=" + relay);
+            cluster.publish(1, "one\n");
+            starting.awaitJson(1);
+            cluster.cluster.nodes().forEach(node -> ofNodes.putAll(scrape(Address.toString(node))));
+            ofRelay = scrape(relay);
+        }
+        Map<String, Metric> all = new TreeMap<>(ofRelay);
+        all.putAll(ofNodes);
+        String rows = all.values().stream()
+                .map(metric -> metric.toRow(!ofNodes.containsKey(metric.name()) ? "relays" : ofRelay.containsKey(metric.name()) ? "" : "nodes"))
+                .collect(Collectors.joining("\n"));
+        requireCurrent("metrics.md", """
+                # Metrics
+
+                Every node and relay serves these at `/metrics`, over TCP at its own address, for Prometheus. Counters start from 0 at each restart.
+                A metric that does not apply to a process stays at 0. [The runbook](runbook.md#monitoring) has the alerts and the dashboard.
+
+                | metric | type | only on | meaning |
+                |---|---|---|---|
+                %s
+                """.formatted(rows));
+    }
+
+    private record Metric(String name, String type, List<String> labels, String help) {
+        String toRow(String onlyOn) {
+            return row("`" + name + (labels.isEmpty() ? "" : "{" + String.join(",", labels) + "}") + "`", type, onlyOn, help);
+        }
+    }
+
+    private static Map<String, Metric> scrape(String address) {
+        String page = ProcessCluster.get("http://" + address + "/metrics");
+        Map<String, Metric> metrics = new TreeMap<>();
+        for (String name : find("^# TYPE (\\w+)", page)) {
+            List<String> help = find("^# HELP " + name + " (.+)", page);
+            assertThat(help).as("the help text of %s", name).hasSize(1);
+            String series = String.join(",", find("^" + name + "(?:_count)?\\{(.*)}", page));
+            metrics.put(name, new Metric(name, find("^# TYPE " + name + " (.+)", page).getFirst(), find("(\\w+)=\"", series), help.getFirst()));
+        }
+        assertThat(metrics).as("the metrics at %s", address).isNotEmpty();
+        return metrics;
+    }
+
+    /** The distinct values of the pattern's first group. */
+    private static List<String> find(String pattern, String text) {
+        return Pattern.compile(pattern, Pattern.MULTILINE).matcher(text).results().map(match -> match.group(1)).distinct().toList();
     }
 
     private static String settingsTable(boolean faults) {

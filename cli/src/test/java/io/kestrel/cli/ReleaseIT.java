@@ -13,11 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 
 class ReleaseIT {
+    private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?!\\w+:)([^)#\\s]+)[)#]");
+
     private final Path folder = ProcessCluster.temporaryFolder();
 
     @Test
@@ -31,6 +34,8 @@ class ReleaseIT {
 
                 assertThat(run("sub", "--from=start", "--to-end").succeeds().stdout())
                         .contains("hello");
+                runJavaExamples(clusterFile);
+                runPythonExamples();
                 dev.terminate().succeeds();
             }
             assertThat(folder.resolve("ops/kestrel-node.service")).exists();
@@ -64,6 +69,83 @@ class ReleaseIT {
         } finally {
             IoUtil.delete(folder.toFile(), true);
         }
+    }
+
+    @Test
+    void releaseHasItsVersionTheClientsJarsItsNoticesAndEveryFileThatItLinksTo() throws IOException {
+        try {
+            unpack();
+            String version = System.getProperty("kestrel.release").replaceAll(".*/kestrel-|\\.tar\\.gz", "");
+            assertThat(run("--version").succeeds().stdout()).startsWith("kestrel " + version + "\n").contains("wire version", "file format");
+            assertThat(folder.resolve("docs/programming.md")).content().contains("kestrel-client:" + version);
+            for (String module : List.of("log", "transport", "client")) {
+                for (String ending : List.of(".pom", ".jar", "-sources.jar")) {
+                    assertThat(folder.resolve("maven/io/kestrel/kestrel-%1$s/%2$s/kestrel-%1$s-%2$s%3$s".formatted(module, version, ending))).isNotEmptyFile();
+                }
+            }
+            Path javadoc = folder.resolve("maven/io/kestrel/kestrel-client/%1$s/kestrel-client-%1$s-javadoc.jar".formatted(version));
+            try (JarFile jar = new JarFile(javadoc.toFile())) {
+                assertThat(jar.stream().map(JarEntry::getName)).contains("io/kestrel/client/Gateway.html", "io/kestrel/log/From.html");
+            }
+            assertThat(folder.resolve("notices/THIRD-PARTY.txt")).content().contains("org.agrona:agrona", "zstd-jni").doesNotContain("junit");
+            assertThat(folder.resolve("notices/org.slf4j.slf4j-api/META-INF/LICENSE.txt")).isNotEmptyFile();
+
+            // DocumentsTest checks the anchors, in the same pages.
+            try (Stream<Path> files = Files.walk(folder)) {
+                assertThat(files.filter(file -> file.toString().endsWith(".md")).flatMap(ReleaseIT::linkedFiles))
+                        .isNotEmpty()
+                        .filteredOn(Files::notExists)
+                        .as("files that a page links to, and that cli/src/assembly/release.xml leaves out")
+                        .isEmpty();
+            }
+        } finally {
+            IoUtil.delete(folder.toFile(), true);
+        }
+    }
+
+    private static Stream<Path> linkedFiles(Path page) {
+        return RELATIVE_LINK.matcher(Run.read(page)).results().map(link -> page.resolveSibling(link.group(1)));
+    }
+
+    private void runJavaExamples(Path clusterFile) {
+        try (Run subscribe = javaExample("Subscribe", clusterFile);
+                Run publish = javaExample("Publish", clusterFile);
+                Run retry = javaExample("Retry", clusterFile);
+                Run polling = javaExample("Polling", clusterFile)) {
+            assertThat(publish.succeeds().stdout().lines()).hasSize(10).allMatch(line -> line.startsWith("Sequenced"));
+            assertThat(retry.succeeds().stdout()).startsWith("sequenced at");
+            assertThat(polling.succeeds().stdout()).startsWith("100000 sequenced, 100000 delivered");
+            Run.until("Subscribe has printed them all", () -> subscribe.stdout().lines().count() == 100_012);
+        }
+    }
+
+    private Run javaExample(String name, Path clusterFile) {
+        String source = "examples/src/main/java/io/kestrel/examples/" + name + ".java";
+        ProcessBuilder java = new ProcessBuilder(System.getProperty("java.home") + "/bin/java", "-Xmx256m", "@examples/java.args", source, clusterFile.toString());
+        return new Run(folder, java.directory(folder.toFile()));
+    }
+
+    /** Takes the README's steps. */
+    private void runPythonExamples() {
+        String key = ".kestrel/dev/users/me.key";
+        run("key", "add", "--role=admin", "--client=7", "--out", key).succeeds();
+        String password = run("key", "password", key).succeeds().stdout().strip();
+        int port = ProcessCluster.freePorts(2);
+        String soup = "127.0.0.1:" + (port + 1);
+        try (Run relay = run("relay", "--json", "--listen=127.0.0.1:" + port, "--soup=" + soup)) {
+            relay.awaitJson(1);
+            try (Run publish = pythonExample(password, "examples/python/publish.py", soup, "me", "7");
+                    Run subscribe = pythonExample(password, "examples/python/subscribe.py", soup, "me")) {
+                publish.type("from Python\n").endInput().succeeds();
+                Run.until("subscribe.py has printed it", () -> subscribe.stdout().contains("from Python"));
+            }
+        }
+    }
+
+    private Run pythonExample(String password, String... command) {
+        ProcessBuilder python = new ProcessBuilder(command).directory(folder.toFile());
+        python.environment().put("KESTREL_PASSWORD", password);
+        return new Run(folder, python);
     }
 
     private void unpack() throws IOException {

@@ -66,6 +66,19 @@ class DocumentsTest {
                 .isEmpty();
     }
 
+    /** The build compiles the examples, and {@code ReleaseIT} runs them. */
+    @Test
+    void everyListingInTheProgrammersGuideIsPartOfAnExample() throws IOException {
+        StringBuilder examples = new StringBuilder();
+        for (Path file : filesUnder(ROOT.resolve("examples/src/main/java"))) {
+            examples.append(Files.readString(file).replaceAll("\\s", ""));
+        }
+
+        assertThat(Pattern.compile("(?s)```java(.*?)```").matcher(Files.readString(ROOT.resolve("docs/programming.md"))).results().map(listing -> listing.group(1)))
+                .isNotEmpty()
+                .allMatch(listing -> examples.indexOf(listing.replaceAll("\\s", "")) >= 0);
+    }
+
     private record Mention(Path page, String text) {
         @Override
         public String toString() {
