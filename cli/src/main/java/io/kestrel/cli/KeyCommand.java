@@ -70,7 +70,10 @@ final class KeyCommand {
         @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the key.")
         Path out;
 
-        @Option(names = "--name", paramLabel = "NAME", description = "Its name in `key list` and `key revoke`. Default: the file's name, without .key.")
+        @Option(
+                names = "--name",
+                paramLabel = "NAME",
+                description = "Its name in `key list` and `key revoke`. Default: the file's name, without .key.")
         String name;
 
         @Mixin
@@ -80,13 +83,17 @@ final class KeyCommand {
         public void run() {
             Grant grant = grant();
             if (name != null && (!name.matches("\\P{C}{1,64}") || name.isBlank() || name.matches(KEY_ID))) {
-                throw new UsageException("A key's name has 1 to 64 visible characters, and does not look like an ID; give another --name.");
+                throw new UsageException(
+                        "A key's name has 1 to 64 visible characters, and does not look like an ID; give another --name.");
             }
             if (FileKind.of(out) != FileKind.ABSENT) {
                 throw new KestrelException(out + " exists already; choose another --out.");
             }
             KeyFile.write(out, cluster.nodeKey(nodeKey).issue(grant));
-            new KeyRegister(cluster.file()).noteIssued(name != null ? name : out.getFileName().toString().replaceFirst("(?<=.)\\.key$", ""), grant);
+            new KeyRegister(cluster.file())
+                    .noteIssued(
+                            name != null ? name : out.getFileName().toString().replaceFirst("(?<=.)\\.key$", ""),
+                            grant);
             String id = HexFormat.of().toHexDigits(grant.keyId());
             output.print(
                     "Wrote " + out + "; `kestrel key revoke " + id + "` withdraws it.",
@@ -144,7 +151,9 @@ final class KeyCommand {
         @Mixin
         ClientOptions client;
 
-        @Parameters(paramLabel = "ID|FILE|NAME", description = "The key to revoke: its ID, or else its file, or else its name in `key list`.")
+        @Parameters(
+                paramLabel = "ID|FILE|NAME",
+                description = "The key to revoke: its ID, or else its file, or else its name in `key list`.")
         String target;
 
         @Option(
@@ -186,7 +195,9 @@ final class KeyCommand {
         }
 
         private long idOfTarget() {
-            return target.matches(KEY_ID) ? HexFormat.fromHexDigitsToLong(target) : new KeyRegister(client.file()).idOf(target);
+            return target.matches(KEY_ID)
+                    ? HexFormat.fromHexDigitsToLong(target)
+                    : new KeyRegister(client.file()).idOf(target);
         }
 
         /** The note comes before the request leaves, as that may be committed though this process times out or is killed. */

@@ -34,7 +34,15 @@ final class KeyListCommand implements Runnable {
             System.out.println(row("id", "role", "clients", "issued", "state", "name"));
         }
         for (ObjectNode key : keys) {
-            output.print(row(text(key, "id"), text(key, "role"), clients(key), text(key, "issued"), text(key, "state"), text(key, "name")), key);
+            output.print(
+                    row(
+                            text(key, "id"),
+                            text(key, "role"),
+                            clients(key),
+                            text(key, "issued"),
+                            text(key, "state"),
+                            text(key, "name")),
+                    key);
         }
     }
 

@@ -31,7 +31,9 @@ record KeyRegister(Path clusterFile) {
     }
 
     void noteIssued(String name, Grant grant) {
-        ObjectNode entry = entry(grant.keyId()).put("name", name).put("role", grant.role().name().toLowerCase(Locale.ROOT));
+        ObjectNode entry = entry(grant.keyId())
+                .put("name", name)
+                .put("role", grant.role().name().toLowerCase(Locale.ROOT));
         if (grant.mayPublishAs(grant.firstClient())) {
             entry.put("first_client", grant.firstClient()).put("last_client", grant.lastClient());
         }
@@ -63,34 +65,47 @@ record KeyRegister(Path clusterFile) {
      * replaced the first.
      */
     long idOf(String name) {
-        List<String> ids = keys().stream().filter(key -> name.equals(key.path("name").textValue())).map(key -> key.path("id").asText()).toList();
+        List<String> ids = keys().stream()
+                .filter(key -> name.equals(key.path("name").textValue()))
+                .map(key -> key.path("id").asText())
+                .toList();
         if (ids.isEmpty()) {
             throw new KestrelException("There is no " + name + ", and no key has that name; see `kestrel key list`.");
         }
         if (ids.size() > 1) {
-            throw new KestrelException("Several keys are named " + name + "; give one of the IDs " + String.join(", ", ids) + ".");
+            throw new KestrelException(
+                    "Several keys are named " + name + "; give one of the IDs " + String.join(", ", ids) + ".");
         }
         return HexFormat.fromHexDigitsToLong(ids.getFirst());
     }
 
     private List<ObjectNode> read() {
-        try (MappingIterator<ObjectNode> parser = new ObjectMapper().readerFor(ObjectNode.class).readValues(Files.readAllBytes(path()))) {
+        try (MappingIterator<ObjectNode> parser =
+                new ObjectMapper().readerFor(ObjectNode.class).readValues(Files.readAllBytes(path()))) {
             List<ObjectNode> lines = parser.readAll();
-            if (!lines.stream().allMatch(line -> line != null && line.path("id").asText().matches("\\p{XDigit}{16}"))) {
-                throw new KestrelException(path() + " has a line without a key's ID of 16 hexadecimal digits; correct it.");
+            if (!lines.stream()
+                    .allMatch(line -> line != null && line.path("id").asText().matches("\\p{XDigit}{16}"))) {
+                throw new KestrelException(
+                        path() + " has a line without a key's ID of 16 hexadecimal digits; correct it.");
             }
             return lines;
         } catch (NoSuchFileException _) {
             return List.of();
         } catch (IOException e) {
-            throw new KestrelException("Cannot read " + path() + "; check that you may read it, and that each line is a JSON object.", e);
+            throw new KestrelException(
+                    "Cannot read " + path() + "; check that you may read it, and that each line is a JSON object.", e);
         }
     }
 
     /** A failure is only a warning, as the key has been made or revoked by then. */
     private void append(ObjectNode line) {
         try {
-            Files.writeString(path(), line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
+            Files.writeString(
+                    path(),
+                    line + "\n",
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.APPEND,
+                    StandardOpenOption.DSYNC);
         } catch (IOException e) {
             Errors.say("Cannot write " + path() + "; for `kestrel key list`, add this line there yourself: " + line);
         }

@@ -51,7 +51,10 @@ public final class Main {
             description = "Show this help.")
     boolean help;
 
-    @Option(names = {"-V", "--version"}, versionHelp = true, description = "Show the release, and its wire and file versions.")
+    @Option(
+            names = {"-V", "--version"},
+            versionHelp = true,
+            description = "Show the release, and its wire and file versions.")
     boolean version;
 
     private Main() {}

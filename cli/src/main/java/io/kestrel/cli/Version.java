@@ -9,7 +9,8 @@ import picocli.CommandLine.IVersionProvider;
 final class Version implements IVersionProvider {
     @Override
     public String[] getVersion() {
-        String release = Objects.requireNonNullElse(Version.class.getPackage().getImplementationVersion(), "(not packaged)");
+        String release =
+                Objects.requireNonNullElse(Version.class.getPackage().getImplementationVersion(), "(not packaged)");
         return new String[] {
             "kestrel " + release,
             VersionRange.CURRENT.toString(),

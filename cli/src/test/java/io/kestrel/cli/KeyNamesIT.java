@@ -25,9 +25,11 @@ class KeyNamesIT {
             cluster.run("key", "revoke", "FIX gateway");
             Run.until("the revocation is listed", () -> list(cluster).contains("revoked   FIX gateway"));
             cluster.pub("three\n", "--client=12", "--key", fix, "--timeout=1s").failsWith(1, "revoked");
-            assertThat(accessLines(cluster)).satisfiesExactlyInAnyOrder(
-                    line -> assertThat(line).contains("Key " + id(standby) + " takes over client 12 after its message 1,"),
-                    line -> assertThat(line).contains("revokes key " + id(fix)));
+            assertThat(accessLines(cluster))
+                    .satisfiesExactlyInAnyOrder(
+                            line -> assertThat(line)
+                                    .contains("Key " + id(standby) + " takes over client 12 after its message 1,"),
+                            line -> assertThat(line).contains("revokes key " + id(fix)));
 
             cluster.kill(cluster.ids());
             cluster.run("key", "revoke", "standby", "--timeout=100ms").failsWith(1, "kestrel status");
@@ -35,7 +37,8 @@ class KeyNamesIT {
             assertThat(listed).containsPattern(id(standby) + " +publish +12 +\\S+Z +revoking +standby");
 
             Path register = cluster.folder.resolve("issued-keys");
-            Files.writeString(register, "\uFEFF" + Files.readString(register).strip().replace("\n", "\r\n"));
+            Files.writeString(
+                    register, "\uFEFF" + Files.readString(register).strip().replace("\n", "\r\n"));
             assertThat(list(cluster)).isEqualTo(listed);
 
             Path successor = add(cluster, "b.key", "--name=FIX gateway");
@@ -46,7 +49,8 @@ class KeyNamesIT {
 
     @Test
     void floodOfFencesIsCountedInsteadOfLogged() {
-        try (ProcessCluster cluster = ProcessCluster.started(3); Kestrel kestrel = Kestrel.connect(cluster.file)) {
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                Kestrel kestrel = Kestrel.connect(cluster.file)) {
             Run.until("the leader leaves fences out", () -> {
                 for (int i = 0; i < 100; i++) {
                     assertThat(kestrel.gateway(i).lastSequenced()).isZero();
@@ -58,7 +62,8 @@ class KeyNamesIT {
 
     private static Path add(ProcessCluster cluster, String file, String... flags) {
         Path key = cluster.folder.resolve(file);
-        cluster.run("key", "add", "--role=publish", "--client=12", "--out", key, flags).succeeds();
+        cluster.run("key", "add", "--role=publish", "--client=12", "--out", key, flags)
+                .succeeds();
         return key;
     }
 
@@ -68,8 +73,12 @@ class KeyNamesIT {
 
     /** A line that a second leader repeats counts once. */
     private static List<String> accessLines(ProcessCluster cluster) {
-        return cluster.ids().stream().flatMap(id -> cluster.node(id).stderr().lines()).filter(line -> line.contains("AccessLog"))
-                .map(line -> line.substring(line.indexOf("AccessLog"))).distinct().toList();
+        return cluster.ids().stream()
+                .flatMap(id -> cluster.node(id).stderr().lines())
+                .filter(line -> line.contains("AccessLog"))
+                .map(line -> line.substring(line.indexOf("AccessLog")))
+                .distinct()
+                .toList();
     }
 
     private static String id(Path key) {

@@ -56,7 +56,10 @@ class ReferenceIT {
         Map<String, Metric> all = new TreeMap<>(ofRelay);
         all.putAll(ofNodes);
         String rows = all.values().stream()
-                .map(metric -> metric.toRow(!ofNodes.containsKey(metric.name()) ? "relays" : ofRelay.containsKey(metric.name()) ? "" : "nodes"))
+                .map(metric -> metric.toRow(
+                        !ofNodes.containsKey(metric.name())
+                                ? "relays"
+                                : ofRelay.containsKey(metric.name()) ? "" : "nodes"))
                 .collect(Collectors.joining("\n"));
         requireCurrent("metrics.md", """
                 # Metrics
@@ -72,7 +75,11 @@ class ReferenceIT {
 
     private record Metric(String name, String type, List<String> labels, String help) {
         String toRow(String onlyOn) {
-            return row("`" + name + (labels.isEmpty() ? "" : "{" + String.join(",", labels) + "}") + "`", type, onlyOn, help);
+            return row(
+                    "`" + name + (labels.isEmpty() ? "" : "{" + String.join(",", labels) + "}") + "`",
+                    type,
+                    onlyOn,
+                    help);
         }
     }
 
@@ -83,7 +90,13 @@ class ReferenceIT {
             List<String> help = find("^# HELP " + name + " (.+)", page);
             assertThat(help).as("the help text of %s", name).hasSize(1);
             String series = String.join(",", find("^" + name + "(?:_count)?\\{(.*)}", page));
-            metrics.put(name, new Metric(name, find("^# TYPE " + name + " (.+)", page).getFirst(), find("(\\w+)=\"", series), help.getFirst()));
+            metrics.put(
+                    name,
+                    new Metric(
+                            name,
+                            find("^# TYPE " + name + " (.+)", page).getFirst(),
+                            find("(\\w+)=\"", series),
+                            help.getFirst()));
         }
         assertThat(metrics).as("the metrics at %s", address).isNotEmpty();
         return metrics;
@@ -91,7 +104,12 @@ class ReferenceIT {
 
     /** The distinct values of the pattern's first group. */
     private static List<String> find(String pattern, String text) {
-        return Pattern.compile(pattern, Pattern.MULTILINE).matcher(text).results().map(match -> match.group(1)).distinct().toList();
+        return Pattern.compile(pattern, Pattern.MULTILINE)
+                .matcher(text)
+                .results()
+                .map(match -> match.group(1))
+                .distinct()
+                .toList();
     }
 
     private static String settingsTable(boolean faults) {

@@ -76,19 +76,29 @@ class ReleaseIT {
         try {
             unpack();
             String version = System.getProperty("kestrel.release").replaceAll(".*/kestrel-|\\.tar\\.gz", "");
-            assertThat(run("--version").succeeds().stdout()).startsWith("kestrel " + version + "\n").contains("wire version", "file format");
+            assertThat(run("--version").succeeds().stdout())
+                    .startsWith("kestrel " + version + "\n")
+                    .contains("wire version", "file format");
             assertThat(folder.resolve("docs/programming.md")).content().contains("kestrel-client:" + version);
             for (String module : List.of("log", "transport", "client")) {
                 for (String ending : List.of(".pom", ".jar", "-sources.jar")) {
-                    assertThat(folder.resolve("maven/io/kestrel/kestrel-%1$s/%2$s/kestrel-%1$s-%2$s%3$s".formatted(module, version, ending))).isNotEmptyFile();
+                    assertThat(folder.resolve("maven/io/kestrel/kestrel-%1$s/%2$s/kestrel-%1$s-%2$s%3$s"
+                                    .formatted(module, version, ending)))
+                            .isNotEmptyFile();
                 }
             }
-            Path javadoc = folder.resolve("maven/io/kestrel/kestrel-client/%1$s/kestrel-client-%1$s-javadoc.jar".formatted(version));
+            Path javadoc = folder.resolve(
+                    "maven/io/kestrel/kestrel-client/%1$s/kestrel-client-%1$s-javadoc.jar".formatted(version));
             try (JarFile jar = new JarFile(javadoc.toFile())) {
-                assertThat(jar.stream().map(JarEntry::getName)).contains("io/kestrel/client/Gateway.html", "io/kestrel/log/From.html");
+                assertThat(jar.stream().map(JarEntry::getName))
+                        .contains("io/kestrel/client/Gateway.html", "io/kestrel/log/From.html");
             }
-            assertThat(folder.resolve("notices/THIRD-PARTY.txt")).content().contains("org.agrona:agrona", "zstd-jni").doesNotContain("junit");
-            assertThat(folder.resolve("notices/org.slf4j.slf4j-api/META-INF/LICENSE.txt")).isNotEmptyFile();
+            assertThat(folder.resolve("notices/THIRD-PARTY.txt"))
+                    .content()
+                    .contains("org.agrona:agrona", "zstd-jni")
+                    .doesNotContain("junit");
+            assertThat(folder.resolve("notices/org.slf4j.slf4j-api/META-INF/LICENSE.txt"))
+                    .isNotEmptyFile();
 
             // DocumentsTest checks the anchors, in the same pages.
             try (Stream<Path> files = Files.walk(folder)) {
@@ -115,13 +125,20 @@ class ReleaseIT {
             assertThat(publish.succeeds().stdout().lines()).hasSize(10).allMatch(line -> line.startsWith("Sequenced"));
             assertThat(retry.succeeds().stdout()).startsWith("sequenced at");
             assertThat(polling.succeeds().stdout()).startsWith("100000 sequenced, 100000 delivered");
-            Run.until("Subscribe has printed them all", () -> subscribe.stdout().lines().count() == 100_012);
+            Run.until(
+                    "Subscribe has printed them all",
+                    () -> subscribe.stdout().lines().count() == 100_012);
         }
     }
 
     private Run javaExample(String name, Path clusterFile) {
         String source = "examples/src/main/java/io/kestrel/examples/" + name + ".java";
-        ProcessBuilder java = new ProcessBuilder(System.getProperty("java.home") + "/bin/java", "-Xmx256m", "@examples/java.args", source, clusterFile.toString());
+        ProcessBuilder java = new ProcessBuilder(
+                System.getProperty("java.home") + "/bin/java",
+                "-Xmx256m",
+                "@examples/java.args",
+                source,
+                clusterFile.toString());
         return new Run(folder, java.directory(folder.toFile()));
     }
 
@@ -137,7 +154,8 @@ class ReleaseIT {
             try (Run publish = pythonExample(password, "examples/python/publish.py", soup, "me", "7");
                     Run subscribe = pythonExample(password, "examples/python/subscribe.py", soup, "me")) {
                 publish.type("from Python\n").endInput().succeeds();
-                Run.until("subscribe.py has printed it", () -> subscribe.stdout().contains("from Python"));
+                Run.until(
+                        "subscribe.py has printed it", () -> subscribe.stdout().contains("from Python"));
             }
         }
     }

@@ -74,7 +74,10 @@ class DocumentsTest {
             examples.append(Files.readString(file).replaceAll("\\s", ""));
         }
 
-        assertThat(Pattern.compile("(?s)```java(.*?)```").matcher(Files.readString(ROOT.resolve("docs/programming.md"))).results().map(listing -> listing.group(1)))
+        assertThat(Pattern.compile("(?s)```java(.*?)```")
+                        .matcher(Files.readString(ROOT.resolve("docs/programming.md")))
+                        .results()
+                        .map(listing -> listing.group(1)))
                 .isNotEmpty()
                 .allMatch(listing -> examples.indexOf(listing.replaceAll("\\s", "")) >= 0);
     }

@@ -35,7 +35,11 @@ final class AccessLog {
             LOG.warn("{} fences came too fast to be logged", omittedFences);
             omittedFences = 0;
         }
-        LOG.info("Key {} takes over client {} after its message {}, which fences any earlier publisher", describe(keyId), client, lastSeq);
+        LOG.info(
+                "Key {} takes over client {} after its message {}, which fences any earlier publisher",
+                describe(keyId),
+                client,
+                lastSeq);
     }
 
     void onRevocation(long revokedKeyId, long keyId) {
