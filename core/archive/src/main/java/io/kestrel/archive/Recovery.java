@@ -212,23 +212,23 @@ public final class Recovery {
         long segment = Math.max(first, 0);
         terms.restartAt(segment);
         chain.startAt(segment);
-        Chain sourceSelector = new Chain(geometry);
-        sourceSelector.startAt(segment);
+        Chain lookAhead = new Chain(geometry);
+        lookAhead.startAt(segment);
         check = new LoadCheck(segments, terms, segment);
         lastEpoch = 0;
         markersHaveMacs = false;
         listener.onStart(segment);
-        while (first >= 0 && load(segment, terms, sourceSelector, chain, listener)) {
+        while (first >= 0 && load(segment, terms, lookAhead, chain, listener)) {
             segment += geometry.segmentBytes();
         }
         return first <= 0 || chain.position() > newest;
     }
 
     /**
-     * Returns whether the log goes on past this segment. The scout reads it into memory first, so that neither the chain nor the
+     * Returns whether the log goes on past this segment. The chain {@code lookAhead} reads it into memory first, so that neither the chain nor the
      * listener learns anything from a segment that its seal then rejects.
      */
-    private boolean load(long segment, TermBuffers terms, Chain sourceSelector, Chain chain, Listener listener) {
+    private boolean load(long segment, TermBuffers terms, Chain lookAhead, Chain chain, Listener listener) {
         try (Disk.File file = segments.disk().open(Segments.name(segment))) {
             if (file == null || forged.contains(segment)) {
                 return false;
@@ -236,7 +236,7 @@ public final class Recovery {
             SegmentDigest seal = catalog.read(segment);
             // A killed process may have left writes that can be read but would not survive a power loss.
             file.sync();
-            if (fetch(file, segment, terms, sourceSelector) && seal != null && !matches(seal, terms.ring())) {
+            if (fetch(file, segment, terms, lookAhead) && seal != null && !matches(seal, terms.ring())) {
                 LOG.warn(
                         "The segment at position {} is not the one that was sealed, so the log ends there. If no node has another"
                                 + " copy, the seal at byte {} of {} may be what is wrong; the runbook says what to do",
@@ -246,14 +246,14 @@ public final class Recovery {
                 return reject(segment);
             }
         }
-        if (check.isForged(segment, sourceSelector.position())) {
+        if (check.isForged(segment, lookAhead.position())) {
             LOG.warn(
                     "The segment at position {} has been changed since this node wrote it, so the log ends there",
                     segment);
             return reject(segment);
         }
         Ring ring = terms.ring();
-        while (chain.extend(ring.buffer(), ring.offset(chain.position()), sourceSelector.position() - chain.position())
+        while (chain.extend(ring.buffer(), ring.offset(chain.position()), lookAhead.position() - chain.position())
                 == Chain.Link.JOINED) {
             lastEpoch = chain.batch().epoch();
             lastCrc = chain.batch().crc();
@@ -271,14 +271,14 @@ public final class Recovery {
     }
 
     /** Returns whether the segment is whole. A read may be garbled on its way, so a break counts only if a second read has it too. */
-    private boolean fetch(Disk.File file, long segment, TermBuffers terms, Chain sourceSelector) {
+    private boolean fetch(Disk.File file, long segment, TermBuffers terms, Chain lookAhead) {
         long segmentEnd = segment + geometry.segmentBytes();
-        while (sourceSelector.position() < segmentEnd) {
-            long start = geometry.strideStart(sourceSelector.position());
+        while (lookAhead.position() < segmentEnd) {
+            long start = geometry.strideStart(lookAhead.position());
             int wanted = (int) Math.min(strides.capacity(), segmentEnd - start);
-            long reached = take(read(file, start - segment, wanted), terms, sourceSelector);
+            long reached = take(read(file, start - segment, wanted), terms, lookAhead);
             if (reached < start + wanted
-                    && take(readWhatCanBe(file, geometry.strideStart(reached) - segment), terms, sourceSelector)
+                    && take(readWhatCanBe(file, geometry.strideStart(reached) - segment), terms, lookAhead)
                             == reached) {
                 return false;
             }
@@ -286,17 +286,17 @@ public final class Recovery {
         return true;
     }
 
-    /** That many bytes have been read, from the start of the scout's stride. Copies those that join it, and returns where they end. */
-    private long take(int bytes, TermBuffers terms, Chain sourceSelector) {
-        long from = sourceSelector.position();
+    /** That many bytes have been read, from the start of the stride that {@code lookAhead} is in. Copies those that join it, and returns where they end. */
+    private long take(int bytes, TermBuffers terms, Chain lookAhead) {
+        long from = lookAhead.position();
         int first = (int) (from - geometry.strideStart(from));
         int offset = first;
-        while (sourceSelector.extend(strides, offset, bytes - offset) == Chain.Link.JOINED) {
-            offset += sourceSelector.batch().length();
+        while (lookAhead.extend(strides, offset, bytes - offset) == Chain.Link.JOINED) {
+            offset += lookAhead.batch().length();
         }
-        terms.reserve(sourceSelector.position());
+        terms.reserve(lookAhead.position());
         terms.ring().put(from, strides, first, offset - first);
-        return sourceSelector.position();
+        return lookAhead.position();
     }
 
     private boolean matches(SegmentDigest seal, Ring ring) {
