@@ -95,6 +95,10 @@ final class BenchCommand implements Callable<Integer> {
             names = "--subscribers-only",
             description =
                     "With --cluster: publish nothing, and read for a run that is then started elsewhere, with the same --gateways. Compare the hashes that both print.")
+    /**
+     * Spreads the readers of one run over several hosts. Off, because another process must then publish. Turn it on
+     * when one host cannot hold all the readers. See journal/capacity-history.md.
+     */
     boolean subscribersOnly;
 
     @Option(

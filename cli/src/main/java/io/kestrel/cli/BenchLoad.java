@@ -82,6 +82,10 @@ final class BenchLoad {
     @Option(
             names = "--runaway",
             description = "One more gateway sends as fast as it can; the latencies are the others'.")
+    /**
+     * Measures how well a greedy gateway is kept from the others. Off, because it overloads the cluster on purpose.
+     * Turn it on after a change to flow control. See journal/credit-and-fair-queueing.md.
+     */
     boolean runaway;
 
     Plan.Load plan() {

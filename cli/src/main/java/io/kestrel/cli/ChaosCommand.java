@@ -67,6 +67,10 @@ final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--check", paramLabel = "D", description = "Run nothing; check the record in this folder.")
     Path check;
 
+    /**
+     * Makes this process a publisher that a chaos run can kill. Off, because it then runs no cluster and checks
+     * nothing. Only the run itself turns it on, for a child. See journal/switches.md.
+     */
     @Option(names = "--doomed", hidden = true)
     boolean doomed;
 

@@ -12,6 +12,10 @@ final class Errors {
     static final int FAILURE = 1;
     static final int BAD_USAGE = 2;
     static final String PREFIX = "kestrel: ";
+    /**
+     * Adds the stack trace to an error. Off, because it buries the sentence that says what to do. Set it to report a
+     * bug. See journal/switches.md.
+     */
     private static final String TRACE_VARIABLE = "KESTREL_TRACE";
 
     private Errors() {}

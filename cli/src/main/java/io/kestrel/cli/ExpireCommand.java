@@ -38,6 +38,10 @@ final class ExpireCommand implements Runnable {
             description = "Everything from there on stays.")
     From before;
 
+    /**
+     * Frees the space. Off, because a deletion cannot be undone. Turn it on after reading what a run without it shows.
+     * See journal/log-clock.md.
+     */
     @Option(names = "--yes", description = "Delete. Without this, nothing changes.")
     boolean yes;
 

@@ -74,6 +74,10 @@ final class PubCommand implements Callable<Integer> {
             description = "shm, udp, or auto (the default).")
     Via via;
 
+    /**
+     * Lets two processes send the same messages, so that the death of one costs no take-over. Off, because twins must
+     * agree on every number and byte. Turn it on if they do. See journal/twins-that-differ.md.
+     */
     @Option(names = "--twin", description = "Share the client ID with twins instead of fencing them. Needs --seq.")
     boolean twin;
 

@@ -9,7 +9,11 @@ import java.util.concurrent.TimeUnit;
 
 /** Lets a long-running verb treat SIGTERM and Ctrl-C as a request, finish in order, and choose its own exit code. */
 final class Termination {
-    /** A process that has this in its environment also stops when its stdin ends, so it cannot outlive its parent. */
+    /**
+     * A process that has this in its environment also stops when its stdin ends, so it cannot outlive its parent. Off,
+     * because a service has no stdin and would stop at once. Set it for a child whose stdin is a pipe that you hold.
+     * See journal/switches.md.
+     */
     static final String STOP_AT_EOF = "KESTREL_STOP_AT_EOF";
 
     private static final Duration GRACE = Duration.ofSeconds(20);

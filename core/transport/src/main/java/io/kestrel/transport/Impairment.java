@@ -1,7 +1,8 @@
 package io.kestrel.transport;
 
 /**
- * Trouble to inject into everything that a process sends. Shares are from 0 to 1.
+ * Trouble to inject into everything that a process sends. Shares are from 0 to 1. It makes loopback behave as a bad network, with no
+ * privileges. All of it is off by default, as it only harms a real cluster. Turn it on in a test or a bench. See journal/switches.md.
  *
  * @param isolationSwitch the file through which a test can cut a process off; empty if there is none
  */
