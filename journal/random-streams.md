@@ -33,7 +33,15 @@ The other two are [shortfalls in speed](timing-tests-on-many-seeds.md).
 
 **Seeds that guarded old bugs** now mean other runs. Seven bugs for which no script was found have one, each seen to fail with the fix taken out or defeated: four in `QuietRepairScenarioTest`, two in `StrandedClientScenarioTest`, and `DeadSessionsTest`.
 The lost record of the start fails only if `Backfill` is taken out too. `failed-seeds.txt` names these tests. Most of its other bugs have a test of a matching name, which was not checked by taking their fixes out.
-None was found for 1962, 2263, 2793, 2846, 3558 and 26275.
+
+Six seeds were left over at first. 26275 turned out to have a test from the commit that fixed it. The others got one later, each seen to fail with the fix taken out.
+
+| seed | test | what was taken out |
+|---|---|---|
+| 1962 | `SourceSelectorTest`, of the reader's rule alone | A node that has not got past the position has no say in whether it is gone. |
+| 2263, 2793 | the same | Nor has a node that cannot read the position. |
+| 2846 | `RetentionTest` | The log's start skips all missing segments in one step. |
+| 3558 | `StaleRoomTest`, on three simulated nodes | A refusal to open waits for a new measurement of the room. |
 
 **A wrong guess.** The test of the delaying worker once saw fewer faults dealt. The first guess was that a run's overrun had added one, which is possible, so the schedule now ends at a fixed time.
 But that run had ended early with a broken promise, which the test had not looked at. It now does.

@@ -22,6 +22,7 @@ class RetentionTest {
         private final long sealedEnd;
         private final long heldEnd;
         private long storedEnd;
+        private long peersOldest = -1;
 
         Custody(long sealedEnd, long heldEnd, long storedEnd) {
             this.sealedEnd = sealedEnd;
@@ -47,6 +48,11 @@ class RetentionTest {
         @Override
         public long storedEnd() {
             return storedEnd;
+        }
+
+        @Override
+        public long peersOldest() {
+            return peersOldest;
         }
     }
 
@@ -155,6 +161,23 @@ class RetentionTest {
         review(new Retention.Policy(NEVER, false, 1));
 
         assertThat(archive.disk.list()).contains(forked).doesNotContain(copy);
+    }
+
+    @Test
+    void segmentsThatAreMissingHereAndGoneFromEveryPeerAreGivenUpAtOnce() throws IOException {
+        orderedEnd = SEGMENT;
+        review(new Retention.Policy(NEVER, false, 1));
+        archive.close();
+        for (long segment = 0; segment < 4L * SEGMENT; segment += SEGMENT) {
+            Files.delete(folder.resolve(Segments.name(segment)));
+        }
+        archive = new Archive(folder);
+        archive.commitUntil(archive.end() + 1);
+        custody.peersOldest = 5L * SEGMENT;
+
+        review(new Retention.Policy(NEVER, false, 1));
+
+        assertThat(archive.segments.oldest()).isEqualTo(4L * SEGMENT);
     }
 
     @Test

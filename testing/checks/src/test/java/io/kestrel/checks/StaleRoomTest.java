@@ -1,0 +1,42 @@
+package io.kestrel.checks;
+
+import static io.kestrel.checks.Rig.SEGMENT_BYTES;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Publisher;
+import io.kestrel.sim.world.Drive;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+/** A refusal to open ends a publisher, so it must rest on a measurement of the room from after that publisher asked. */
+class StaleRoomTest {
+    private final Rig rig = new Rig();
+
+    @Test
+    void newPublisherIsNotRefusedForALackOfRoomThatEndedBeforeItAsked() {
+        Sender first = new Sender(rig, rig.outside, 1).awaitOpen();
+        // A full disk still takes fences in the first three quarters of the last segment.
+        while (rig.nodes[rig.leader()].state().commit() < SEGMENT_BYTES * 7 / 8) {
+            first.publish(1);
+        }
+        rig.drives.forEach(drive -> drive.fill(0));
+        rig.world.runFor(SECOND);
+        assertThat(open(2)).isEqualTo(Publisher.State.REFUSED);
+
+        // On every node, or the leader would give way to a follower that has seen the room.
+        Arrays.stream(rig.programs)
+                .flatMap(program -> program.tasks().stream())
+                .filter(task -> task.name().equals("disk-housekeeping"))
+                .forEach(task -> task.hold(SECOND / 2));
+        rig.drives.forEach(Drive::makeRoom);
+
+        assertThat(open(3)).isEqualTo(Publisher.State.OPEN);
+    }
+
+    private Publisher.State open(int client) {
+        Publisher publisher = new Sender(rig, rig.outside, client).publisher;
+        rig.await("the publisher is answered", () -> publisher.state() != Publisher.State.OPENING);
+        return publisher.state();
+    }
+}
