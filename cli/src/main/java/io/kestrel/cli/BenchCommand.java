@@ -91,14 +91,14 @@ final class BenchCommand implements Callable<Integer> {
                     "Make them a tree, in which N read from the nodes and from each relay. Ignored with --cluster.")
     Integer relayFanOut;
 
-    @Option(
-            names = "--subscribers-only",
-            description =
-                    "With --cluster: publish nothing, and read for a run that is then started elsewhere, with the same --gateways. Compare the hashes that both print.")
     /**
      * Spreads the readers of one run over several hosts. Off, because another process must then publish. Turn it on
      * when one host cannot hold all the readers. See journal/capacity-history.md.
      */
+    @Option(
+            names = "--subscribers-only",
+            description =
+                    "With --cluster: publish nothing, and read for a run that is then started elsewhere, with the same --gateways. Compare the hashes that both print.")
     boolean subscribersOnly;
 
     @Option(

@@ -79,13 +79,13 @@ final class BenchLoad {
             description = "The first gateway's client ID. Default: ${DEFAULT-VALUE}.")
     int firstClient;
 
-    @Option(
-            names = "--runaway",
-            description = "One more gateway sends as fast as it can; the latencies are the others'.")
     /**
      * Measures how well a greedy gateway is kept from the others. Off, because it overloads the cluster on purpose.
      * Turn it on after a change to flow control. See journal/credit-and-fair-queueing.md.
      */
+    @Option(
+            names = "--runaway",
+            description = "One more gateway sends as fast as it can; the latencies are the others'.")
     boolean runaway;
 
     Plan.Load plan() {

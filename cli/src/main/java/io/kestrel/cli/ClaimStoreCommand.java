@@ -33,14 +33,14 @@ final class ClaimStoreCommand implements Runnable {
     @Mixin
     ClusterOption options;
 
-    @Option(
-            names = "--empty",
-            description =
-                    "Claim it though it has nothing of this cluster's. What only the old store has is then missing.")
     /**
      * Lets uploads go on to a new, empty store. Off, because a bare mount point looks the same. Turn it on when the old
      * store is gone for good. See journal/store-ownership.md.
      */
+    @Option(
+            names = "--empty",
+            description =
+                    "Claim it though it has nothing of this cluster's. What only the old store has is then missing.")
     boolean mayBeEmpty;
 
     @Option(

@@ -70,14 +70,14 @@ final class DevCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for a new cluster's file.")
     Map<String, String> settings = new LinkedHashMap<>();
 
-    @Option(
-            names = "--moved",
-            description =
-                    "If a start has asked for this: the folder is a copy that was made after the cluster last ran.")
     /**
      * Lets a copied cluster start. Off, because the nodes cannot tell a current copy from an old one. Turn it on once,
      * after moving the folder of a stopped cluster. See journal/copied-folders.md.
      */
+    @Option(
+            names = "--moved",
+            description =
+                    "If a start has asked for this: the folder is a copy that was made after the cluster last ran.")
     boolean wasMoved;
 
     @Mixin

@@ -63,12 +63,22 @@ final class NodeCommand implements Runnable {
     @Option(names = "--key", paramLabel = "FILE", description = "The nodes' key. Default: beside the cluster file.")
     Path keyFile;
 
+    /**
+     * Gives a node its vote back when too few disks are trusted for an election. Off, because only the operator can
+     * know that the folder is no older copy. Turn it on for one start, where the runbook says so. See
+     * journal/bugs/loss-22-a-vouched-vote-skipped-the-store.md.
+     */
     @Option(
             names = "--trust-disk",
             description = "Vouch, this once, that the folder is as the node last wrote it. If it is an older copy,"
                     + " sequenced messages may be lost.")
     boolean trustDisk;
 
+    /**
+     * Keeps an old copy from passing for a current disk. Off, because it marks the disk as lost, which an ordinary
+     * restart must not do. Turn it on at the first start after a restore. See
+     * journal/bugs/loss-25-old-copies-on-rebooted-hosts.md.
+     */
     @Option(
             names = "--from-backup",
             description =
@@ -76,6 +86,10 @@ final class NodeCommand implements Runnable {
                             + " reboot, snapshots of a majority's volumes would pass for current disks, even with --accept-loss.")
     boolean isFromBackup;
 
+    /**
+     * Lets a copied folder count as the original. Off, because the node cannot tell a current copy from an old one.
+     * Turn it on once, after moving the folder of a stopped node. See journal/copied-folders.md.
+     */
     @Option(
             names = "--moved",
             description =
@@ -83,6 +97,10 @@ final class NodeCommand implements Runnable {
                             + " Give it once, if `status` asks for it. If it is an older copy, sequenced messages may be lost.")
     boolean wasMoved;
 
+    /**
+     * Brings back a cluster that has lost a majority of its disks. Off, because it may give up sequenced messages. Turn
+     * it on only when those disks will not return. See journal/accepting-a-loss.md.
+     */
     @Option(
             names = "--accept-loss",
             arity = "0..1",
@@ -93,6 +111,11 @@ final class NodeCommand implements Runnable {
                             + " copy on the running nodes or in the cold tier. Give it to one node, once. After an earlier loss, absent nodes are given up only if the history that `status` shows is named.")
     Long lostHistory;
 
+    /**
+     * Lets a restore use a record of a loss that nothing can confirm. Off, because a damaged record would give messages
+     * wrong positions. Turn it on when the node asks for it, and the record that it prints is right. See
+     * journal/what-a-loss-may-destroy.md.
+     */
     @Option(
             names = "--trust-history",
             description =
@@ -100,12 +123,21 @@ final class NodeCommand implements Runnable {
                             + " checksum, when the segments that could confirm it are gone. If it is damaged, messages get wrong positions.")
     boolean trustHistory;
 
+    /**
+     * Lets a loss be accepted without the list of revoked keys. Off, because a revocation may be among what was lost.
+     * Turn it on if no key was ever revoked, or if you will revoke them again. See journal/assumptions.md.
+     */
     @Option(
             names = "--no-revocations",
             description =
                     "With --accept-loss: go on without the file revoked-keys. A key that was revoked may then work again.")
     boolean hasNoRevocations;
 
+    /**
+     * Lets publishers go on while the cold tier is down after a power loss. Off, because only the store can show that
+     * every disk is an old copy. Turn it on if you know that no disk was restored. See
+     * journal/bugs/loss-12-old-copies-acknowledged-while-the-store-was-out.md.
+     */
     @Option(
             names = "--skip-cold-check",
             description =
@@ -260,6 +292,11 @@ final class NodeCommand implements Runnable {
                         && state.behindBytes() < cluster.settings().segmentBytes()));
     }
 
+    /**
+     * The properties kestrel.slowDiskBytesPerSecond and kestrel.slowDiskSyncNs let a fast disk stand in for a slow one.
+     * They are off because they only cost speed. Set them to measure the disk scheduler or flow control. See
+     * journal/disk-scheduler.md.
+     */
     private static Disk impaired(Disk disk, Cluster cluster) {
         String file = cluster.settings().impairment().isolationSwitch();
         long bytesPerSecond = Long.getLong("kestrel.slowDiskBytesPerSecond", 0);

@@ -153,8 +153,9 @@ public final class Kestrel implements AutoCloseable {
     }
 
     /**
-     * Only for code that runs inside the relay with that address: later subscriptions go on believing it when no node vouches for
-     * it. Any other program would be misled by whoever holds that relay's key after it is revoked.
+     * Only for code that runs inside the relay with that address: later subscriptions go on believing it when no node
+     * vouches for it. Any other program would be misled by whoever holds that relay's key after it is revoked. So it is
+     * off by default. See journal/switches.md.
      */
     public synchronized void trustOwnRelay(long address) {
         ownRelay = address;

@@ -15,21 +15,28 @@ import java.util.stream.Collectors;
  * @param mtu the largest IP packet to send
  * @param electionTimeoutNs how long a leader may be silent
  * @param lanes how many threads take in publishers' datagrams
- * @param spinNs how long a thread that has just moved messages spins before it sleeps, unless the host is full
+ * @param spinNs how long a thread that has just moved messages spins before it sleeps, unless the host is full. That
+ *     saves a wake-up after a lull. It is off below 16 cores, where other threads need the time. Turn it on if the node has cores
+ *     to itself. See journal/spinning-on-a-full-host.md.
  * @param sessionWindowBytes how much of one connection's may be on its way to a node or waiting there; a power of two
  * @param maxSessions how many connections, and how many subscribers, one node or relay admits
  * @param retentionNs how long the stream is kept
  * @param diskBudgetBytes how much of a node's disk its segments may fill
- * @param expireBySize whether the oldest segment goes when the budget is reached, however young it is
+ * @param expireBySize whether the oldest segment goes when the budget is reached, however young it is. Publishers then go on
+ *     when the disk is full. It is off because it breaks the promise of retention. Turn it on for a bench, a test or as a last resort.
+ *     See journal/switches.md.
  * @param spareSegments how many segments are pre-written ahead of the log
  * @param replayBytesPerSecond how fast one node reads its archive for all subscribers and relays, and again for peers
  * @param scrubBytesPerSecond how fast a node re-reads its archive to find rot
- * @param cold where segments go before the disk is full
+ * @param cold where segments go before the disk is full, so that the stream can outgrow the disks. It is off because it needs a
+ *     store. Turn it on if the retention does not fit on one disk. See journal/cold-tier.md.
  * @param sharedMemory the folder under which shared memory is kept
  * @param impairment trouble that every process injects into its links, for tests
  * @param behindAfterNs how long a live subscriber's next message may wait before it is told that it has fallen behind
  * @param catchUpPriority whether publishers give way to a voter's catch-up where a disk or link cannot carry both
- * @param keyBytesPerSecond by key ID, the most payload that the leader takes from each key that has a cap
+ * @param keyBytesPerSecond by key ID, the most payload that the leader takes from each key that has a cap. No key has
+ *     one by default, since fair queueing already protects the others. Set one to keep a key from filling the archive. See
+ *     journal/switches.md.
  */
 public record Settings(
         int segmentBytes,
