@@ -254,7 +254,7 @@ public final class DiskWriter implements AutoCloseable {
     private boolean open(long segment) {
         if (segment != fileSegment) {
             close();
-            file = segments.openIfRoom(segment);
+            file = segments.files().openIfRoom(segment);
             fileSegment = file == null ? NOTHING : segment;
             if (file == null && !awaitsRoom) {
                 LOG.warn(
@@ -305,7 +305,7 @@ public final class DiskWriter implements AutoCloseable {
      */
     private void rewriteSegment() {
         long segment = fileSegment;
-        Disk.File named = segments.openOrCreate(segment);
+        Disk.File named = segments.files().openOrCreate(segment);
         try {
             long wholeStrides = geometry.strideStart(durable.getPlain()) - segment;
             named.write(0, ring.buffer(), ring.offset(segment), (int) wholeStrides);

@@ -171,10 +171,10 @@ public final class Recovery {
                 || record.epoch(history) > lastEpoch
                 || (isFirstCopy && catalog.read(broken) != null);
         boolean hasRemains = false;
-        Long segment = segments.atOrBefore(Long.MAX_VALUE);
+        Long segment = segments.files().atOrBefore(Long.MAX_VALUE);
         while (segment != null && segment >= broken) {
             long stated = statedCommit(segment, Math.max(from, segment), segment == broken);
-            Long earlier = segments.atOrBefore(segment - 1);
+            Long earlier = segments.files().atOrBefore(segment - 1);
             statedCommit = stated > end ? Math.max(statedCommit, stated) : statedCommit;
             isDamage |= isFirstCopy && stated > end && segment > broken && earlier != null;
             hasRemains |= stated > 0;
@@ -265,7 +265,7 @@ public final class Recovery {
     }
 
     private boolean reject(long segment) {
-        segments.countForged();
+        segments.damage().countForged();
         forged.add(segment);
         return false;
     }
@@ -424,9 +424,9 @@ public final class Recovery {
     }
 
     private long newestIntact(long atOrBefore) {
-        Long segment = segments.atOrBefore(atOrBefore);
+        Long segment = segments.files().atOrBefore(atOrBefore);
         while (segment != null && checkpoint(segment) == null) {
-            segment = segments.atOrBefore(segment - 1);
+            segment = segments.files().atOrBefore(segment - 1);
         }
         return segment == null ? -1 : segment;
     }

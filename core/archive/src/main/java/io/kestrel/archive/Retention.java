@@ -231,7 +231,7 @@ public final class Retention {
         long keptBytes = geometry.segmentStart(gauge.usableBytes())
                 - geometry.segmentStart(gauge.usableBytes() / RESERVE_DIVISOR);
         // Only what the store has is due, so a lack of inodes costs no message.
-        keptBytes = Math.min(keptBytes, segments.limitByInodes());
+        keptBytes = Math.min(keptBytes, segments.files().limitByInodes());
         dueEnd = Math.min(filesEnd - keptBytes, Math.min(mayGoEnd, custody.sealedEnd()));
         // Such damage may also be what keeps the segment from being sealed.
         boolean isBeyondRepair = segments.damaged().hasAnyIn(0, custody.peersOldest());
@@ -260,7 +260,7 @@ public final class Retention {
         } else if (isBlocked) {
             damagedStart.setAside(next, settled, false, resets);
         }
-        segments.setLastCopyEnd(custody.heldEnd() < 0 ? custody.peersOldest() : -1);
+        segments.damage().setLastCopyEnd(custody.heldEnd() < 0 ? custody.peersOldest() : -1);
         while (recycledNs.size() > MAX_HEAD_START_SEGMENTS
                 || (!recycledNs.isEmpty() && nowNs - recycledNs.getFirst() > HEAD_START_NS)) {
             recycledNs.remove();

@@ -66,8 +66,9 @@ final class RoomGauge {
         this.custody = custody;
         this.counters = counters;
         boolean isFarAboveBudget =
-                segments.fileBytes() - geometry.bytesOf(1 + policy.spareSegments()) > policy.budgetBytes();
-        this.graceBytes = isFarAboveBudget && custody.heldEnd() >= 0 ? segments.fileBytes() : 0;
+                segments.files().totalBytes() - geometry.bytesOf(1 + policy.spareSegments()) > policy.budgetBytes();
+        this.graceBytes =
+                isFarAboveBudget && custody.heldEnd() >= 0 ? segments.files().totalBytes() : 0;
     }
 
     Room room() {
@@ -106,14 +107,15 @@ final class RoomGauge {
         long replacedBytes = segments.aside().bytesBefore(NEVER) - asideBytes;
         // One segment's worth stays free for the small files. If they have eaten into that, the log must shrink.
         long reachable = Math.max(
-                0, segments.fileBytes() + replacedBytes + segments.disk().freeBytes() - geometry.bytesOf(1));
+                0,
+                segments.files().totalBytes() + replacedBytes + segments.disk().freeBytes() - geometry.bytesOf(1));
         usableBytes = policy.expireBySize() ? reachable : Math.clamp(policy.budgetBytes() - asideBytes, 0, reachable);
         diskBytes = geometry.segmentStart(reachable + asideBytes);
         graceBytes = Math.min(graceBytes, filesEnd(durable) - segments.oldest());
         capacityBytes = geometry.segmentStart(Math.max(usableBytes, Math.min(graceBytes, reachable) - asideBytes));
         // What has just been found in the store is as good as gone, so a late review refuses nothing.
         long needed = Math.max(segments.oldest(), custody.heldEnd());
-        long limitBytes = segments.limitByInodes();
+        long limitBytes = segments.files().limitByInodes();
         long end = needed + Math.min(capacityBytes, limitBytes) - geometry.segmentBytes() / 2;
         long storedEnd = custody.storedEnd();
         long expectedEnd = end + Math.max(0, storedEnd - needed);

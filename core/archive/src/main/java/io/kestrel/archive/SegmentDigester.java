@@ -217,7 +217,7 @@ public final class SegmentDigester {
         } catch (Disk.NoRoom e) {
             // For the next try. A file of imprints is as long as a stride.
             stride.setMemory(0, stride.capacity(), (byte) 0);
-            segments.handOver(catalog.name(imprint.segment()), stride);
+            segments.files().handOver(catalog.name(imprint.segment()), stride);
             throw e;
         }
         if (imprint.end() >= segment) {

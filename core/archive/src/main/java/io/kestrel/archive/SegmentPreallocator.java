@@ -58,7 +58,7 @@ public final class SegmentPreallocator implements AutoCloseable {
     /** Before a new cluster's writer starts. A node that returns has no time for this: it is missed meanwhile. */
     public void prepareFirst() {
         try {
-            while (!segments.has(0) && isAffordable()) {
+            while (!segments.files().has(0) && isAffordable()) {
                 fill(0);
             }
         } catch (UncheckedIOException e) {
@@ -96,25 +96,27 @@ public final class SegmentPreallocator implements AutoCloseable {
 
     private long step(long durable) {
         // The small files grow with the stream, and get their space only from an expired file that is not used again.
-        if (filling == null && disk.freeBytes() < segmentBytes && segments.dropExpiredBeyond(0)) {
+        if (filling == null
+                && disk.freeBytes() < segmentBytes
+                && segments.files().dropExpiredBeyond(0)) {
             return 0;
         }
         long current = segments.geometry().segmentStart(durable);
         long last = current + (long) policy.spareSegments() * segmentBytes;
         long wanted = current;
-        while (wanted <= last && segments.has(wanted)) {
+        while (wanted <= last && segments.files().has(wanted)) {
             wanted += segmentBytes;
         }
         if (wanted > last) {
-            return segments.dropExpiredBeyond(policy.spareSegments()) ? 0 : 2 * MAX_CHUNK_GAP_NS;
+            return segments.files().dropExpiredBeyond(policy.spareSegments()) ? 0 : 2 * MAX_CHUNK_GAP_NS;
         }
-        if (segments.recycleAs(wanted)) {
+        if (segments.files().recycleAs(wanted)) {
             return 0;
         }
         boolean urgent = wanted > current && wanted - durable < segmentBytes / 2;
         boolean affordable = isAffordable();
         if (urgent && affordable) {
-            segments.openOrCreate(wanted).close();
+            segments.files().openOrCreate(wanted).close();
         } else if (affordable && bytesPerSecond < BUSY_BYTES_PER_SECOND && diskHasTime.getAsBoolean()) {
             fill(wanted);
             // Half as fast again as the log, in small pieces, so that few of its writes queue behind one.
@@ -126,7 +128,7 @@ public final class SegmentPreallocator implements AutoCloseable {
     }
 
     private boolean isAffordable() {
-        return segments.fileBytes() + segmentBytes <= policy.budgetBytes()
+        return segments.files().totalBytes() + segmentBytes <= policy.budgetBytes()
                 && (filling != null || disk.canCreate(2L * segmentBytes));
     }
 
@@ -141,7 +143,7 @@ public final class SegmentPreallocator implements AutoCloseable {
             return;
         }
         filling.sync();
-        if (segments.install(FILLING, segment)) {
+        if (segments.files().install(FILLING, segment)) {
             close();
         }
     }

@@ -8,8 +8,6 @@ import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.LongToIntFunction;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -43,31 +41,18 @@ public final class Segments implements StrideSource {
     private final Expiry expiry;
     private final CommitRecord commitRecord;
     private final SetAside aside;
-    private final UnsafeBuffer blankTail;
     private final HintFile<Long> givenUp;
-    /** Only for the names of its files. */
-    private final DigestCatalog seals;
 
-    private final NavigableSet<Long> files = new TreeSet<>();
-    private final StrideSet damaged;
+    private final SegmentFiles files;
+    private final SegmentDamage damage;
     private final StrideHashes strideHashes;
     private final Unproven unproven;
-    /** Those of the damaged strides that no peer could read either. */
-    private final StrideSet damagedEverywhere;
-    /** Those of the damaged strides that would pass their checksums. */
-    private final NavigableSet<Long> forged = new ConcurrentSkipListSet<>();
 
     private boolean startWasRecorded;
 
-    /** The seals wait for {@link #handOver}. */
-    private volatile boolean owesFile;
-
     private volatile long oldest;
     private volatile int resets;
-    private volatile long lastDamaged = -1;
     private volatile long lastUnopened = -1;
-    private volatile long damagedInMemory = -1;
-    private volatile long lastCopyEnd = -1;
     private volatile LoadedLog loaded = LoadedLog.NONE;
     private volatile long forgedInMemoryEnd;
     private LongToIntFunction epochs = _ -> ANY_EPOCH;
@@ -77,8 +62,7 @@ public final class Segments implements StrideSource {
         this.disk = smallFiles.disk();
         this.geometry = geometry;
         this.counters = counters;
-        this.damagedEverywhere = new StrideSet(geometry.strideBytes());
-        this.damaged = new StrideSet(geometry.strideBytes());
+        this.damage = new SegmentDamage(geometry, counters, this::oldest);
         this.strideHashes = new StrideHashes(disk, smallFiles.memory(), geometry, this::oldest);
         this.unproven = new Unproven(strideHashes, geometry);
         this.startFile = smallFiles.open(START);
@@ -86,21 +70,20 @@ public final class Segments implements StrideSource {
         this.expiry = new Expiry(smallFiles);
         this.commitRecord = new CommitRecord(smallFiles);
         this.aside = new SetAside(disk, geometry);
-        this.blankTail = smallFiles.memory().allocate(TailCopy.SLOTS * disk.blockBytes());
         this.givenUp = bookmark(GIVEN_UP);
-        this.seals = catalog(smallFiles.memory());
+        this.files = new SegmentFiles(this, smallFiles.memory(), counters);
         List<String> names = disk.list();
         for (String name : names) {
             aside.onListed(name);
             strideHashes.onListed(name);
             long position = positionOf(name);
             if (position >= 0 && position == geometry.segmentStart(position)) {
-                files.add(position);
+                files.listed.add(position);
             }
         }
         Long start = startFile.readAndRepair();
         this.startWasRecorded = start != null;
-        this.oldest = start != null ? start : files.isEmpty() ? 0 : files.first();
+        this.oldest = start != null ? start : files.listed.isEmpty() ? 0 : files.listed.first();
         if (names.contains(EARLIER)) {
             dropEarlier();
         }
@@ -136,16 +119,7 @@ public final class Segments implements StrideSource {
 
     @Override
     public void onDamageInMemory(long stride) {
-        damagedInMemory = stride;
-    }
-
-    /** The stride that a reader has found damaged in memory since the last call, or -1. */
-    public long takeDamagedInMemory() {
-        long stride = damagedInMemory;
-        if (stride >= 0) {
-            damagedInMemory = -1;
-        }
-        return stride;
+        damage.onDamageInMemory(stride);
     }
 
     public DigestCatalog catalog(Memory memory) {
@@ -188,8 +162,7 @@ public final class Segments implements StrideSource {
 
     @Override
     public boolean read(long stride, UnsafeBuffer into, int pieceBytes) {
-        if (!forged.isEmpty()
-                && !forged.subSet(stride, stride + into.capacity()).isEmpty()) {
+        if (damage.hasForgedIn(stride, stride + into.capacity())) {
             return false;
         }
         long segment = geometry.segmentStart(stride);
@@ -244,58 +217,29 @@ public final class Segments implements StrideSource {
 
     @Override
     public void onDamage(long stride) {
-        if (damaged.add(stride)) {
-            damagedEverywhere.remove(stride);
-            lastDamaged = stride;
-            counters.increment(Counter.DAMAGED_STRIDES);
-            if (!damaged.contains(stride - geometry.strideBytes())) {
-                LOG.warn("The archive is damaged at or after position {}; it will be repaired", stride);
-            }
-        }
-    }
-
-    /** Nothing within reach has a copy of what is before that position, so damage there cannot be repaired for now. */
-    void setLastCopyEnd(long position) {
-        lastCopyEnd = position;
+        damage.onDamage(stride);
     }
 
     @Override
     public boolean isMissing(long stride) {
-        // Asking the peers takes seconds a stride, so one answer stands for the whole run of damage.
-        StrideSet.Run run = damaged.runOf(stride);
-        return run != null && (stride < lastCopyEnd || damagedEverywhere.hasAnyIn(run.start(), run.end()));
-    }
-
-    /** Every peer that answers and claims that damaged stride has said that it cannot read it. */
-    public void onDamageEverywhere(long stride) {
-        damagedEverywhere.removeBefore(oldest);
-        damagedEverywhere.add(stride);
+        return damage.isMissing(stride);
     }
 
     /** The segment is not the one that was sealed, so none of it is read until it has been replaced. */
     synchronized void condemn(long segment, int expectedResets) {
-        long last = segment + geometry.segmentBytes() - geometry.strideBytes();
-        if (resets == expectedResets && segment >= oldest && !(forged.contains(segment) && forged.contains(last))) {
-            countForged();
+        if (resets == expectedResets && segment >= oldest && !damage.isWhollyForged(segment)) {
             if (segment < loaded.end()) {
                 forgedInMemoryEnd = Math.max(forgedInMemoryEnd, segment + geometry.segmentBytes());
             }
-            counters.increment(Counter.DAMAGED_STRIDES);
-            lastDamaged = segment;
-            LOG.warn("The segment at position {} is not the one that was sealed; it will be replaced", segment);
-            for (long stride = segment; stride <= last; stride += geometry.strideBytes()) {
-                forged.add(stride);
-                damaged.add(stride);
-            }
+            damage.onForgedSegment(segment);
             strideHashes.forget(segment);
         }
     }
 
     /** The peers have disproved that stride, so it is not read until it has been replaced. */
     public synchronized void condemnStride(long stride, int expectedResets) {
-        if (resets == expectedResets && stride >= oldest && forged.add(stride)) {
-            countForged();
-            onDamage(stride);
+        if (resets == expectedResets && stride >= oldest) {
+            damage.onForgedStride(stride);
         }
     }
 
@@ -305,10 +249,6 @@ public final class Segments implements StrideSource {
             forgedInMemoryEnd = Math.max(forgedInMemoryEnd, segment + geometry.segmentBytes());
         }
         condemn(segment, expectedResets);
-    }
-
-    void countForged() {
-        counters.increment(Counter.FORGED_SEGMENTS);
     }
 
     /** The peers have disproved the stride at that position, which the start loaded. The caller must stop the node. */
@@ -335,14 +275,13 @@ public final class Segments implements StrideSource {
         return forgedInMemoryEnd;
     }
 
-    /** The stride that last failed its checksums, repaired or not; -1 if none has. */
-    public long lastDamaged() {
-        return lastDamaged;
-    }
-
     /** The strides that wait to be repaired. */
     public StrideSet damaged() {
-        return damaged;
+        return damage.strides();
+    }
+
+    public SegmentDamage damage() {
+        return damage;
     }
 
     /** How often the log has been thrown away. What was begun before the last time must not touch the files. */
@@ -354,18 +293,16 @@ public final class Segments implements StrideSource {
     public synchronized void repair(long stride, UnsafeBuffer bytes, int expectedResets) {
         if (resets == expectedResets && stride >= oldest) {
             try {
-                if (!hasRoomFor(geometry.segmentStart(stride))) {
+                if (!files.hasRoomFor(geometry.segmentStart(stride))) {
                     return;
                 }
                 overwrite(stride, bytes);
             } catch (Disk.NoRoom | Disk.CannotOpen e) {
                 return;
             }
-            forged.remove(stride);
-            counters.increment(Counter.REPAIRED_STRIDES);
-            LOG.info("Repaired the archive at position {}", stride);
+            damage.onRepaired(stride);
         }
-        damaged.remove(stride);
+        damaged().remove(stride);
     }
 
     /** Before a start overwrites the segment with the cold tier's copy, in which the last markers may differ from this disk's. */
@@ -377,7 +314,7 @@ public final class Segments implements StrideSource {
     /** Writes and syncs one stride, which the disk's writer must not be using. */
     public void overwrite(long stride, UnsafeBuffer bytes) {
         long segment = geometry.segmentStart(stride);
-        try (Disk.File file = openOrCreate(segment)) {
+        try (Disk.File file = files.openOrCreate(segment)) {
             file.write(stride - segment, bytes, 0, geometry.strideBytes());
             file.sync();
         }
@@ -428,7 +365,7 @@ public final class Segments implements StrideSource {
     /** Takes the first segment out of the log, but keeps its file. After a crash in between, that file is merely missing from the start. */
     synchronized void setFirstAside(long segment, int expectedResets) {
         if (resets == expectedResets && segment == oldest) {
-            setAside(files.subSet(segment, true, segment, true), Long.MAX_VALUE);
+            setAside(files.listed.subSet(segment, true, segment, true), Long.MAX_VALUE);
             expireBefore(segment + geometry.segmentBytes(), expectedResets);
         }
     }
@@ -438,7 +375,7 @@ public final class Segments implements StrideSource {
      * that start has been put there by an operator, and may be the last copy.
      */
     public synchronized void setUnexpiredAside() {
-        NavigableSet<Long> unexpired = files.subSet(Math.min(expiry.end(), oldest), true, oldest, false);
+        NavigableSet<Long> unexpired = files.listed.subSet(Math.min(expiry.end(), oldest), true, oldest, false);
         if (expiry.hasFile() && !unexpired.isEmpty()) {
             setAside(unexpired, Long.MAX_VALUE);
         }
@@ -446,8 +383,7 @@ public final class Segments implements StrideSource {
 
     private void moveStartTo(long segment) {
         oldest = segment;
-        damaged.removeBefore(segment);
-        forged.headSet(segment).clear();
+        damage.forgetBefore(segment);
     }
 
     /** A file to be filled with the segment before the log's start, or null if the disk has no space for one. */
@@ -469,7 +405,7 @@ public final class Segments implements StrideSource {
         strideHashes.forget(segment);
         disk.rename(EARLIER, name(segment));
         disk.syncFolder();
-        files.add(segment);
+        files.listed.add(segment);
         startFile.write(segment);
         oldest = segment;
     }
@@ -484,25 +420,24 @@ public final class Segments implements StrideSource {
         commitRecord.clear();
         resets++;
         strideHashes.forgetAll();
-        while (!files.isEmpty() && files.first() < oldest) {
-            disk.delete(name(files.pollFirst()));
+        while (!files.listed.isEmpty() && files.listed.first() < oldest) {
+            disk.delete(name(files.listed.pollFirst()));
         }
-        TailCopy.erase(disk, blankTail);
-        noteGivenUp(segment, files.isEmpty() ? oldest : Math.max(oldest, files.last()));
+        files.eraseTailCopy();
+        noteGivenUp(segment, files.listed.isEmpty() ? oldest : Math.max(oldest, files.listed.last()));
         // The start moves before the older files do, so that a crash leaves no log with holes in it. That takes a note.
         boolean hasRoomForNote = disk.canCreate(2L * disk.blockBytes());
-        setAside(files.tailSet(hasRoomForNote ? segment : 0, true), tailStart);
-        if (!files.isEmpty()) {
+        setAside(files.listed.tailSet(hasRoomForNote ? segment : 0, true), tailStart);
+        if (!files.listed.isEmpty()) {
             disk.create(SETTING_ASIDE, disk.blockBytes()).close();
             disk.syncFolder();
         }
         startFile.write(segment);
         oldest = segment;
-        if (!files.isEmpty()) {
+        if (!files.listed.isEmpty()) {
             finishSettingAside(tailStart);
         }
-        damaged.clear();
-        forged.clear();
+        damage.clear();
         setLoaded(LoadedLog.NONE);
         forgedInMemoryEnd = 0;
     }
@@ -530,7 +465,7 @@ public final class Segments implements StrideSource {
     }
 
     private void finishSettingAside(long tailStart) {
-        setAside(files.headSet(oldest, false), tailStart);
+        setAside(files.listed.headSet(oldest, false), tailStart);
         disk.delete(SETTING_ASIDE);
         disk.syncFolder();
     }
@@ -538,164 +473,17 @@ public final class Segments implements StrideSource {
     /** Newest first, so that what is left after a crash is a shorter log. */
     private void setAside(NavigableSet<Long> segments, long tailStart) {
         for (Long segment; (segment = segments.pollLast()) != null; ) {
-            if (isOnDisk(segment)) {
+            if (files.isOnDisk(segment)) {
                 aside.add(segment, tailStart);
             }
         }
         disk.syncFolder();
     }
 
-    /** Whether the segment has a file, which may just have been recycled for it, or the disk has the space for one. */
-    synchronized boolean hasRoomFor(long segment) {
-        return (exists(segment) && isOnDisk(segment)) || recycleAs(segment) || disk.canCreate(geometry.segmentBytes());
-    }
-
-    /** As {@link #openOrCreate}, but null if the disk is seen to be full. */
-    synchronized Disk.File openIfRoom(long segment) {
-        return hasRoomFor(segment) ? openOrCreate(segment) : null;
-    }
-
-    /** A writer that has outrun its spares takes an expired file, so that the disk does not hold both that and a new one. */
-    synchronized Disk.File openOrCreate(long segment) {
-        if (files.ceiling(segment) == null) {
-            recycleAs(segment);
-        }
-        Disk.File file = exists(segment) ? disk.open(name(segment)) : null;
-        if (file == null) {
-            file = disk.create(name(segment), geometry.segmentBytes());
-            disk.syncFolder();
-            files.add(segment);
-        }
-        return file;
-    }
-
-    /** Gives a file the segment's name, unless the writer has got there first. */
-    synchronized boolean install(String file, long segment) {
-        if (exists(segment)) {
-            return false;
-        }
-        disk.rename(file, name(segment));
-        // If the sync fails, the old name is gone all the same. The new one is not counted on until it has been synced.
-        files.removeIf(expired -> expired < oldest && name(expired).equals(file));
-        disk.syncFolder();
-        files.add(segment);
-        return true;
-    }
-
-    /** Asks the disk about a name that is not listed here, so that nothing is ever created or renamed over a segment. */
-    private boolean exists(long segment) {
-        if (!files.contains(segment)) {
-            try (Disk.File unlisted = disk.open(name(segment))) {
-                if (unlisted == null) {
-                    return false;
-                }
-            }
-            disk.syncFolder();
-            files.add(segment);
-        }
-        return true;
-    }
-
-    /** Turns an expired file into that segment's, if there is one. */
-    synchronized boolean recycleAs(long segment) {
-        if (!hasExpiredFile() || isKeptForSeals(files.first()) || !install(name(files.first()), segment)) {
-            return false;
-        }
-        counters.increment(Counter.SEGMENTS_RECYCLED);
-        return true;
-    }
-
-    /**
-     * If there is no such file and no inode for it, gives that name to an expired file, with those bytes at its start. Nothing can
-     * expire that is not sealed, so the log can better spare a file than the seals. The caller syncs the folder.
-     */
-    synchronized void handOver(String name, UnsafeBuffer start) {
-        owesFile = !disk.canCreate(0) && !disk.has(name);
-        if (owesFile && hasExpiredFile()) {
-            repurpose(files.first(), name, start);
-            owesFile = false;
-        }
-    }
-
-    /**
-     * Opens the {@link TailCopy}'s file, or makes it. The log cannot grow without it, so on a full disk it takes an expired file,
-     * or else a spare that lies wholly beyond that end of the log. The caller syncs the folder.
-     */
-    synchronized Disk.File openTail(long logEnd) {
-        boolean needsFile = !disk.canCreate(blankTail.capacity()) && !disk.has(TailCopy.FILE);
-        if (needsFile && hasExpiredFile() && !isKeptForSeals(files.first())) {
-            repurpose(files.first(), TailCopy.FILE, blankTail);
-        } else if (needsFile && files.higher(logEnd) != null && isOnDisk(files.last())) {
-            repurpose(files.last(), TailCopy.FILE, blankTail);
-        }
-        Disk.File file = disk.open(TailCopy.FILE);
-        return file != null ? file : disk.create(TailCopy.FILE, blankTail.capacity());
-    }
-
-    private void repurpose(long segment, String name, UnsafeBuffer start) {
-        try (Disk.File file = disk.open(name(segment))) {
-            file.write(0, start, 0, start.capacity());
-            file.sync();
-        }
-        disk.rename(name(segment), name);
-        files.remove(segment);
-    }
-
-    /** Whether that is the last file that can be {@linkplain #handOver handed over}, as the seals need a new one before any other can expire. */
-    private boolean isKeptForSeals(long expired) {
-        return expired + geometry.segmentBytes() == oldest && !disk.canCreate(0) && !disk.has(seals.name(oldest));
-    }
-
-    /** How long the log can be in the files that it has, if the disk can make no other; otherwise {@link Long#MAX_VALUE}. */
-    long limitByInodes() {
-        if (disk.canCreate(0)) {
-            owesFile = false;
-            return Long.MAX_VALUE;
-        }
-        return fileBytes() - (owesFile ? geometry.segmentBytes() : 0);
-    }
-
-    private boolean hasExpiredFile() {
-        while (!files.isEmpty() && files.first() < oldest && !isOnDisk(files.first())) {
-            files.pollFirst();
-        }
-        return !files.isEmpty() && files.first() < oldest;
-    }
-
-    /** Deletes an expired file if more than that many are waiting. */
-    synchronized boolean dropExpiredBeyond(int kept) {
-        boolean surplus =
-                files.headSet(oldest).stream().skip(kept).findAny().isPresent() && !isKeptForSeals(files.first());
-        if (surplus) {
-            disk.delete(name(files.pollFirst()));
-        }
-        return surplus;
-    }
-
-    private boolean isOnDisk(long segment) {
-        try (Disk.File file = disk.open(name(segment))) {
-            return file != null;
-        }
-    }
-
     /** The first segment of the log that has a file, or {@link Long#MAX_VALUE}. It is {@link #oldest} unless files are lost. */
     public synchronized long firstFile() {
-        Long first = files.ceiling(oldest);
+        Long first = files.listed.ceiling(oldest);
         return first == null ? Long.MAX_VALUE : first;
-    }
-
-    synchronized boolean has(long segment) {
-        return files.contains(segment);
-    }
-
-    synchronized long fileBytes() {
-        return (long) files.size() * geometry.segmentBytes();
-    }
-
-    /** The newest file at or before that position, or null. */
-    synchronized Long atOrBefore(long position) {
-        Long segment = files.floor(position);
-        return segment == null || segment < oldest ? null : segment;
     }
 
     boolean startWasRecorded() {
@@ -708,6 +496,10 @@ public final class Segments implements StrideSource {
         startFile.write(0L);
         startWasRecorded = true;
         oldest = 0;
+    }
+
+    SegmentFiles files() {
+        return files;
     }
 
     Disk disk() {

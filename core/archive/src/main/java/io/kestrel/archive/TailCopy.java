@@ -139,7 +139,7 @@ public final class TailCopy implements AutoCloseable {
     private void open(long logEnd) {
         if (file == null || !file.hasItsName()) {
             close();
-            file = segments.openTail(logEnd);
+            file = segments.files().openTail(logEnd);
             disk.syncFolder();
         }
     }

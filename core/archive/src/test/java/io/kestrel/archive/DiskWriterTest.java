@@ -96,7 +96,7 @@ class DiskWriterTest {
 
         assertThat(writer.durable()).isEqualTo(8L * Archive.SEGMENT);
         assertThat(archive.segments.oldest()).isEqualTo(8L * Archive.SEGMENT);
-        assertThat(archive.segments.fileBytes()).isZero();
+        assertThat(archive.segments.files().totalBytes()).isZero();
     }
 
     @ParameterizedTest
@@ -131,7 +131,7 @@ class DiskWriterTest {
         try (Archive life = new Archive(folder)) {
             Files.write(segment, new byte[] {1, 2, 3});
 
-            life.segments.openOrCreate(0).close();
+            life.segments.files().openOrCreate(0).close();
         }
         assertThat(segment).hasBinaryContent(new byte[] {1, 2, 3});
     }

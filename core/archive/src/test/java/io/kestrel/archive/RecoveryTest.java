@@ -263,7 +263,7 @@ class RecoveryTest {
             try (Archive archive = new Archive(folder)) {
                 assertThat(archive.end()).isZero();
                 assertThat(archive.logBreak.isDamage()).isFalse();
-                archive.segments.openOrCreate(0).close();
+                archive.segments.files().openOrCreate(0).close();
             }
         }
     }
@@ -273,7 +273,7 @@ class RecoveryTest {
         try (Archive archive = new Archive(folder)) {
             archive.commitUntil(2L * SEGMENT + 100);
             archive.segments.expireBefore(2L * SEGMENT, 0);
-            assertThat(archive.segments.recycleAs(3L * SEGMENT)).isTrue();
+            assertThat(archive.segments.files().recycleAs(3L * SEGMENT)).isTrue();
             archive.commitUntil(3L * SEGMENT + 100);
         }
         int offset = 12_400;
@@ -344,8 +344,8 @@ class RecoveryTest {
         try (Archive archive = new Archive(folder)) {
             archive.commitUntil(2L * SEGMENT + 100);
             archive.segments.expireBefore(2L * SEGMENT, 0);
-            assertThat(archive.segments.recycleAs(3L * SEGMENT)).isTrue();
-            assertThat(archive.segments.recycleAs(4L * SEGMENT)).isTrue();
+            assertThat(archive.segments.files().recycleAs(3L * SEGMENT)).isTrue();
+            assertThat(archive.segments.files().recycleAs(4L * SEGMENT)).isTrue();
             archive.commitUntil(3L * SEGMENT + 100);
             end = archive.end();
         }

@@ -280,7 +280,7 @@ public final class DigestWorker implements Worker {
                 .storeProbe(tier == null ? 0 : parts.storage.guard.probe())
                 .history(history)
                 .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
-                .lastDamaged(parts.storage.segments.lastDamaged())
+                .lastDamaged(parts.storage.segments.damage().lastDamaged())
                 .node(node.id())
                 .leads(Wire.flag(parts.leads.getAsBoolean()))
                 .fitToUpload(Wire.flag(parts.lease.isFit() && parts.storage.guard.mayWrite()))

@@ -249,7 +249,7 @@ public final class Scrubber {
         } else if (nowNs < deadlineNs && segments.damaged().contains(stride)) {
             return;
         } else if (upstream.isUnreadable()) {
-            segments.onDamageEverywhere(stride);
+            segments.damage().onDamageEverywhere(stride);
         }
         fetchNext(nowNs);
     }
@@ -289,7 +289,7 @@ public final class Scrubber {
      * one of its ends, so a turn goes with equal chances to its first stride, its last, or any.
      */
     private Long nextAfterFailure(StrideSet damaged) {
-        long newest = segments.lastDamaged();
+        long newest = segments.damage().lastDamaged();
         if (newest != newestAsked && newest != stride && damaged.contains(newest)) {
             newestAsked = newest;
             return newest;

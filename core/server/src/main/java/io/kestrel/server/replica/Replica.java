@@ -390,7 +390,7 @@ public final class Replica {
     }
 
     private void attendToOtherThreads() {
-        long suspect = storage.segments.takeDamagedInMemory();
+        long suspect = storage.segments.damage().takeDamagedInMemory();
         if (suspect >= terms.floor() && suspect < end()) {
             requireIntact(suspect, Math.min(end(), geometry.strideEnd(suspect)));
         }
