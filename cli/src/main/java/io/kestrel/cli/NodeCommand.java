@@ -160,13 +160,13 @@ final class NodeCommand implements Runnable {
         HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         Key key = options.nodeKey(keyFile);
         CompletableFuture<Void> stop = Termination.interceptInServer();
-        boolean wantsRehearsal = cluster.settings().spinNs() > 0;
+        boolean wantsSampleUpload = cluster.settings().spinNs() > 0;
         // A node that returns is missed, and falls further behind with each moment, so it rehearses once it is level.
         boolean returns = !isFreshlyFormatted();
-        if (wantsRehearsal && !returns) {
+        if (wantsSampleUpload && !returns) {
             Rehearsal.run(cluster, id, stop::isDone);
         }
-        while (serve(cluster, key, mode, wantsRehearsal && returns, stop)) {
+        while (serve(cluster, key, mode, wantsSampleUpload && returns, stop)) {
             mode = mode.importing();
         }
     }

@@ -70,7 +70,7 @@ public final class Segments implements StrideSource {
         this.expiry = new Expiry(smallFiles);
         this.commitRecord = new CommitRecord(smallFiles);
         this.aside = new SetAside(disk, geometry);
-        this.givenUp = bookmark(GIVEN_UP);
+        this.givenUp = hintFile(GIVEN_UP);
         this.files = new SegmentFiles(this, smallFiles.memory(), counters);
         List<String> names = disk.list();
         for (String name : names) {
@@ -126,8 +126,8 @@ public final class Segments implements StrideSource {
         return new DigestCatalog(disk, memory, geometry);
     }
 
-    public <T> HintFile<T> bookmark(RecordType<T> type) {
-        return smallFiles.bookmark(type);
+    public <T> HintFile<T> hintFile(RecordType<T> type) {
+        return smallFiles.hintFile(type);
     }
 
     public SmallFiles smallFiles() {

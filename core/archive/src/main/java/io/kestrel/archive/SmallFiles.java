@@ -23,7 +23,7 @@ public record SmallFiles(Disk disk, Memory memory, Owner owner, BiFunction<Strin
     }
 
     /** For a record that the node can do without. It is read at once. */
-    public <T> HintFile<T> bookmark(RecordType<T> type) {
+    public <T> HintFile<T> hintFile(RecordType<T> type) {
         return new HintFile<>(open(type), type);
     }
 }

@@ -87,7 +87,7 @@ public final class Node implements AutoCloseable {
     private final List<Worker> workers = new ArrayList<>();
     private final Resources resources;
 
-    private ConsensusWorker core;
+    private ConsensusWorker consensusWorker;
     private NodeStatus nodeStatus;
     private Chain chain;
     private ReplicatedState replicatedState;
@@ -149,17 +149,17 @@ public final class Node implements AutoCloseable {
         return nodeStatus.begunHistory();
     }
 
-    /** For the core's thread: how far the log goes, synced or not. */
+    /** For the consensus thread: how far the log goes, synced or not. */
     public long logEnd() {
         return chain.position();
     }
 
-    /** For the core's thread: how far the log is known to be committed. */
+    /** For the consensus thread: how far the log is known to be committed. */
     public long logCommit() {
         return replicatedState.commit();
     }
 
-    /** For the core's thread: the end of what has counted as stale because of a gap in the log's clock. */
+    /** For the consensus thread: the end of what has counted as stale because of a gap in the log's clock. */
     public long unknownAgeEnd() {
         return dater.gapEnd();
     }
@@ -171,7 +171,7 @@ public final class Node implements AutoCloseable {
 
     /** For any thread: hands over if this node leads, and keeps it from standing again. */
     public void retire() {
-        core.retire();
+        consensusWorker.retire();
     }
 
     /** After the workers have stopped. The witness stays behind. */
@@ -290,8 +290,8 @@ public final class Node implements AutoCloseable {
                 archiveServices,
                 archiveServices.coldTierCheck,
                 nodeStatus);
-        core = new ConsensusWorker(node, coreNetwork, peers, parts, storage, archives, mode);
-        workers.addAll(List.of(new DiskWriterWorker(writer, storage.witness, writerNetwork), core));
+        consensusWorker = new ConsensusWorker(node, coreNetwork, peers, parts, storage, archives, mode);
+        workers.addAll(List.of(new DiskWriterWorker(writer, storage.witness, writerNetwork), consensusWorker));
         workers.add(new TailCopyWorker(tail, tailNetwork));
         workers.add(new CommitRecorder(host.clock(), resources.network(), storage, writer));
         Collections.addAll(workers, feeds);
@@ -314,7 +314,7 @@ public final class Node implements AutoCloseable {
         StreamReader reader = storage.ownReader(ReadGate.OPEN);
         Retention retention = new Retention(
                 storage.segments, policy, archiveServices, reader, host.memory(), archiveServices.expiryRule, counters);
-        HintFile<SizeLimits> sizeLimits = storage.segments.bookmark(SizeLimits.TYPE);
+        HintFile<SizeLimits> sizeLimits = storage.segments.hintFile(SizeLimits.TYPE);
         // The builds that had no limit without a budget recorded none.
         if (sizeLimits.get().of(node.id()) == 0 && retention.isOverImpliedLimit(writer.durable(), node.nowNs())) {
             throw new KestrelException("With expire_by_size and no disk_budget, this build would at once delete the"
@@ -341,16 +341,16 @@ public final class Node implements AutoCloseable {
             archives.reviewSizeLimits(retention.sizeLimitBytes(), sizeLimits);
         };
         reviewRecords.run();
-        SegmentPreallocator spares = new SegmentPreallocator(
+        SegmentPreallocator preallocator = new SegmentPreallocator(
                 storage.segments,
                 policy,
                 storage.scheduler::hasTimeToSpare,
                 host.memory(),
                 writer.durable(),
                 node.nowNs());
-        resources.add(spares::close);
+        resources.add(preallocator::close);
         if (isFounding) {
-            spares.prepareFirst();
+            preallocator.prepareFirst();
         }
         Network network = resources.network();
         DigestVerifier digestVerifier =
@@ -379,7 +379,15 @@ public final class Node implements AutoCloseable {
             resources.add(backfill::close);
         }
         workers.add(new Housekeeping(
-                host.clock(), network, writer, retention, reviewRecords, backfill, spares, scrubber, storage.witness));
+                host.clock(),
+                network,
+                writer,
+                retention,
+                reviewRecords,
+                backfill,
+                preallocator,
+                scrubber,
+                storage.witness));
         return retention;
     }
 

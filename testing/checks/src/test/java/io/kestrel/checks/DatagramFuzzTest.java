@@ -69,7 +69,7 @@ class DatagramFuzzTest {
             hostile.offer();
             Forger.Overheard session = data.pickValue(forger.sessions);
             mischief.compose(forger.wire, session.id(), rarely(data) ? new ByeEncoder() : new PieceEncoder());
-            forger.send(session.client(), session.server(), session.seal());
+            forger.send(session.client(), session.server(), session.mac());
             mischief.maybeSendRaw(session.client(), session.server());
             maybeGreet(data, mischief, forger, hostile.key, hostile.key.write(), session.server());
         }
@@ -128,7 +128,7 @@ class DatagramFuzzTest {
                     session.id(),
                     new DemandEncoder(),
                     rarely(data) ? new ByeEncoder() : new SeekEncoder());
-            forger.send(session.client(), session.server(), session.seal());
+            forger.send(session.client(), session.server(), session.mac());
             mischief.maybeSendRaw(session.client(), session.server());
             maybeGreet(data, mischief, forger, key, key.read(), session.server());
             maybeGreet(data, mischief, forger, key, key.write(), rig.cluster.peerAddress(rig.leader()));
@@ -245,7 +245,7 @@ class DatagramFuzzTest {
             } else {
                 mischief.compose(forger.wire, session.id(), forger == lane ? new PieceEncoder() : new StateEncoder());
             }
-            forger.send(session.server(), session.client(), session.seal());
+            forger.send(session.server(), session.client(), session.mac());
             mischief.maybeSendRaw(session.server(), session.client());
         }
         rig.world.runFor(10 * World.MS);

@@ -21,7 +21,7 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 /** Holds a client's secret and overhears its handshakes, so that it can seal datagrams as either end. */
 final class Forger {
     /** A session as it was overheard. */
-    record Overheard(long id, PacketMac seal, long client, long server) {}
+    record Overheard(long id, PacketMac mac, long client, long server) {}
 
     /** So far ahead that the real sender does not use them meanwhile, and so near that its own stay in the window. */
     private static final int NUMBERS_AHEAD = 20_000;
@@ -44,10 +44,10 @@ final class Forger {
     }
 
     Forger overhear(Secret proof) {
-        PacketMac seal = new PacketMac(proof);
+        PacketMac mac = new PacketMac(proof);
         WelcomeDecoder welcome = new WelcomeDecoder();
         onEach(welcome, datagram -> {
-            if (overheard.bears(seal)) {
+            if (overheard.bears(mac)) {
                 Secret secret = proof.derive("session", welcome.session(), welcome.attempt(), welcome.nonce());
                 sessions.add(new Overheard(welcome.session(), new PacketMac(secret), datagram.to(), datagram.from()));
             }
@@ -95,8 +95,8 @@ final class Forger {
     }
 
     /** Seals the datagram that has been begun, and delivers it whatever is cut. */
-    void send(long from, long to, PacketMac seal) {
-        byte[] bytes = new byte[wire.finish(seal)];
+    void send(long from, long to, PacketMac mac) {
+        byte[] bytes = new byte[wire.finish(mac)];
         wire.out().getBytes(0, bytes);
         rig.fabric.deliver(new Datagram(from, to, bytes), 0);
     }

@@ -182,7 +182,7 @@ class LaterVersionTest {
 
     private List<PacketMac> macs() {
         List<PacketMac> macs = new ArrayList<>(standingMacs);
-        forger.sessions.forEach(session -> macs.add(session.seal()));
+        forger.sessions.forEach(session -> macs.add(session.mac()));
         return macs;
     }
 

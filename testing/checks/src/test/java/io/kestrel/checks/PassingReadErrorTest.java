@@ -92,11 +92,11 @@ class PassingReadErrorTest {
         Program tool = site.host.start("tool");
         SmallFiles files = site.smallFiles(tool);
         RecordType<Long> type = RecordType.ofLong("clock");
-        files.bookmark(type).save(77L);
+        files.hintFile(type).save(77L);
 
         site.drive.interruptReads("clock", 0, 1000);
 
-        assertThatThrownBy(() -> files.bookmark(type)).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(() -> files.hintFile(type)).isInstanceOf(UncheckedIOException.class);
     }
 
     @ParameterizedTest

@@ -143,7 +143,7 @@ class RelayKeyTest {
                         .session(session.id())
                         .serial(rig.world.nowNs())
                         .echoNs(demand.timeNs());
-                forger.send(relay, session.client(), session.seal());
+                forger.send(relay, session.client(), session.mac());
                 rig.fabric.deliver(tickets.getLast(), 0);
             }
         });

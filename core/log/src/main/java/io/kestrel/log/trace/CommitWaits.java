@@ -3,7 +3,7 @@ package io.kestrel.log.trace;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * What a leader was waiting for at each of its recent heartbeats, so that a slow commit can be put down to a node. The core's thread
+ * What a leader was waiting for at each of its recent heartbeats, so that a slow commit can be put down to a node. The consensus thread
  * writes it, and the collector's reads only the newer half, which is not being overwritten.
  */
 public final class CommitWaits {

@@ -182,7 +182,7 @@ public final class LossAcceptance {
                 replica.logEnd(),
                 replica.committedEnd(),
                 knownEnd,
-                replica.cut(),
+                replica.logBreak(),
                 node.host().wallClock().nanoTime(),
                 election.voter().state().disk(),
                 replica.hasStanding(),
@@ -420,7 +420,7 @@ public final class LossAcceptance {
     }
 
     private boolean holdsNothing() {
-        return replica.logEnd().equals(LogEnd.EMPTY) && !replica.cut().hasRemains();
+        return replica.logEnd().equals(LogEnd.EMPTY) && !replica.logBreak().hasRemains();
     }
 
     private boolean hasForgottenItsHistory() {

@@ -37,15 +37,15 @@ final class NodeAuth implements ReaderAuth {
 
     /** What has been derived for one key: about 2 KB, and 130 bytes for each ticket. */
     private static final class Issued {
-        final PacketMac seal;
+        final PacketMac mac;
         final long pass;
         /** By relay, the oldest first. */
         final SequencedMap<Grant, byte[]> tickets = new LinkedHashMap<>(2);
 
         long usedNs;
 
-        Issued(PacketMac seal, long pass) {
-            this.seal = seal;
+        Issued(PacketMac mac, long pass) {
+            this.mac = mac;
             this.pass = pass;
         }
     }
@@ -101,13 +101,12 @@ final class NodeAuth implements ReaderAuth {
         }
         Grant relay = new Grant(in.relayKeyId(), Grant.Role.RELAY, in.relayFirstClient(), in.relayLastClient());
         Issued issued = cache.get(relay);
-        PacketMac seal = issued != null
-                ? issued.seal
-                : new PacketMac(nodeKey.issue(relay).read());
-        if (!wire.bears(seal)) {
+        PacketMac mac =
+                issued != null ? issued.mac : new PacketMac(nodeKey.issue(relay).read());
+        if (!wire.bears(mac)) {
             return false;
         }
-        use(relay, issued, seal, nowNs);
+        use(relay, issued, mac, nowNs);
         long keyId = in.revokedKeyId();
         long proof = nodeKey.root().derive("revoked", keyId).firstWord() | 1;
         if (in.proof() == proof) {
@@ -119,7 +118,7 @@ final class NodeAuth implements ReaderAuth {
                     .revokedKeyId(keyId)
                     .proof(proof)
                     .isAnswer(Wire.flag(true));
-            wire.send(feed.socket, from, seal);
+            wire.send(feed.socket, from, mac);
         }
         return true;
     }
@@ -134,20 +133,20 @@ final class NodeAuth implements ReaderAuth {
         Grant relay = new Grant(
                 request.relayKeyId(), Grant.Role.RELAY, request.relayFirstClient(), request.relayLastClient());
         Issued issued = cache.get(reader);
-        PacketMac seal = issued != null
-                ? issued.seal
+        PacketMac mac = issued != null
+                ? issued.mac
                 : new PacketMac(nodeKey.issue(reader).read());
-        if (request.clusterId() != nodeKey.clusterId() || !wire.bears(seal)) {
+        if (request.clusterId() != nodeKey.clusterId() || !wire.bears(mac)) {
             reject(
                     from,
                     request.clusterId() != nodeKey.clusterId() ? Rejection.OTHER_CLUSTER : Rejection.BAD_KEY,
                     feed.hintMac);
             return false;
         }
-        issued = use(reader, issued, seal, nowNs);
+        issued = use(reader, issued, mac, nowNs);
         Rejection rejection = screen(reader, relay);
         if (rejection != null) {
-            reject(from, rejection, seal);
+            reject(from, rejection, mac);
         } else {
             send(from, relay, issued, ticket(reader, relay, issued));
         }
@@ -167,8 +166,8 @@ final class NodeAuth implements ReaderAuth {
     }
 
     /** For a request that bore the seal. {@code cached} may be null. */
-    private Issued use(Grant grant, Issued cached, PacketMac seal, long nowNs) {
-        Issued issued = cached != null ? cached : new Issued(seal, passFor(grant));
+    private Issued use(Grant grant, Issued cached, PacketMac mac, long nowNs) {
+        Issued issued = cached != null ? cached : new Issued(mac, passFor(grant));
         issued.usedNs = nowNs;
         while (cached == null && !cache.isEmpty() && nowNs - cache.firstEntry().getValue().usedNs > UNUSED_NS) {
             cachedTickets -= cache.pollFirstEntry().getValue().tickets.size();
@@ -206,11 +205,11 @@ final class NodeAuth implements ReaderAuth {
                 .relayLastClient(relay.lastClient())
                 .pass(issued.pass);
         wire.out().putBytes(wire.extend(ticket.length), ticket);
-        wire.send(feed.socket, to, issued.seal);
+        wire.send(feed.socket, to, issued.mac);
     }
 
-    private void reject(long to, Rejection rejection, PacketMac seal) {
+    private void reject(long to, Rejection rejection, PacketMac mac) {
         wire.begin(new RejectEncoder()).session(request.session()).reason(rejection.ordinal());
-        wire.send(feed.socket, to, seal);
+        wire.send(feed.socket, to, mac);
     }
 }

@@ -25,7 +25,7 @@ import org.agrona.concurrent.NanoClock;
 public final class ArchiveStatusClient {
     private final Cluster cluster;
     private final Key key;
-    private final PacketMac seal;
+    private final PacketMac mac;
     private final Socket socket;
     private final Wire wire;
     private final Consumer<ArchiveStatus> listener;
@@ -46,7 +46,7 @@ public final class ArchiveStatusClient {
     public ArchiveStatusClient(Host host, Network network, Cluster cluster, Key key, Consumer<ArchiveStatus> listener) {
         this.cluster = cluster;
         this.key = key;
-        this.seal = seal(key, cluster);
+        this.mac = mac(key, cluster);
         this.socket = network.open(0);
         this.wire = new Wire(cluster.settings().datagramBytes());
         this.listener = listener;
@@ -60,7 +60,7 @@ public final class ArchiveStatusClient {
     }
 
     /** The nodes' own depends on {@code segment}, so that none takes in the seals of segments of another size. */
-    static PacketMac seal(Key key, Cluster cluster) {
+    static PacketMac mac(Key key, Cluster cluster) {
         boolean isNode = key.grant().role() == Grant.Role.NODE;
         return new PacketMac(
                 isNode ? key.write().derive("accounts", cluster.settings().segmentBytes()) : key.write());
@@ -96,7 +96,7 @@ public final class ArchiveStatusClient {
                 .lastClient(grant.lastClient());
         for (int node = 0; node < cluster.size(); node++) {
             if (node != except) {
-                wire.send(socket, cluster.notaryAddress(node), seal);
+                wire.send(socket, cluster.notaryAddress(node), mac);
             }
         }
         socket.flush();
@@ -114,7 +114,7 @@ public final class ArchiveStatusClient {
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         if (wire.open(buffer, offset, length) != AccountDecoder.TEMPLATE_ID
                 || !wire.read(account)
-                || !wire.bears(seal)) {
+                || !wire.bears(mac)) {
             return;
         }
         int node = account.node();

@@ -47,7 +47,7 @@ public final class DigestWorker implements Worker {
             NodeStorage storage,
             DiskWriter writer,
             SegmentDigester digester,
-            DigestQuorum agreement,
+            DigestQuorum digestQuorum,
             PeerArchives peers,
             ClusterExpiryRule expiryRule,
             UploadLease lease,
@@ -57,7 +57,7 @@ public final class DigestWorker implements Worker {
         /** For any thread: this node has all before this, and a majority has sealed it alike. */
         public long agreedEnd() {
             long here = Math.min(writer.durable(), storage.knownCommit());
-            return Math.min(storage.segments.geometry().segmentStart(here), agreement.agreedEnd());
+            return Math.min(storage.segments.geometry().segmentStart(here), digestQuorum.agreedEnd());
         }
     }
 
@@ -67,8 +67,8 @@ public final class DigestWorker implements Worker {
     private final SegmentDigester digester;
     private final Socket socket;
     private final Wire wire;
-    private final PacketMac peerSeal;
-    private final ArchiveStatusClient accounts;
+    private final PacketMac peerMac;
+    private final ArchiveStatusClient statusClient;
     private final RangeResponder ranges;
     private final RangeQueryDecoder rangeQuery = new RangeQueryDecoder();
     private final Socket.Listener receiver = this::onDatagram;
@@ -92,8 +92,8 @@ public final class DigestWorker implements Worker {
         this.history = parts.storage.history().id();
         this.socket = network.open(node.cluster().notaryAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
-        this.peerSeal = ArchiveStatusClient.seal(node.key(), node.cluster());
-        this.accounts = new ArchiveStatusClient(node.host(), network, node.cluster(), node.key(), this::onAccount);
+        this.peerMac = ArchiveStatusClient.mac(node.key(), node.cluster());
+        this.statusClient = new ArchiveStatusClient(node.host(), network, node.cluster(), node.key(), this::onAccount);
         this.ranges = new RangeResponder(node, network, parts.storage, parts.writer::durable);
     }
 
@@ -118,7 +118,7 @@ public final class DigestWorker implements Worker {
         }
         socket.receive(receiver);
         socket.flush();
-        accounts.poll();
+        statusClient.poll();
         if (parts.tier != null) {
             long storedEnd = parts.storage.guard.mayExpire() ? parts.tier.storedEnd() : -1;
             parts.lease.review(parts.leads.getAsBoolean(), parts.agreedEnd(), storedEnd, parts.scrub.objectReadNs());
@@ -153,7 +153,7 @@ public final class DigestWorker implements Worker {
         if (latest != history) {
             long changed = parts.storage.sealsErasedFrom();
             digester.forgetFrom(changed);
-            parts.agreement.forgetFrom(changed);
+            parts.digestQuorum.forgetFrom(changed);
             history = latest;
         }
     }
@@ -165,7 +165,7 @@ public final class DigestWorker implements Worker {
                         TICKS_BETWEEN_QUERIES * node.settings().backgroundTickNs());
         askedFrontier = digester.frontier();
         askedOldest = parts.storage.segments.oldest();
-        accounts.ask(askedFrontier, node.id(), parts.storage.replicatedState.streamId());
+        statusClient.ask(askedFrontier, node.id(), parts.storage.replicatedState.streamId());
         try {
             digester.review(nowNs);
         } catch (UncheckedIOException e) {
@@ -173,7 +173,7 @@ public final class DigestWorker implements Worker {
         }
         Long doubted;
         for (int i = 0; i < DOUBTS_PER_ROUND && (doubted = digester.nextDoubt()) != null; i++) {
-            accounts.ask(doubted, node.id(), parts.storage.replicatedState.streamId());
+            statusClient.ask(doubted, node.id(), parts.storage.replicatedState.streamId());
         }
     }
 
@@ -189,7 +189,7 @@ public final class DigestWorker implements Worker {
         parts.expiryRule.onPeersOrder(heard.expiryOrder(), heard.leads());
         try {
             if (!mayBeOfAnotherStream(heard.imprint())) {
-                parts.agreement.onAccount(heard);
+                parts.digestQuorum.onAccount(heard);
             }
         } catch (UncheckedIOException e) {
             complain(e);
@@ -211,9 +211,9 @@ public final class DigestWorker implements Worker {
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
-        if (type == RangeQueryDecoder.TEMPLATE_ID && wire.read(rangeQuery) && wire.bears(peerSeal)) {
+        if (type == RangeQueryDecoder.TEMPLATE_ID && wire.read(rangeQuery) && wire.bears(peerMac)) {
             if (ranges.answer(rangeQuery, wire)) {
-                wire.send(socket, from, peerSeal);
+                wire.send(socket, from, peerMac);
                 socket.flush();
             }
             return;
@@ -226,14 +226,14 @@ public final class DigestWorker implements Worker {
                 && query.clusterId() == node.cluster().id();
         Grant grant =
                 wellFormed ? Grant.decode(query.keyId(), query.role(), query.firstClient(), query.lastClient()) : null;
-        PacketMac seal = grant == null ? null : sealOf(grant);
-        if (seal == null || !wire.bears(seal)) {
+        PacketMac mac = grant == null ? null : macOf(grant);
+        if (mac == null || !wire.bears(mac)) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
 
         } else if (parts.storage.terms.commit() > 0 // nothing is published while the node recovers
                 && !StreamId.differ(query.streamId(), parts.storage.terms.streamId())) {
             takeOrder(grant);
-            answer(from, seal);
+            answer(from, mac);
         }
     }
 
@@ -246,9 +246,9 @@ public final class DigestWorker implements Worker {
         }
     }
 
-    private PacketMac sealOf(Grant grant) {
+    private PacketMac macOf(Grant grant) {
         if (grant.equals(node.key().grant())) {
-            return peerSeal;
+            return peerMac;
         }
         boolean allowed = grant.maySubscribe() && !parts.storage.replicatedState.isRevoked(grant.keyId());
         return allowed ? new PacketMac(Key.proof(node.key().root(), grant)) : null;
@@ -260,7 +260,7 @@ public final class DigestWorker implements Worker {
         return first == Long.MAX_VALUE ? parts.storage.segments.oldest() : first;
     }
 
-    private void answer(long to, PacketMac seal) {
+    private void answer(long to, PacketMac mac) {
         ColdTier tier = parts.tier;
         SegmentDigest imprint = query.segment() > digester.frontier() ? null : digester.get(query.segment());
         imprint = imprint == null ? digester.last() : imprint;
@@ -268,7 +268,7 @@ public final class DigestWorker implements Worker {
         wire.begin(account)
                 .nonce(query.nonce())
                 .asked(query.segment())
-                .oldest(seal == peerSeal ? firstHeld() : parts.storage.segments.oldest())
+                .oldest(mac == peerMac ? firstHeld() : parts.storage.segments.oldest())
                 .commit(parts.storage.terms.commit())
                 .agreedEnd(parts.agreedEnd())
                 .expiredEnd(parts.storage.segments.expiry().end())
@@ -296,6 +296,6 @@ public final class DigestWorker implements Worker {
         if (imprint != null) {
             imprint.write(account.buffer(), account.offset() + AccountEncoder.imprintEncodingOffset());
         }
-        wire.send(socket, to, seal);
+        wire.send(socket, to, mac);
     }
 }

@@ -184,7 +184,7 @@ final class RangeVote {
     private final NodeStorage storage;
     private final RangeHasher hasher;
     private final Wire wire;
-    private final PacketMac seal;
+    private final PacketMac mac;
     private final Socket.Listener receiver = this::onDatagram;
     private final RangeQueryEncoder query = new RangeQueryEncoder();
     private final RangeDigestDecoder answer = new RangeDigestDecoder();
@@ -204,7 +204,7 @@ final class RangeVote {
         this.storage = storage;
         this.hasher = new RangeHasher(node, network, storage, storage::loadedEnd);
         this.wire = new Wire(node.settings().datagramBytes());
-        this.seal = ArchiveStatusClient.seal(node.key(), node.cluster());
+        this.mac = ArchiveStatusClient.mac(node.key(), node.cluster());
     }
 
     /**
@@ -254,7 +254,7 @@ final class RangeVote {
                 .end(tally.end);
         for (int peer = 0; peer < node.cluster().size(); peer++) {
             if (tally.findings.get(peer) != Finding.SAME) {
-                wire.send(socket, node.cluster().notaryAddress(peer), seal);
+                wire.send(socket, node.cluster().notaryAddress(peer), mac);
             }
             if (tally.questions == WAITS_MS.length && tally.isUndecided(peer)) {
                 silent.set(peer);
@@ -266,7 +266,7 @@ final class RangeVote {
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         if (wire.open(buffer, offset, length) != RangeDigestDecoder.TEMPLATE_ID
                 || !wire.read(answer)
-                || !wire.bears(seal)
+                || !wire.bears(mac)
                 || answer.node() < 0
                 || answer.node() >= node.cluster().size()
                 || answer.node() == node.id()) {

@@ -105,7 +105,7 @@ public final class Scrubber {
         this.scrubGapNs = bytesPerSecond == 0 ? 0 : (long) (1e9 * geometry.strideBytes() / bytesPerSecond);
         this.hurriedGapNs = Math.min(scrubGapNs, (long) (1e9 * geometry.strideBytes() / HURRIED_BYTES_PER_SECOND));
         this.hurriedBytes = geometry.strideStart(durable) - segments.oldest();
-        this.hintFile = segments.bookmark(RecordType.ofLong("scrubbed"));
+        this.hintFile = segments.hintFile(RecordType.ofLong("scrubbed"));
         // Files that are missing from the log's start are known at once, and need not wait for their turn.
         this.scrubAt = segments.firstFile() > segments.oldest() ? 0 : geometry.segmentStart(hintFile.get());
         this.roundStartedNs = host.clock().nanoTime();

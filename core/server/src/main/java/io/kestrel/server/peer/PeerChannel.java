@@ -32,7 +32,7 @@ public final class PeerChannel {
     public final PacketMac announcementMac;
     public final VersionMismatchLog mismatches;
     /** Changes with the history. */
-    public PacketMac seal;
+    public PacketMac mac;
 
     private final NodeContext node;
 
@@ -53,7 +53,7 @@ public final class PeerChannel {
         this.socket = node.open(network, cluster.peerAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
         this.challenges = new PeerChallenges(node);
-        this.announcementMac = seal(node, "announcements", 0);
+        this.announcementMac = mac(node, "announcements", 0);
         this.mismatches = new VersionMismatchLog(cluster.nodes(), node.host()::current);
         this.fromCores = new ReplayWindow[addresses.length];
         this.fromReplicators = new ReplayWindow[addresses.length];
@@ -64,11 +64,11 @@ public final class PeerChannel {
     }
 
     /** Nodes that differ in their lists of members, in {@code segment} or in their histories have different keys, so they can never elect together. */
-    public static PacketMac seal(NodeContext node, History history) {
-        return seal(node, "peers", history.id());
+    public static PacketMac mac(NodeContext node, History history) {
+        return mac(node, "peers", history.id());
     }
 
-    private static PacketMac seal(NodeContext node, String purpose, long history) {
+    private static PacketMac mac(NodeContext node, String purpose, long history) {
         Cluster cluster = node.cluster();
         int segmentBytes = cluster.settings().segmentBytes();
         return new PacketMac(
@@ -76,12 +76,12 @@ public final class PeerChannel {
     }
 
     public void enter(History history) {
-        seal = seal(node, history);
+        mac = mac(node, history);
     }
 
     /** Sends the datagram that has been begun. */
     public void send(int to) {
-        send(addresses[to], seal, challenges.of(to));
+        send(addresses[to], mac, challenges.of(to));
     }
 
     public void send(long address, PacketMac under, long echo) {

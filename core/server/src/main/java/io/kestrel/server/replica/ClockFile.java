@@ -54,7 +54,7 @@ public final class ClockFile {
     private final long saveIntervalNs;
 
     public ClockFile(NodeContext node, Segments segments, Network network) {
-        this.file = segments.bookmark(TYPE);
+        this.file = segments.hintFile(TYPE);
         this.network = network;
         this.bootId = node.host().memory().bootId();
         this.saveIntervalNs = Math.clamp(

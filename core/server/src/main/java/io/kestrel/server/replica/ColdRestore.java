@@ -99,7 +99,8 @@ final class ColdRestore {
                     + " or accept the loss on an empty folder, which gives up what the cold tier lacks of that.");
         }
         startup.forfeitStanding(
-                before.state().in(latest, DiskState.LOST), before.cut().hasRemains() ? before.cut() : LogBreak.NONE);
+                before.state().in(latest, DiskState.LOST),
+                before.logBreak().hasRemains() ? before.logBreak() : LogBreak.NONE);
         storage.eraseSealsFrom(sharedEnd);
         storage.setHistory(latest);
     }

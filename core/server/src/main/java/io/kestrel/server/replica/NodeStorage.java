@@ -135,8 +135,8 @@ public final class NodeStorage implements AutoCloseable {
     }
 
     /** As of the start. */
-    LogBreak cut() {
-        return startup.standing().cut();
+    LogBreak logBreak() {
+        return startup.standing().logBreak();
     }
 
     /** How far a witness, the disk or the cold tier showed the stream to have reached, whatever is left of it. */
@@ -199,7 +199,7 @@ public final class NodeStorage implements AutoCloseable {
         return Math.min(segments.loaded().end(), lowestTruncation);
     }
 
-    /** For the core's thread. */
+    /** For the consensus thread. */
     void onTruncated(long position) {
         if (position < lowestTruncation) {
             lowestTruncation = position;

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This node's copy of the log: its term buffers, what is derived from them, and how far they are durable and
- * committed. It belongs to the core's thread. Nothing is published to readers, and the witness gives no standing, until the node
+ * committed. It belongs to the consensus thread. Nothing is published to readers, and the witness gives no standing, until the node
  * is in good standing.
  */
 public final class Replica {
@@ -52,7 +52,7 @@ public final class Replica {
     private boolean settled = true;
     private boolean standing;
     private Vouching vouching;
-    private LogBreak cut;
+    private LogBreak logBreak;
     private long durable;
     private long published;
 
@@ -81,7 +81,7 @@ public final class Replica {
         this.savedState = storage.state();
         this.durable = chain.position();
         this.vouching = storage.vouching();
-        this.cut = storage.cut();
+        this.logBreak = storage.logBreak();
         if (storage.hasStanding()) {
             gainStanding();
         }
@@ -122,8 +122,8 @@ public final class Replica {
     }
 
     /** What the start found beyond the log's end, for as long as the log lacks some of what that says is committed. */
-    public LogBreak cut() {
-        return end() < cut.statedCommit() ? cut : LogBreak.NONE;
+    public LogBreak logBreak() {
+        return end() < logBreak.statedCommit() ? logBreak : LogBreak.NONE;
     }
 
     public long durable() {
@@ -176,7 +176,7 @@ public final class Replica {
             if (savedState.history().id() != history().id()) {
                 storage.setHistory(savedState.history());
                 dater.reset();
-                cut = LogBreak.NONE;
+                logBreak = LogBreak.NONE;
             }
         }
         if (saved || writer.durable() != durable) {

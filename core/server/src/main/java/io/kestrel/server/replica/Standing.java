@@ -26,17 +26,22 @@ import java.util.function.Supplier;
  * Any other node counts only once its peers have admitted it.
  *
  * @param state with the mark against the disk, if there is one
- * @param cut where the log breaks off short of what the disk says was committed
+ * @param logBreak where the log breaks off short of what the disk says was committed
  * @param knownEnd how far there is evidence that the stream once reached
  */
 record Standing(
-        HardState state, boolean isWitnessed, Vouching vouching, LogBreak cut, long knownEnd, Set<Remark> remarks) {
+        HardState state,
+        boolean isWitnessed,
+        Vouching vouching,
+        LogBreak logBreak,
+        long knownEnd,
+        Set<Remark> remarks) {
     /**
      * What a start finds.
      *
      * @param found in the ballot file; null if that is missing or damaged
      * @param epochBefore the epoch of the log's batch that ends at a position
-     * @param cut takes a search of the last segment, so it is asked for only if the witness does not settle the matter
+     * @param logBreak takes a search of the last segment, so it is asked for only if the witness does not settle the matter
      * @param testimony null if the node has left no witness in this boot
      */
     record Evidence(
@@ -44,7 +49,7 @@ record Standing(
             HardState found,
             LogEnd log,
             LongToIntFunction epochBefore,
-            Supplier<LogBreak> cut,
+            Supplier<LogBreak> logBreak,
             boolean isCopy,
             Testimony testimony,
             StartMode mode) {}
@@ -93,8 +98,8 @@ record Standing(
             isWitnessed = !testimony.mayBeBackup();
             remarks.add(isWitnessed ? Remark.NEEDLESS_BACKUP : Remark.LATE_BACKUP);
         }
-        LogBreak cut = isWitnessed ? LogBreak.NONE : evidence.cut().get();
-        long knownEnd = cut.statedCommit();
+        LogBreak logBreak = isWitnessed ? LogBreak.NONE : evidence.logBreak().get();
+        long knownEnd = logBreak.statedCommit();
         boolean isContradicted = !isWitnessed && testimony != null && contradicts(evidence, state);
         if (isContradicted) {
             remarks.add(Remark.BEHIND_WITNESS);
@@ -102,7 +107,8 @@ record Standing(
             knownEnd = Math.max(knownEnd, isSameHistory ? testimony.durable().position() : 0);
         }
 
-        DiskState disk = isWitnessed ? state.disk() : mark(evidence, state.disk(), isContradicted || cut.isDamage());
+        DiskState disk =
+                isWitnessed ? state.disk() : mark(evidence, state.disk(), isContradicted || logBreak.isDamage());
         disk = state.lacksHistoryOf(evidence.log()) ? DiskState.RESTORED : disk;
         if (disk == DiskState.COPIED && mode.wasMoved() && evidence.isCopy()) {
             remarks.add(Remark.EARLY_MOVED);
@@ -118,7 +124,7 @@ record Standing(
             remarks.add(answerToTrust(disk, evidence.log()));
             vouching = remarks.contains(Remark.TRUSTED) ? Vouching.UNNUMBERED : vouching;
         }
-        return new Standing(state.with(disk), isWitnessed, vouching, cut, knownEnd, remarks);
+        return new Standing(state.with(disk), isWitnessed, vouching, logBreak, knownEnd, remarks);
     }
 
     /** Whether the node counts toward majorities from its start. */
@@ -127,7 +133,7 @@ record Standing(
     }
 
     Standing with(Ballot ballot) {
-        return new Standing(state.with(ballot), isWitnessed, vouching, cut, knownEnd, remarks);
+        return new Standing(state.with(ballot), isWitnessed, vouching, logBreak, knownEnd, remarks);
     }
 
     /** The verdict once the start has changed the log, so that neither witness nor operator speaks for it any more. */

@@ -66,7 +66,7 @@ final class Startup implements Recovery.Listener {
         anchor = found;
         anchor.dropCopies();
         anchor.renew();
-        recovery.finish(standing.cut());
+        recovery.finish(standing.logBreak());
 
         announce();
         takeRecordedCommit();
@@ -83,7 +83,7 @@ final class Startup implements Recovery.Listener {
         Recovery recovery = recover();
         standing = standing.forfeited(
                 standing.state(), recovery.findBreak(storage.history().id()));
-        recovery.finish(standing.cut());
+        recovery.finish(standing.logBreak());
     }
 
     void finish() {
@@ -181,7 +181,7 @@ final class Startup implements Recovery.Listener {
     }
 
     private void announce() {
-        LogBreak logBreak = standing.cut();
+        LogBreak logBreak = standing.logBreak();
         if (!logBreak.equals(LogBreak.NONE)) {
             LOG.warn(
                     "The log is {} at position {}, in {}; the stream was committed beyond that, and must be copied from a peer",

@@ -332,6 +332,6 @@ final class Follower {
                 .flow(flow)
                 .datagramBytes(peers.wire.datagramBytes());
         receiveWindow.writeGaps(peers.wire, nowNs);
-        peers.send(replicatorAddress, peers.seal, peers.challenges.of(leader));
+        peers.send(replicatorAddress, peers.mac, peers.challenges.of(leader));
     }
 }

@@ -93,7 +93,7 @@ final class PeerDispatcher implements Socket.Listener {
         int epoch = (int) (wire.session() >>> Integer.SIZE);
         boolean isAnnouncement = type == AnnouncementDecoder.TEMPLATE_ID || type == RevocationsDecoder.TEMPLATE_ID;
         if (!peers.isPeer(sender)
-                || !wire.bears(isAnnouncement ? peers.announcementMac : peers.seal)
+                || !wire.bears(isAnnouncement ? peers.announcementMac : peers.mac)
                 || !wire.readTrailer()) {
             return false;
         }

@@ -22,7 +22,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * The thread that sends the leader's log to one follower, straight from the term buffers. It has a socket of its own,
- * on which that follower says what it has and lacks; what the follower has synced goes to the core.
+ * on which that follower says what it has and lacks; what the follower has synced goes to the consensus thread.
  */
 public final class Replicator implements Worker, SendWindow.Source {
     private static final int BURST_DATAGRAMS = 44;
@@ -61,7 +61,7 @@ public final class Replicator implements Worker, SendWindow.Source {
     private volatile Leadership announced;
     private Leadership leadership;
     private History history;
-    private PacketMac seal;
+    private PacketMac mac;
     private long number;
     private long incarnation;
     private long echoNs;
@@ -88,12 +88,12 @@ public final class Replicator implements Worker, SendWindow.Source {
         this.socket = node.open(network, node.cluster().replicatorAddress(node.id(), follower));
         this.wire = new Wire(node.settings().datagramBytes());
         this.history = storage.history();
-        this.seal = PeerChannel.seal(node, history);
+        this.mac = PeerChannel.mac(node, history);
         this.challenges = challenges;
         this.number = node.host().random().nextLong();
     }
 
-    /** For the core; null when it stops leading, which it says before it touches the log as a follower. */
+    /** For the consensus thread; null when it stops leading, which it says before it touches the log as a follower. */
     void announce(Leadership current) {
         announced = current;
         network.wake();
@@ -116,7 +116,7 @@ public final class Replicator implements Worker, SendWindow.Source {
             leadership = announced;
             if (leadership != null && leadership.history.id() != history.id()) {
                 history = leadership.history;
-                seal = PeerChannel.seal(node, history);
+                mac = PeerChannel.mac(node, history);
             }
             incarnation = 0;
             echoNs = Long.MIN_VALUE;
@@ -133,7 +133,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         return dueNs <= nowNs ? 0 : Math.min(dueNs, nowNs + IDLE_NS) - nowNs;
     }
 
-    /** Bytes that were copied after the reign had ended may be another leader's, and must not leave under this epoch. */
+    /** Bytes that were copied after the leadership had ended may be another leader's, and must not leave under this epoch. */
     @Override
     public int send(long position, int maxBytes) {
         wire.begin(replicate)
@@ -145,7 +145,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         if ((bytes > 0 && !terms.copy(position, wire.out(), wire.extend(bytes), bytes)) || announced != leadership) {
             return 0;
         }
-        wire.send(socket, address, seal, number++, challenges.of(follower));
+        wire.send(socket, address, mac, number++, challenges.of(follower));
         toldCommit = commit;
         sentNs = nowNs;
         return bytes;
@@ -188,7 +188,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         if (type != Wire.MALFORMED && type != WantDecoder.TEMPLATE_ID && wire.isFromLaterVersion()) {
             return;
         }
-        if (type != WantDecoder.TEMPLATE_ID || !wire.bears(seal) || !wire.readTrailer() || !wire.read(want)) {
+        if (type != WantDecoder.TEMPLATE_ID || !wire.bears(mac) || !wire.readTrailer() || !wire.read(want)) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
         } else if (want.sender() == follower
                 && challenges.isFresh(wire, fromFollower, nowNs)

@@ -185,7 +185,7 @@ final class RoleSwitch implements Election.Member {
 
     @Override
     public long missingCommit() {
-        return replica.cut().statedCommit();
+        return replica.logBreak().statedCommit();
     }
 
     @Override

@@ -45,7 +45,7 @@ public final class ClusterExpiryRule implements ExpiryRule {
         this.peers = peers;
         this.streamId = streamId;
         this.history = history;
-        this.file = segments.bookmark(ExpiryOrder.TYPE);
+        this.file = segments.hintFile(ExpiryOrder.TYPE);
         this.order = file.get();
     }
 

@@ -36,7 +36,7 @@ public final class RetentionGrace {
     public RetentionGrace(NodeContext node, PeerArchives peers, Segments segments, Disk disk, boolean isFounding) {
         this.node = node;
         this.peers = peers;
-        this.record = segments.bookmark(RETENTION);
+        this.record = segments.hintFile(RETENTION);
         this.wantedNs = node.settings().retentionNs();
         boolean isConfirmed = disk.list().contains(CONFIRMATION);
         if (isConfirmed) {

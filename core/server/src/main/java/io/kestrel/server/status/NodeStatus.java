@@ -58,7 +58,8 @@ public final class NodeStatus {
         catchUpNs = newCatchUpNs;
 
         node.counters().set(Counter.VOUCHED_UNCONFIRMED, election.voter().vouching() == Vouching.NONE ? 0 : 1);
-        node.counters().set(Counter.CUT_OFF_BYTES, Math.max(0, replica.cut().statedCommit() - replica.durable()));
+        node.counters()
+                .set(Counter.CUT_OFF_BYTES, Math.max(0, replica.logBreak().statedCommit() - replica.durable()));
     }
 
     /** Returns whether that is a change. */

@@ -35,7 +35,7 @@ public final class StatusService {
         long stampedEnd(long stampNs);
     }
 
-    private record Waiting(long from, long nonce, PacketMac seal, long sinceNs, int bodyBytes, long stampNs) {}
+    private record Waiting(long from, long nonce, PacketMac mac, long sinceNs, int bodyBytes, long stampNs) {}
 
     private final NodeContext node;
     private final PeerChannel peers;
@@ -72,12 +72,12 @@ public final class StatusService {
             return true;
         }
         checks.spend(1);
-        PacketMac seal = new PacketMac(Key.proof(node.key().root(), grant));
-        if (!peers.wire.bears(seal)) {
+        PacketMac mac = new PacketMac(Key.proof(node.key().root(), grant));
+        if (!peers.wire.bears(mac)) {
             return false;
         }
         if (waiting.size() < MAX_WAITING) {
-            waiting.add(new Waiting(from, inquiry.nonce(), seal, nowNs, peers.wire.bodyBytes(), inquiry.stampNs()));
+            waiting.add(new Waiting(from, inquiry.nonce(), mac, nowNs, peers.wire.bodyBytes(), inquiry.stampNs()));
         }
         return true;
     }
@@ -126,6 +126,6 @@ public final class StatusService {
         state.counters().values().stream()
                 .limit(roomBytes / Long.BYTES)
                 .forEach(value -> wire.out().putLong(wire.extend(Long.BYTES), value));
-        wire.send(peers.socket, asker.from, asker.seal);
+        wire.send(peers.socket, asker.from, asker.mac);
     }
 }

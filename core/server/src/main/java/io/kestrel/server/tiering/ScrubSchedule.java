@@ -72,7 +72,7 @@ public final class ScrubSchedule {
         this.segmentBytes = node.geometry().segmentBytes();
         this.nodes = node.members().size();
         this.bytesPerSecond = node.settings().cold().scrubBytesPerSecond();
-        this.file = files.bookmark(Saved.TYPE);
+        this.file = files.hintFile(Saved.TYPE);
         this.damage = new StoreDamage(node, file.get().damaged);
         this.isResting = file.get().roundEnd == 0;
         this.roundEnd = isResting ? (long) (node.id() - nodes) * segmentBytes : file.get().roundEnd;
