@@ -20,7 +20,28 @@ The plan was changed in four places.
 - `tiering` had doubled, so the rules on who may use a store are now `ownership`.
 - The simulator's tests joined `checks`. As two modules they ran one after the other, and each waited for its own slowest test.
 
-The cost is that some 400 declarations became public, because another package uses them. Many variables still have their type's old name.
+The cost is that some 400 declarations became public, because another package uses them.
+A later script over the compiler's references found only 24 in `server` and the client's internal packages that no other package or test uses, and 21 of them were narrowed.
+So that cost stays, unless the packages' interfaces are redesigned.
+
+## Splitting the largest classes
+
+Each split was checked by the hashes of 60 seeds, which stayed the same. None was timed; they add field reads and calls, and no allocation, to a message's path.
+
+| class | what left it | what stayed together, and why |
+|---|---|---|
+| `ConsensusWorker` | `PeerDispatcher`, `RoleSwitch`, `ComparisonDuty` | The duty cycle. |
+| `Election` | `VoterState` | Standing for election and granting votes both change the phase, the ballot and the timer. |
+| `Subscriber` | `SubscriberSources`, `BatchReader` | The API, the start and the histories. |
+| `Upstream` | `FlowReceiver`, `StreamFilter` | The exchange with the sources, and some thirty one-line questions that its owners ask. |
+| `Segments` | `SegmentFiles`, `SegmentDamage` | All that moves the log's start. `SegmentFiles` shares its monitor, as a second lock would let a file be recycled while the start moves back. |
+| `Retention` | `RoomGauge`, `DamagedStart`, `AsideExpiry` | The decision that a segment may go. |
+| `LossAcceptance` | `LossRefusals` | Founding and joining a history are one state machine. |
+
+## Old words in variables
+
+The same script renamed variables by their type, so that `seal` became `mac` only where it is a `PacketMac`. The move had renamed by the word alone, and so had called a `Chain` in `Recovery` a `sourceSelector`.
+*Imprint*, *witness* and *admissions* stay, since the documents define them or files are named by them.
 
 ## Old and new names
 
