@@ -111,6 +111,18 @@
     <field name="gaps" id="7" type="int8"/>
   </sbe:message>
 
+  <!-- From a connection to the leader's lane. -->
+  <sbe:message name="Presence" id="12" description="Followed by a PresenceEntry for each publisher">
+    <field name="session" id="1" type="int64"/>
+    <field name="serial" id="2" type="int64" description="Rises with each datagram, so that a replayed one is ignored"/>
+    <field name="isClosing" id="3" type="int8"/>
+  </sbe:message>
+  <sbe:message name="PresenceEntry" id="13" description="Never a datagram: an entry of the list that follows a Presence, without a header">
+    <field name="token" id="1" type="int64"/>
+    <field name="wantedTimeNs" id="2" type="int64" description="The time that the publisher wants to see in the stream, or 0"/>
+    <field name="client" id="3" type="int32"/>
+  </sbe:message>
+
   <!-- Between a reader and a feed. -->
   <sbe:message name="Seek" id="20">
     <field name="session" id="1" type="int64"/>

@@ -58,6 +58,7 @@ public final class Connection implements AutoCloseable {
     private final NodeSession[] lines;
     private final RequestTracker requests;
     private final UplinkLimit uplink;
+    private final PresenceSender presence;
     private final LivenessProber prober = new LivenessProber();
     private final Socket.Listener receiver = this::onDatagram;
     private final int maxPayloadBytes;
@@ -90,6 +91,8 @@ public final class Connection implements AutoCloseable {
         this.maxPayloadBytes = cluster.settings().geometry().maxPayloadBytes();
         this.hasNodesKeyId = key.grant().keyId() == 0;
         this.requests = new RequestTracker(host, key.grant(), options, maxPayloadBytes);
+        this.presence = new PresenceSender(
+                wire, socket, requests.publishers, cluster.settings().gatewayTimeoutNs(), clock.nanoTime());
         this.uplink = new UplinkLimit(options.timeoutNs());
         this.lines = new NodeSession[cluster.size()];
         Arrays.setAll(lines, node -> new NodeSession(host, cluster, node, key, options.via(), wire, socket));
@@ -178,7 +181,7 @@ public final class Connection implements AutoCloseable {
         for (NodeSession line : lines) {
             nextNs = Math.min(nextNs, line.poll(atNs));
         }
-        dueNs = nextNs;
+        dueNs = Math.min(nextNs, presence.poll(leader, atNs));
         socket.flush();
         return work;
     }
@@ -225,6 +228,7 @@ public final class Connection implements AutoCloseable {
         if (!closed) {
             closed = true;
             try {
+                presence.sayClosing(leader);
                 requests.close();
             } finally {
                 for (NodeSession line : lines) {
@@ -282,6 +286,11 @@ public final class Connection implements AutoCloseable {
     void attendTo(Publisher publisher) {
         touch();
         requests.attendTo(publisher);
+    }
+
+    void onTimeRequested() {
+        touch();
+        presence.hurry();
     }
 
     /** The time of the last poll. */
@@ -386,6 +395,7 @@ public final class Connection implements AutoCloseable {
             leaderWithoutPipe = null;
             if (order > 0) {
                 requests.onNewLeader();
+                presence.onNewLeader();
             }
             history = line.history;
             epoch = leaderEpoch;

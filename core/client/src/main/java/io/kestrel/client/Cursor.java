@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.kestrel.client.Subscriber.Handler;
 import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.log.Batch;
+import io.kestrel.log.Filter;
 import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.log.History;
@@ -16,6 +17,7 @@ import org.agrona.concurrent.NanoClock;
 final class Cursor {
     private final Batch batch;
     private final From from;
+    private final Filter filter;
     private final Message message;
     private final StalenessTracker backlog;
     private final NanoClock clock;
@@ -37,11 +39,12 @@ final class Cursor {
     private KestrelException unreadable;
 
     /** {@code batch} is the view that the subscriber's chain moves to each batch that it has verified. */
-    Cursor(Batch batch, From from, StalenessTracker backlog, NanoClock clock) {
+    Cursor(Batch batch, From from, Filter filter, StalenessTracker backlog, NanoClock clock) {
         this.clock = clock;
         this.backlog = backlog;
         this.batch = batch;
         this.from = from;
+        this.filter = filter;
         this.message = new Message(batch);
     }
 
@@ -118,7 +121,9 @@ final class Cursor {
         while (!closed && (heldBack || frames.nextFrame())) {
             if (frames.isMessage()) {
                 message.number += heldBack ? 0 : 1;
-                if (frames.framePosition() >= position && !tooEarly) {
+                if (frames.framePosition() >= position
+                        && !tooEarly
+                        && (filter.passesAllMessages() || filter.passes(frames.client(), frames.topic()))) {
                     heldBack = live && backlog.isStale(frames.position());
                     if (heldBack) {
                         fallBehind(handler);
@@ -130,6 +135,13 @@ final class Cursor {
             } else {
                 requireReadable(frames);
                 message.isTimeUncertain |= frames.type() == Frame.UNCERTAIN_TIMESTAMP;
+                if (filter.passesEvents()
+                        && Frame.isEvent(frames.type())
+                        && frames.framePosition() >= position
+                        && !tooEarly) {
+                    position = frames.frameEnd();
+                    handler.onEvent(Event.of(frames, message.shift));
+                }
             }
         }
         if (!closed) {

@@ -20,7 +20,8 @@ public record Delivery(
         long timeNs,
         byte[] bytes,
         boolean isTimeUncertain,
-        long topic) {
+        long topic)
+        implements StreamEntry {
 
     public Delivery(long position, long nextPosition, long number, int client, long seq, long timeNs, byte[] bytes) {
         this(position, nextPosition, number, client, seq, timeNs, bytes, false, Topic.NONE);

@@ -2,8 +2,11 @@ package io.kestrel.client;
 
 import io.kestrel.log.Topic;
 import io.kestrel.transport.Open;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Publishes as one client ID. Any number of threads may use it; messages are sequenced in the order of the calls.
@@ -86,6 +89,19 @@ public final class Gateway {
     public int resumeCode() {
         gatewayWorker.awaitOpen(dispatch);
         return dispatch.resumeCode();
+    }
+
+    /**
+     * Asks for an {@link Event.Kind#TIME} in the stream, stamped at or after that time, and returns at once. The request replaces this
+     * gateway's last one. It stands until then, and each new leader writes the event once more, so withdraw it when it has been met.
+     */
+    public void requestTime(Instant time) {
+        gatewayWorker.requestTime(
+                dispatch, Math.max(1, TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time))));
+    }
+
+    public void withdrawTimeRequest() {
+        gatewayWorker.requestTime(dispatch, Publisher.NO_TIME);
     }
 
     /** Publishes under the next number, and waits for the outcome. */

@@ -46,6 +46,7 @@ final class GatewayState implements Publisher.Listener {
 
     private volatile Publisher publisher;
     private long wantedUntilNs = Long.MIN_VALUE;
+    private long wantedTimeNs = Publisher.NO_TIME;
     private volatile boolean hasOpened;
     private volatile long lastSequenced;
     private volatile int resumeCode;
@@ -93,6 +94,13 @@ final class GatewayState implements Publisher.Listener {
         }
     }
 
+    void requestTime(long timeNs) {
+        wantedTimeNs = timeNs;
+        if (publisher != null) {
+            publisher.requestTime(timeNs);
+        }
+    }
+
     void tellWhenOpen(CompletableFuture<String> obstacle) {
         awaitingOpen.removeIf(CompletableFuture::isDone);
         awaitingOpen.add(obstacle);
@@ -102,6 +110,7 @@ final class GatewayState implements Publisher.Listener {
     boolean pollOpening(Connection connection) {
         if (publisher == null && connection.outbox().hasRoomForControl()) {
             publisher = connection.open(client, twin, opening, this);
+            publisher.requestTime(wantedTimeNs);
             publisher.openUntil(wantedUntilNs);
         }
         if (publisher == null || publisher.state() == Publisher.State.OPENING) {

@@ -40,6 +40,8 @@ final class GatewayWorker implements Worker {
     /** A caller's wish that a gateway be open by then. It is told what stands in the way, or null. */
     private record Wish(GatewayState dispatch, long deadlineNs, CompletableFuture<String> obstacle) {}
 
+    private record TimeRequest(GatewayState dispatch, long timeNs) {}
+
     private record Question(int client, long query, CompletableFuture<Long> answer) {
         void abandon() {
             answer.completeExceptionally(new KestrelException("This client has ended."));
@@ -55,6 +57,7 @@ final class GatewayWorker implements Worker {
 
     private final Queue<Wish> wishes = new ConcurrentLinkedQueue<>();
     private final Queue<Question> questions = new ConcurrentLinkedQueue<>();
+    private final Queue<TimeRequest> timeRequests = new ConcurrentLinkedQueue<>();
     private final Set<GatewayState> opening = new LinkedHashSet<>();
     private final Queue<PendingMessage> arriving = new ConcurrentLinkedQueue<>();
     /** The gateways that have a backlog, and some whose backlog has just gone. */
@@ -201,6 +204,11 @@ final class GatewayWorker implements Worker {
         return pendingMessage;
     }
 
+    /** Any thread. */
+    void requestTime(GatewayState dispatch, long timeNs) {
+        handOver(new TimeRequest(dispatch, timeNs), timeRequests);
+    }
+
     void requireMayBlock() {
         if (owners.contains(Thread.currentThread())) {
             throw new IllegalStateException("this would block the thread that completes the futures");
@@ -260,7 +268,12 @@ final class GatewayWorker implements Worker {
         if (!overdue.isEmpty()) {
             pollOverdue(nowNs);
         }
-        work += sendBacklogs(nowNs) + takeWishes() + takeQuestions() + takeArrivals(nowNs) + expire(delayed, nowNs);
+        work += sendBacklogs(nowNs)
+                + takeWishes()
+                + takeTimeRequests()
+                + takeQuestions()
+                + takeArrivals(nowNs)
+                + expire(delayed, nowNs);
         sizeRoom(nowNs);
         return work;
     }
@@ -368,6 +381,17 @@ final class GatewayWorker implements Worker {
         for (Wish wish; (wish = wishes.poll()) != null; count++) {
             wish.dispatch.tellWhenOpen(wish.obstacle);
             openUntil(wish.dispatch, wish.deadlineNs);
+        }
+        return count;
+    }
+
+    private int takeTimeRequests() {
+        int count = 0;
+        for (TimeRequest request; (request = timeRequests.poll()) != null; count++) {
+            request.dispatch.requestTime(request.timeNs);
+            if (!request.dispatch.hasOpened() && request.timeNs != Publisher.NO_TIME) {
+                openUntil(request.dispatch, clock.nanoTime() + timeoutNs);
+            }
         }
         return count;
     }

@@ -4,6 +4,7 @@ import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.publish.FenceRequest;
+import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Host;
@@ -176,11 +177,21 @@ public final class Kestrel implements AutoCloseable {
      * @throws KestrelException also if the cluster has been formatted again since then
      */
     public Subscription subscribe(From from, long streamId) {
+        return subscribe(from, streamId, Filter.ALL);
+    }
+
+    /** As {@link #subscribe(From)}, for some topics or client IDs only, or with events. */
+    public Subscription subscribe(From from, Filter filter) {
+        return subscribe(from, StreamId.UNKNOWN, filter);
+    }
+
+    /** As {@link #subscribe(From, long)}, with a filter. */
+    public Subscription subscribe(From from, long streamId, Filter filter) {
         Subscription subscription;
         synchronized (this) {
             requireOpen();
             subscriptions.removeIf(Subscription::isClosed);
-            subscription = new Subscription(host, cluster, key, from, streamId, options);
+            subscription = new Subscription(host, cluster, key, from, streamId, filter, options);
             subscription.trustRelay(ownRelay);
             subscriptions.add(subscription);
         }

@@ -64,6 +64,9 @@ public final class Publisher {
         CLOSED
     }
 
+    /** For {@link #requestTime}: withdraws the request. */
+    public static final long NO_TIME = 0;
+
     final int index;
     final boolean twin;
     final Listener listener;
@@ -76,6 +79,8 @@ public final class Publisher {
 
     /** The client's last number, as named by the latest answer which said that this publisher has ended. */
     long lastSeqAtDenial;
+
+    long wantedTimeNs = NO_TIME;
 
     private final Connection connection;
     private final int client;
@@ -170,6 +175,17 @@ public final class Publisher {
         return seq > nextSeq() && !twin && isReady()
                 ? Offer.SKIPS_AHEAD
                 : send(seq, false, topic, buffer, offset, length);
+    }
+
+    /**
+     * Asks for an {@link Event.Kind#TIME} in the stream, stamped at or after that time in nanoseconds since 1970. The request replaces this
+     * publisher's last one. It stands until then, and each new leader writes the event once more, so withdraw it with {@link #NO_TIME} when it has been met.
+     */
+    public void requestTime(long timeNs) {
+        if (timeNs != wantedTimeNs && timeNs != NO_TIME) {
+            connection.onTimeRequested();
+        }
+        wantedTimeNs = timeNs;
     }
 
     /**

@@ -43,7 +43,7 @@ final class RequestTracker {
     private final Host host;
     private final Grant grant;
     private final long timeoutNs;
-    private final List<Publisher> publishers = new ArrayList<>();
+    final List<Publisher> publishers = new ArrayList<>();
     /** Those that have something to send of their own accord: a request to open, or their {@link ResendQueue}. */
     private final Set<Publisher> attended = new LinkedHashSet<>();
 

@@ -22,6 +22,7 @@ public enum Setting {
     MAX_SESSIONS(7, Settings::maxSessions),
     KEY_RATES(8, settings -> new TreeMap<>(settings.keyBytesPerSecond())),
     BEHIND_AFTER(9, Settings::behindAfterNs),
+    GATEWAY_TIMEOUT(30, Settings::gatewayTimeoutNs),
     RETENTION(10, Settings::retentionNs),
     DISK_BUDGET(11, Settings::diskBudgetBytes),
     EXPIRE_BY_SIZE(12, Settings::expireBySize),

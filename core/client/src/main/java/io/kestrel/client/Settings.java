@@ -33,6 +33,7 @@ import java.util.stream.Collectors;
  * @param sharedMemory the folder under which shared memory is kept
  * @param impairment trouble that every process injects into its links, for tests
  * @param behindAfterNs how long a live subscriber's next message may wait before it is told that it has fallen behind
+ * @param gatewayTimeoutNs how long the leader must hear nothing from a gateway before the stream reports it as silent
  * @param catchUpPriority whether publishers give way to a voter's catch-up where a disk or link cannot carry both
  * @param keyBytesPerSecond by key ID, the most payload that the leader takes from each key that has a cap. No key has
  *     one by default, since fair queueing already protects the others. Set one to keep a key from filling the archive. See
@@ -57,6 +58,7 @@ public record Settings(
         String sharedMemory,
         Impairment impairment,
         long behindAfterNs,
+        long gatewayTimeoutNs,
         boolean catchUpPriority,
         Map<Long, Long> keyBytesPerSecond) {
     public static final long DEFAULT_BEHIND_AFTER_NS = TimeUnit.SECONDS.toNanos(1);
@@ -126,6 +128,7 @@ public record Settings(
                 "/dev/shm",
                 Impairment.NONE,
                 DEFAULT_BEHIND_AFTER_NS,
+                TimeUnit.SECONDS.toNanos(3),
                 true,
                 Map.of());
     }

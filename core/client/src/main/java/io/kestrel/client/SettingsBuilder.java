@@ -29,6 +29,7 @@ public final class SettingsBuilder {
     private String sharedMemory;
     private Impairment impairment;
     private long behindAfterNs;
+    private long gatewayTimeoutNs;
     private boolean catchUpPriority;
     private Map<Long, Long> keyBytesPerSecond;
 
@@ -51,6 +52,7 @@ public final class SettingsBuilder {
         sharedMemory = from.sharedMemory();
         impairment = from.impairment();
         behindAfterNs = from.behindAfterNs();
+        gatewayTimeoutNs = from.gatewayTimeoutNs();
         catchUpPriority = from.catchUpPriority();
         keyBytesPerSecond = from.keyBytesPerSecond();
     }
@@ -140,6 +142,11 @@ public final class SettingsBuilder {
         return this;
     }
 
+    public SettingsBuilder gatewayTimeoutNs(long value) {
+        gatewayTimeoutNs = value;
+        return this;
+    }
+
     public SettingsBuilder behindAfterNs(long value) {
         behindAfterNs = value;
         return this;
@@ -175,6 +182,7 @@ public final class SettingsBuilder {
                 sharedMemory,
                 impairment,
                 behindAfterNs,
+                gatewayTimeoutNs,
                 catchUpPriority,
                 keyBytesPerSecond);
     }

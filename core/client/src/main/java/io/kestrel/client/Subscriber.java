@@ -7,6 +7,7 @@ import io.kestrel.client.subscribe.ContinuityCheck;
 import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.client.subscribe.StartLocator;
 import io.kestrel.log.Chain;
+import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.log.History;
 import io.kestrel.log.Marker;
@@ -55,6 +56,9 @@ public final class Subscriber implements AutoCloseable {
     public interface Handler {
         void onMessage(Message message);
 
+        /** Called only if the subscriber's filter {@linkplain Filter#withEvents asks for events}. */
+        default void onEvent(Event event) {}
+
         /**
          * The subscriber was live, and its next message has been committed for longer than {@code behind_after}, or has
          * left memory and will come from the archive. This comes before that message, and nothing is skipped.
@@ -74,11 +78,19 @@ public final class Subscriber implements AutoCloseable {
      *     That shows a dead feed. It is off because the subscriber then cannot fail over. Turn it on to probe one feed. See
      *     journal/bugs/wrong-17-all-is-well-when-it-is-not.md.
      */
-    public record Options(Via via, List<Long> feeds, boolean needsFirstFeed) {
+    public record Options(Via via, List<Long> feeds, boolean needsFirstFeed, Filter filter) {
         public static final Options DEFAULTS = new Options(Via.AUTO, List.of());
 
         public Options(Via via, List<Long> feeds) {
             this(via, feeds, false);
+        }
+
+        public Options(Via via, List<Long> feeds, boolean needsFirstFeed) {
+            this(via, feeds, needsFirstFeed, Filter.ALL);
+        }
+
+        public Options with(Filter newFilter) {
+            return new Options(via, feeds, needsFirstFeed, newFilter);
         }
     }
 
@@ -114,7 +126,7 @@ public final class Subscriber implements AutoCloseable {
         this.chain = new Chain(cluster.settings().geometry());
         this.backlog =
                 new StalenessTracker(host.bootClock(), tick, cluster.settings().behindAfterNs());
-        this.cursor = new Cursor(chain.batch(), from, backlog, clock);
+        this.cursor = new Cursor(chain.batch(), from, options.filter(), backlog, clock);
         this.sources = new SubscriberSources(host, network, cluster, key, options, chain, cursor, backlog);
         this.local = sources.local;
         this.reader = new BatchReader(sources, chain, cursor, tick, from, this::locateAgain, createdNs);

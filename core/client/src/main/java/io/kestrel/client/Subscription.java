@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.client.subscribe.StalenessTracker;
+import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.log.Marker;
 import io.kestrel.log.os.LentMemory;
@@ -43,7 +44,8 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     private final LentMemory memory;
     private final Subscriber subscriber;
     private final long timeoutNs;
-    private final Queue<Delivery> ready = new ArrayDeque<>();
+    private final boolean hasEvents;
+    private final Queue<StreamEntry> ready = new ArrayDeque<>();
     private final Subscriber.Handler collector = new Collector();
     /** Keeps {@link #close} from unmapping what the reader is using. */
     private final ReentrantLock reading = new ReentrantLock();
@@ -55,15 +57,22 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     private volatile boolean behind;
     private volatile boolean closed;
 
-    Subscription(Host host, Cluster cluster, Key key, From from, long streamId, Kestrel.Options options) {
+    Subscription(
+            Host host, Cluster cluster, Key key, From from, long streamId, Filter filter, Kestrel.Options options) {
         this.clock = host.clock();
+        this.hasEvents = filter.passesEvents();
         this.timeoutNs = options.timeoutNs();
         this.live = from.kind() == From.Kind.LIVE;
         this.network = host.networks().get();
         this.memory = new LentMemory(host.memory());
         try {
             this.subscriber = new Subscriber(
-                    host.with(memory), network, cluster, key, from, new Subscriber.Options(options.via(), List.of()));
+                    host.with(memory),
+                    network,
+                    cluster,
+                    key,
+                    from,
+                    new Subscriber.Options(options.via(), List.of()).with(filter));
         } catch (RuntimeException e) {
             network.close();
             throw e;
@@ -79,6 +88,18 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
      *     interrupted while it waits, which leaves its status set and this subscription usable
      */
     public Optional<Delivery> next(Duration patience) {
+        if (hasEvents) {
+            throw new IllegalStateException("This subscription has events too; read it with nextEntry.");
+        }
+        return take(Delivery.class, patience);
+    }
+
+    /** As {@link #next}, for a subscription whose filter {@linkplain Filter#withEvents asks for events}. */
+    public Optional<StreamEntry> nextEntry(Duration patience) {
+        return take(StreamEntry.class, patience);
+    }
+
+    private <T extends StreamEntry> Optional<T> take(Class<T> type, Duration patience) {
         reading.lock();
         try {
             pollUntil(() -> !ready.isEmpty(), TimeUnit.NANOSECONDS.convert(patience));
@@ -86,7 +107,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
                 return Optional.empty();
             }
             judgeAge(subscriber.offsetOf(ready.peek().position()));
-            return Optional.of(ready.poll());
+            return Optional.of(type.cast(ready.poll()));
         } finally {
             reading.unlock();
         }
@@ -279,6 +300,11 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
                     m.bytes(),
                     m.isTimeUncertain(),
                     m.topic()));
+        }
+
+        @Override
+        public void onEvent(Event event) {
+            ready.add(event);
         }
 
         @Override

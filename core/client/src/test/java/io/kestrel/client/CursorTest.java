@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.log.Appender;
 import io.kestrel.log.Chain;
+import io.kestrel.log.Filter;
 import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
@@ -28,7 +29,7 @@ class CursorTest {
         appender.flush();
         List<Long> delivered = new ArrayList<>();
         Subscriber.Handler handler = message -> delivered.add(message.seq());
-        Cursor cursor = new Cursor(chain.batch(), From.START, null, () -> 0);
+        Cursor cursor = new Cursor(chain.batch(), From.START, Filter.ALL, null, () -> 0);
 
         assertThatThrownBy(() -> cursor.beginBatch(handler))
                 .isInstanceOf(KestrelException.class)

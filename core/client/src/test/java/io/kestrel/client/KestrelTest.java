@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
@@ -41,7 +42,7 @@ class KestrelTest {
         for (int i = 0; i < CLIENTS; i++) {
             try (Kestrel kestrel = Kestrel.connect(cluster, key, options);
                     Subscription subscription =
-                            new Subscription(Hosts.of(cluster), cluster, key, From.LIVE, 0, options)) {
+                            new Subscription(Hosts.of(cluster), cluster, key, From.LIVE, 0, Filter.ALL, options)) {
                 kestrel.gateway(1);
                 closed.add(kestrel);
                 left.add(subscription);

@@ -37,6 +37,10 @@ public final class ClientRecord {
     int twinEpoch;
     long twinSegment;
 
+    /** The generation and the last number at which the log last said that the gateway had gone; 0 if it never has. */
+    int departedGeneration;
+
+    long departedSeq;
     /** Of the ID, generation, token, history and last number. A bit that flips in one of those would double a message, or refuse one. */
     private long parity;
 
@@ -77,8 +81,13 @@ public final class ClientRecord {
      * were fenced before stay so.
      */
     public boolean isHeldBy(long publisher, long presentHistory) {
-        boolean isLaterTwin = token > 0 && publisher > token && publisher - token <= generation - (int) token;
+        boolean isLaterTwin = publisher > token && publisher <= lastToken();
         return (publisher == token || isLaterTwin) && !isEndedByLoss(presentHistory);
+    }
+
+    /** The highest token that holds the ID. Only among twins does it differ from {@link #token}. */
+    public long lastToken() {
+        return token > 0 ? token + generation - (int) token : token;
     }
 
     /** Whether the cluster has accepted a loss since its last holder opened. */
@@ -93,6 +102,15 @@ public final class ClientRecord {
 
     public long lastSeq() {
         return lastSeq;
+    }
+
+    /** Whether the log says that the gateway has closed or fallen silent, and has had no fence or message of this client since. */
+    public boolean hasDeparted() {
+        return departedGeneration == generation && departedSeq == lastSeq;
+    }
+
+    public int id() {
+        return id;
     }
 
     public long positionOf(long seq) {

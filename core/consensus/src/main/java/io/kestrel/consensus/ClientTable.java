@@ -7,6 +7,7 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.Section;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -45,6 +46,7 @@ public final class ClientTable implements LogState {
 
     private ClientRecord lastFound;
     private long recentInAll;
+    private Consumer<ClientRecord> fenceListener = _ -> {};
 
     ClientTable(Geometry geometry, CheckpointLimits limits, LoggedTime time) {
         this.geometry = geometry;
@@ -117,7 +119,14 @@ public final class ClientTable implements LogState {
         holder.write(appender.buffer(), payload);
         (old == null ? Holder.NOBODY : old.holder()).write(appender.buffer(), payload + Holder.BYTES);
         appender.buffer().putLong(payload + Holder.FENCE_READING, time.lastNs());
-        return setHolder(id, generation, holder);
+        ClientRecord client = setHolder(id, generation, holder);
+        fenceListener.accept(client);
+        return client;
+    }
+
+    /** The listener is told of each fence that this node appends as the leader. */
+    public void setFenceListener(Consumer<ClientRecord> listener) {
+        fenceListener = listener;
     }
 
     /** A fence for the same publisher, which stays exactly as old as it was. */
@@ -125,11 +134,11 @@ public final class ClientTable implements LogState {
         appendFence(appender, client.id, token, client.beganNs, keyId, client.history);
     }
 
-    int size() {
+    public int size() {
         return clients.size();
     }
 
-    ClientRecord at(int index) {
+    public ClientRecord at(int index) {
         return clients.get(index);
     }
 

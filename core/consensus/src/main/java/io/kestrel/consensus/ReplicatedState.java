@@ -49,6 +49,7 @@ public final class ReplicatedState implements Appender.Checkpoints {
             clients,
             new OpeningTimes(clients, limits),
             new HolderHistory(clients),
+            new Departures(clients),
             shutOutTwins,
             epochs,
             revocations,

@@ -77,7 +77,7 @@ class LoggedCommitsTest {
     /** Returns the batch's position. */
     private long appendAt(long newReadingNs) {
         readingNs = newReadingNs;
-        appender.claim(Frame.GATEWAY_EVENT, 0, 0, 0);
+        appender.claim(Frame.TIME_EVENT, 0, 0, 0);
         return closeBatch();
     }
 

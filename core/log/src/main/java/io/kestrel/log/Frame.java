@@ -45,10 +45,10 @@ public final class Frame {
 
     public static final int FIRST_OPTIONAL = 128;
 
-    /** Allotted: tells the subscribers that ask that a gateway has opened, closed or fallen silent. */
+    /** Its client's gateway has closed or fallen silent. Its number is that of the client's last message. See {@link Departure}. */
     public static final int GATEWAY_EVENT = FIRST_OPTIONAL;
 
-    /** Allotted: tells the subscribers that ask that time has passed. */
+    /** Written when a publisher has asked to see a time pass. Only its batch's timestamp matters. */
     public static final int TIME_EVENT = FIRST_OPTIONAL + 1;
 
     /** Begins a batch of messages if the last reading of the log's clock is 20 ms old, or in another segment. Its number is a new reading. */
@@ -91,6 +91,11 @@ public final class Frame {
 
     public static boolean isMessage(int type) {
         return type == MESSAGE || type == TOPIC_MESSAGE;
+    }
+
+    /** Whether subscribers that ask for events are shown that type. */
+    public static boolean isEvent(int type) {
+        return type == FENCE || type == GATEWAY_EVENT || type == TIME_EVENT;
     }
 
     /** How much of the stream a frame with that payload takes. */

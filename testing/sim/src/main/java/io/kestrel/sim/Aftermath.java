@@ -6,6 +6,7 @@ import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.sim.check.Events;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
@@ -92,6 +93,26 @@ final class Aftermath {
             venue.storeRot.end();
             venue.await("the stores have mended each other", MENDING_LIMIT_NS, venue.chronicle::isMirrored);
         }
+    }
+
+    /** Every gateway that has gone is reported, and a time that is asked for is written. */
+    void requireEvents() {
+        Events events = venue.chronicle.events();
+        venue.await(
+                "every gateway that has gone is reported",
+                LIMIT_NS,
+                () -> events.presentClients().stream().allMatch(this::hasGateway));
+        // A delay would be in vain if a clock that was far ahead has frozen the timestamps.
+        long timeNs = probe.desks.getFirst().requestTimeIn(0);
+        probe.network().wake();
+        venue.await("the time is written", LIMIT_NS, () -> events.hasTimeFrom(timeNs));
+    }
+
+    private boolean hasGateway(int client) {
+        return venue.gateways.stream()
+                .filter(Gateway::isAlive)
+                .flatMap(gateway -> gateway.desks.stream())
+                .anyMatch(desk -> desk.client() == client && desk.state() == Publisher.State.OPEN);
     }
 
     /** Damage to a node's memory may come to light only now. The node is then started again, as by systemd. */

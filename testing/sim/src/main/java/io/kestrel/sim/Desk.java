@@ -61,6 +61,18 @@ final class Desk {
         offer(seq, again ? offered.get(seq) : twin ? resultOf(seq) : freshPayload());
     }
 
+    int client() {
+        return publisher.client();
+    }
+
+    /** Asks for a time event so long after the stream's last timestamp, and returns that time. */
+    long requestTimeIn(long delayNs) {
+        long timeNs = venue.chronicle.timeNs() + delayNs;
+        venue.chronicle.events().onTimeRequested(timeNs);
+        publisher.requestTime(timeNs);
+        return timeNs;
+    }
+
     boolean mustOpenAgain() {
         return publisher
                 .endedBy()

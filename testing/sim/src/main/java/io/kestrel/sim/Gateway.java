@@ -8,6 +8,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Via;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class Gateway extends Actor {
     final List<Desk> desks = new ArrayList<>();
 
     private final Connection connection;
+    private final RandomStream timers = world.stream("timers");
     /** What was acknowledged to desks that have been replaced. */
     private long formerlyAcknowledged;
 
@@ -86,6 +88,7 @@ final class Gateway extends Actor {
         if (isAlive()) {
             world.note("%s stops", program);
             if (orderly) {
+                desks.forEach(desk -> venue.chronicle.events().onClosing(desk.client()));
                 program.execute(connection::close);
             }
             program.kill();
@@ -147,6 +150,9 @@ final class Gateway extends Actor {
             Desk desk = random.oneOf(desks);
             if (random.chance(load.retries)) {
                 desk.retry();
+                if (timers.chance(0.3)) {
+                    desk.requestTimeIn(timers.spread(MS, 200 * MS));
+                }
             } else {
                 desk.publish();
             }

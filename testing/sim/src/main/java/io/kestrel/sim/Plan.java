@@ -75,6 +75,7 @@ record Plan(
                 .cold(cold ? randomStores(stores, 1 + random.nextInt(3)) : Settings.Cold.NONE)
                 .sharedMemory("")
                 .behindAfterNs(BEHIND_AFTER_NS)
+                .gatewayTimeoutNs(300 * MS)
                 .build();
         return new Plan(
                 random.chance(0.65) ? 3 : 5,

@@ -3,6 +3,7 @@ package io.kestrel.sim;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
+import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.sim.check.Entry;
 import io.kestrel.sim.check.Reading;
@@ -24,7 +25,7 @@ final class Reader extends Actor {
 
     private Reader(Venue venue, Machine machine, From from, Subscriber.Options options) {
         super(venue, machine, "reader");
-        this.check = new Reading(world, venue.chronicle, from, program.toString());
+        this.check = new Reading(world, venue.chronicle, from, options.filter(), program.toString());
         this.timeliness = new Timeliness(venue.commits, venue.plan.settings().behindAfterNs(), from, check);
         Key key = venue.key(Grant.Role.SUBSCRIBE, 0, 0);
         this.subscriber = new Subscriber(program.host(), network(), venue.cluster, key, from, options);
@@ -53,7 +54,20 @@ final class Reader extends Actor {
         long oneFeed = venue.cluster.feedAddress(random.oneOf(venue.members).id);
         Subscriber.Options options = new Subscriber.Options(
                 random.chance(0.7) ? Via.AUTO : Via.UDP, random.chance(0.2) ? List.of(oneFeed) : List.of());
-        return start(venue, venue.anyHost(random), random.oneOf(places), options);
+        return start(venue, venue.anyHost(random), random.oneOf(places), options.with(anyFilter(venue)));
+    }
+
+    private static Filter anyFilter(Venue venue) {
+        RandomStream random = venue.world.stream("filter of a reader");
+        Filter byTopic = Filter.topic(random.nextInt(Entry.TOPICS));
+        Filter filter = random.chance(0.6)
+                ? Filter.ALL
+                : random.oneOf(List.of(
+                        byTopic,
+                        Filter.client(random.nextInt(6)),
+                        byTopic.orTopics(2, 4).orClient(0),
+                        Filter.NONE));
+        return random.chance(0.5) ? filter.withEvents() : filter;
     }
 
     /** Through that node's feed alone, from the last message at or before that position. */

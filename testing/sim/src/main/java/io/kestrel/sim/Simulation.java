@@ -101,5 +101,6 @@ public final class Simulation {
             aftermath.requireServiceFromBareMajority();
         }
         aftermath.requireFullRecovery();
+        aftermath.requireEvents();
     }
 }

@@ -51,6 +51,7 @@ final class SettingsTable {
                                 HexFormat.of().toHexDigits(cap.getKey()) + "=" + Quantities.formatBytes(cap.getValue()))
                         .collect(Collectors.joining(", ")));
         all.put("behind_after", Quantities.formatDuration(settings.behindAfterNs()));
+        all.put("gateway_timeout", Quantities.formatDuration(settings.gatewayTimeoutNs()));
         all.put("retention", Quantities.formatDuration(settings.retentionNs()));
         all.put("disk_budget", budgetBytes == Long.MAX_VALUE ? UNLIMITED : Quantities.formatBytes(budgetBytes));
         all.put("expire_by_size", String.valueOf(settings.expireBySize()));
@@ -130,6 +131,7 @@ final class SettingsTable {
                         duration("jitter", 0, MINUTE_NS),
                         values.get("isolation_switch")),
                 duration("behind_after", 100 * MILLISECOND_NS, 5 * MINUTE_NS),
+                duration("gateway_timeout", 300 * MILLISECOND_NS, 60 * MINUTE_NS),
                 flag("catch_up_priority"),
                 read("key_rates", SettingsTable::keyRates));
     }

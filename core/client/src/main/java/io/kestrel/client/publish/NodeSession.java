@@ -92,6 +92,11 @@ public final class NodeSession {
         return pipe;
     }
 
+    /** Null until there is one. */
+    public Session session() {
+        return session;
+    }
+
     /** Where the node's answers come. If that is not the {@link #pipe}, it only shows whether the node leads. */
     public Pipe answers() {
         return pipe != null || session == null ? pipe : udp;

@@ -19,6 +19,7 @@ import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.ByeDecoder;
 import io.kestrel.transport.wire.HelloDecoder;
 import io.kestrel.transport.wire.PieceDecoder;
+import io.kestrel.transport.wire.PresenceDecoder;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
@@ -46,6 +47,7 @@ public final class Lane implements Worker, AutoCloseable {
     private final Network coreNetwork;
     private final PublisherSessions publisherSessions;
     private final Acceptor gate;
+    private final PresenceReceiver presence;
     private final VersionMismatchLog mismatches = new VersionMismatchLog();
     private final CoalescingDelay pace;
     private final StageTrace.Stamper releaseStage;
@@ -71,6 +73,7 @@ public final class Lane implements Worker, AutoCloseable {
         this.name = "lane-" + index;
         this.sequencerPipe = sequencerPipe;
         this.coreNetwork = coreNetwork;
+        this.presence = new PresenceReceiver(coreNetwork);
         this.wire = new Wire(node.settings().datagramBytes());
         long address = node.cluster().laneAddress(node.id(), index);
         this.socket = node.open(sequencerPipe.laneNetwork, address);
@@ -188,7 +191,9 @@ public final class Lane implements Worker, AutoCloseable {
             return true;
         }
         if (type != PieceDecoder.TEMPLATE_ID) {
-            return wire.isFromLaterVersion();
+            return type == PresenceDecoder.TEMPLATE_ID
+                    ? presence.onPresence(wire, publisherSession, leadership)
+                    : wire.isFromLaterVersion();
         }
         if (!publisherSession.udp.onPiece(nowNs)) {
             return false;

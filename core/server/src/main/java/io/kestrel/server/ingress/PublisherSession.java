@@ -50,6 +50,7 @@ final class PublisherSession {
     final UnsafeBuffer rings;
 
     long heardNs;
+    long presenceSerial;
     boolean isReady;
     boolean isDirty;
     boolean isClosed;

@@ -18,6 +18,7 @@ import io.kestrel.server.replica.ColdTierCheck;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.runtime.Leadership;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.sequencer.EventWriter;
 import io.kestrel.server.sequencer.QuorumSpace;
 import io.kestrel.server.sequencer.Sequencer;
 import io.kestrel.server.status.StatusService;
@@ -60,6 +61,7 @@ final class Leader implements StatusService.ReadIndex {
     private final Quorum quorum;
     private final QuorumSpace room;
     private final Sequencer sequencer;
+    private final EventWriter events;
     private final Replicator[] replicators;
     private final LeadershipTransfer handover;
     private final long timeoutNs;
@@ -74,6 +76,7 @@ final class Leader implements StatusService.ReadIndex {
     private long stampDueNs = Long.MIN_VALUE;
     private long heartbeatNs;
     private long heartbeatDueNs = Long.MIN_VALUE;
+    private long eventDueNs = Long.MAX_VALUE;
     private long heldUpNs;
     private long warningDueNs = Long.MIN_VALUE;
 
@@ -120,6 +123,7 @@ final class Leader implements StatusService.ReadIndex {
                 clock,
                 logClock,
                 successor -> handover.start(successor, "the operator asked", node.nowNs()));
+        this.events = new EventWriter(node, replica, sequencerPipes, sequencer, leadership.gateways, quorum, clock);
         this.admissions = new LeaderAdmissions(node, replica, election, quorum, this::seekConfirmation);
         this.lease = new LeaderLease(node, replica, quorum);
         this.clockSync = new LeaderClockSync(node, replica, clock, logClock, nowNs);
@@ -228,6 +232,7 @@ final class Leader implements StatusService.ReadIndex {
     int doWork(long nowNs) {
         int work = advanceCommit(nowNs);
         boolean committed = work > 0;
+        eventDueNs = Long.MAX_VALUE;
         if (quorum.needsMarker() && sequencer.appendMarker()) {
             quorum.onMarker(replica.end());
         } else if (logClock.owesGap() && !quorum.needsMarker() && !handover.isUnderWay()) {
@@ -237,6 +242,8 @@ final class Leader implements StatusService.ReadIndex {
             if (coldTierCheck.letsClientsIn(replica.end())) {
                 work += sequencer.restoreRevocation();
                 work += sequencer.sequence(nowNs);
+                work += events.poll(nowNs);
+                eventDueNs = events.dueNs();
             } else {
                 sequencer.restate(nowNs);
             }
@@ -258,7 +265,7 @@ final class Leader implements StatusService.ReadIndex {
     }
 
     long dueNs() {
-        return heartbeatDueNs;
+        return Math.min(heartbeatDueNs, eventDueNs);
     }
 
     /** A denial waits for a majority's answers to a heartbeat that is later than its ruling. */

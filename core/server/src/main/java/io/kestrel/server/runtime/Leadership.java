@@ -18,6 +18,7 @@ public final class Leadership {
     public final int epoch;
     public final long streamId;
     public final History history;
+    public final GatewayReports gateways = new GatewayReports();
     private final AtomicLongArray positions = new AtomicLongArray(48);
     /** The most credit that any session should have. */
     public volatile int creditCeilingBytes = Request.FIRST_CREDIT_BYTES;

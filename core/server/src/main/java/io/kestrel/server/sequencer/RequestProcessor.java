@@ -227,7 +227,7 @@ public final class RequestProcessor {
         return isLost ? Answer.LOST : Answer.FENCED;
     }
 
-    private boolean hasRoomForRecord() {
+    boolean hasRoomForRecord() {
         return appender.position() - fenceReserveBytes < roomEnd;
     }
 

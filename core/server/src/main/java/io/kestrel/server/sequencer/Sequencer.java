@@ -183,10 +183,27 @@ public final class Sequencer {
         }
         long keyId = unlogged[0];
         replicatedState.appendRevocation(appender, keyId);
-        appender.flush();
-        unstatedEnd = replica.end();
-        replica.onAppended();
+        flushRecords();
         return 1;
+    }
+
+    /** Events share the reserve of fences, so an engine still learns of a departure when messages are being refused. */
+    boolean hasRoomForEvent() {
+        return appender.position() < Math.min(bufferLimit(), replica.commit() + maxUncommittedBytes)
+                && requestProcessor.hasRoomForRecord();
+    }
+
+    /** For records that no request causes. The caller then calls {@link #flushRecords}. */
+    Appender appender() {
+        return appender;
+    }
+
+    void flushRecords() {
+        if (appender.position() > replica.end()) {
+            appender.flush();
+            unstatedEnd = replica.end();
+            replica.onAppended();
+        }
     }
 
     /** Takes what the lanes have, as one batch. Returns 0 if there is no reason to call again at once. */

@@ -82,7 +82,7 @@ class CommitDaterTest {
     /** Returns the position of the batch that is committed. */
     private long commitAndMarkAfter(long delayNs) {
         long position = chain.position();
-        appender.claim(Frame.GATEWAY_EVENT, 0, 0, 0);
+        appender.claim(Frame.TIME_EVENT, 0, 0, 0);
         appender.flush();
         bootNs += MS + delayNs;
         mark(chain.position(), bootNs - delayNs);

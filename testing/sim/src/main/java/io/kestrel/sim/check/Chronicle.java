@@ -27,6 +27,7 @@ public final class Chronicle {
     private final List<StoredBatch> batches = new ArrayList<>();
     private final List<Entry> entries = new ArrayList<>();
     private final Int2ObjectHashMap<List<Entry>> byClient = new Int2ObjectHashMap<>();
+    private final Events events = new Events();
     private final ShutOuts shutOuts = new ShutOuts();
     private final Fences fences = new Fences(this);
     private Consumer<Entry> listener = entry -> {};
@@ -42,6 +43,15 @@ public final class Chronicle {
 
     public long end() {
         return batches.isEmpty() ? 0 : batches.getLast().end();
+    }
+
+    public Events events() {
+        return events;
+    }
+
+    /** The last batch's timestamp. */
+    public long timeNs() {
+        return batches.isEmpty() ? 0 : batches.getLast().timeNs();
     }
 
     public List<Entry> entries() {
@@ -265,6 +275,7 @@ public final class Chronicle {
         batches.add(batch);
         for (StoredBatch.Frame frame : batch.frames()) {
             shutOuts.onFrame(frame);
+            events.onFrame(frame, batch.timeNs());
             if (frame.isMessage()) {
                 long number = entries.size() + 1L;
                 append(new Entry(

@@ -1,8 +1,10 @@
 package io.kestrel.sim.check;
 
+import io.kestrel.client.Event;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
+import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Violation;
@@ -16,15 +18,24 @@ public final class Reading implements Subscriber.Handler {
     private final Chronicle chronicle;
     private final From from;
     private final String name;
+    private final Filter filter;
     /** How many messages were known to be committed when the subscriber was made. */
     private final int past;
 
     /** The index of the entry that must come next; negative until the start is known. */
     private int next = -1;
 
+    /** Every event before this position has been delivered, or precedes the start. */
+    private long eventsFrom;
+
     private boolean behind;
 
     public Reading(World world, Chronicle chronicle, From from, String name) {
+        this(world, chronicle, from, Filter.ALL, name);
+    }
+
+    public Reading(World world, Chronicle chronicle, From from, Filter filter, String name) {
+        this.filter = filter;
         this.world = world;
         this.chronicle = chronicle;
         this.from = from;
@@ -41,14 +52,36 @@ public final class Reading implements Subscriber.Handler {
         chronicle.claim(position, this);
         if (next < 0) {
             start(position);
+            eventsFrom = from.kind() == From.Kind.POSITION ? from.value() : position;
         }
         List<Entry> entries = chronicle.entries();
-        while (next < entries.size() && isTooEarly(entries.get(next))) {
+        while (next < entries.size() && !isWanted(entries.get(next))) {
             next++;
         }
         if (next < entries.size() && entries.get(next).position() < position) {
             throw new Violation("%s is at %d, and has skipped %s", this, position, entries.get(next));
         }
+        Event due = dueEvent();
+        if (due != null && due.position() < position) {
+            throw new Violation("%s is at %d, and has skipped %s", this, position, due);
+        }
+    }
+
+    @Override
+    public void onEvent(Event event) {
+        chronicle.claim(event.nextPosition(), this);
+        onPosition(event.position());
+        if (!event.equals(dueEvent())) {
+            throw new Violation("%s got %s, which is not the %s that was due", this, event, dueEvent());
+        }
+        eventsFrom = event.nextPosition();
+        world.mark(
+                switch (event.kind()) {
+                    case OPENED -> Mark.DELIVERED_OPENED;
+                    case CLOSED -> Mark.DELIVERED_CLOSED;
+                    case SILENT -> Mark.DELIVERED_SILENT;
+                    case TIME -> Mark.DELIVERED_TIME;
+                });
     }
 
     @Override
@@ -121,12 +154,24 @@ public final class Reading implements Subscriber.Handler {
             case START, LIVE -> 0;
             case POSITION -> chronicle.firstEntry(entry -> entry.position() >= from.value());
             case NUMBER -> (int) from.value() - 1;
-            case TIME -> chronicle.firstEntry(entry -> !isTooEarly(entry));
+            case TIME -> chronicle.firstEntry(entry -> !isTooEarly(entry.timeNs()));
         };
     }
 
-    private boolean isTooEarly(Entry entry) {
-        return from.kind() == From.Kind.TIME && entry.timeNs() < from.value();
+    private Event dueEvent() {
+        Event due = filter.passesEvents() ? chronicle.events().firstFrom(eventsFrom) : null;
+        while (due != null && isTooEarly(due.timeNs())) {
+            due = chronicle.events().firstFrom(due.nextPosition());
+        }
+        return due;
+    }
+
+    private boolean isWanted(Entry entry) {
+        return !isTooEarly(entry.timeNs()) && filter.passes(entry.client(), entry.topic());
+    }
+
+    private boolean isTooEarly(long timeNs) {
+        return from.kind() == From.Kind.TIME && timeNs < from.value();
     }
 
     private void turn(boolean nowBehind, Mark mark) {
@@ -139,6 +184,6 @@ public final class Reading implements Subscriber.Handler {
 
     @Override
     public String toString() {
-        return name + " from " + from.kind() + " " + from.value();
+        return name + " from " + from.kind() + " " + from.value() + " of " + filter;
     }
 }

@@ -83,7 +83,8 @@ record StoredBatch(long position, String file, int offset, byte[] bytes) {
         for (int at = HEADER_BYTES; at < bytes.length && view.getInt(at) != 0; ) {
             int start = at + FRAME_HEADER_BYTES;
             byte[] payload = Arrays.copyOfRange(bytes, start, start + (view.getInt(at) & 0xFF_FFFF));
-            frames.add(new Frame(position + at, view.get(at + 3), view.getInt(at + 4), view.getLong(at + 8), payload));
+            frames.add(new Frame(
+                    position + at, view.get(at + 3) & 0xFF, view.getInt(at + 4), view.getLong(at + 8), payload));
             at += frameBytes(payload.length);
         }
         return frames;

@@ -1,5 +1,6 @@
 package io.kestrel.sim.check;
 
+import io.kestrel.client.Event;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.log.From;
@@ -33,6 +34,11 @@ public final class Timeliness implements Subscriber.Handler {
                     next, position, commits.ageNs(position) / World.MS);
         }
         next.onMessage(message);
+    }
+
+    @Override
+    public void onEvent(Event event) {
+        next.onEvent(event);
     }
 
     @Override

@@ -1,0 +1,94 @@
+package io.kestrel.client;
+
+import io.kestrel.client.publish.NodeSession;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.PresenceEncoder;
+import io.kestrel.transport.wire.PresenceEntryEncoder;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tells the leader which gateways a connection carries, and what time each waits for. It uses datagrams of its own, which are simply
+ * repeated, so a gateway whose messages are held up by back-pressure is not taken for silent.
+ */
+final class PresenceSender {
+    private static final int REPORTS_PER_TIMEOUT = 6;
+    private static final long MAX_GAP_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MIN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final int BACKOFF = 4;
+
+    private final Wire wire;
+    private final Socket socket;
+    private final List<Publisher> publishers;
+    private final long usualGapNs;
+    private final PresenceEncoder presence = new PresenceEncoder();
+    private final PresenceEntryEncoder entry = new PresenceEntryEncoder();
+    private long serial;
+    private long sentNs;
+    private long gapNs;
+
+    PresenceSender(Wire wire, Socket socket, List<Publisher> publishers, long gatewayTimeoutNs, long nowNs) {
+        this.wire = wire;
+        this.socket = socket;
+        this.publishers = publishers;
+        this.usualGapNs = Math.min(MAX_GAP_NS, gatewayTimeoutNs / REPORTS_PER_TIMEOUT);
+        this.gapNs = usualGapNs;
+        this.sentNs = nowNs;
+    }
+
+    /** Reports at once, and again with exponential backoff in case that is lost. */
+    void hurry() {
+        gapNs = MIN_GAP_NS;
+    }
+
+    void onNewLeader() {
+        for (int i = 0; i < publishers.size(); i++) {
+            if (publishers.get(i).wantedTimeNs != Publisher.NO_TIME) {
+                hurry();
+            }
+        }
+    }
+
+    /** Returns when to call again. {@code leader} is null if none is known. */
+    long poll(NodeSession leader, long nowNs) {
+        if (nowNs - sentNs >= gapNs) {
+            send(leader, false);
+            sentNs = nowNs;
+            gapNs = Math.min(usualGapNs, BACKOFF * gapNs);
+        }
+        return sentNs + gapNs;
+    }
+
+    /** If this is lost, the gateways are reported as silent instead. */
+    void sayClosing(NodeSession leader) {
+        send(leader, true);
+    }
+
+    private void send(NodeSession leader, boolean isClosing) {
+        Session session = leader == null ? null : leader.session();
+        boolean isBegun = false;
+        for (int i = 0; session != null && i < publishers.size(); i++) {
+            Publisher publisher = publishers.get(i);
+            if (publisher.state() != Publisher.State.OPEN && publisher.state() != Publisher.State.OPENING) {
+                continue;
+            }
+            if (!isBegun) {
+                wire.begin(presence).session(session.id()).serial(++serial).isClosing(Wire.flag(isClosing));
+                isBegun = true;
+            }
+            entry.wrap(wire.out(), wire.extend(PresenceEntryEncoder.BLOCK_LENGTH))
+                    .token(publisher.token)
+                    .wantedTimeNs(publisher.wantedTimeNs)
+                    .client(publisher.client());
+            if (wire.roomWithin(session.datagramBytes()) < PresenceEntryEncoder.BLOCK_LENGTH) {
+                session.send(wire, socket);
+                isBegun = false;
+            }
+        }
+        if (isBegun) {
+            session.send(wire, socket);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package io.kestrel.server.ingress;
+
+import io.kestrel.server.runtime.Leadership;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.PresenceDecoder;
+import io.kestrel.transport.wire.PresenceEntryDecoder;
+
+/** Reads a lane's {@code Presence} datagrams, in which a connection says which gateways it carries and what time they wait for. */
+final class PresenceReceiver {
+    private final PresenceDecoder presence = new PresenceDecoder();
+    private final PresenceEntryDecoder entry = new PresenceEntryDecoder();
+    private final Network coreNetwork;
+
+    PresenceReceiver(Network coreNetwork) {
+        this.coreNetwork = coreNetwork;
+    }
+
+    /** Returns false if the wire's open datagram is malformed. {@code leadership} is null unless this node leads. */
+    boolean onPresence(Wire wire, PublisherSession sender, Leadership leadership) {
+        if (!wire.read(presence)) {
+            return false;
+        }
+        if (leadership == null || presence.serial() <= sender.presenceSerial) {
+            return true;
+        }
+        sender.presenceSerial = presence.serial();
+        for (; wire.restBytes() >= PresenceEntryDecoder.BLOCK_LENGTH; wire.skip(PresenceEntryDecoder.BLOCK_LENGTH)) {
+            entry.wrap(
+                    wire.in(),
+                    wire.restOffset(),
+                    PresenceEntryDecoder.BLOCK_LENGTH,
+                    PresenceEntryDecoder.SCHEMA_VERSION);
+            if (sender.session.grant().mayPublishAs(entry.client())
+                    && leadership.gateways.onPresence(
+                            entry.client(), entry.token(), presence.isClosing() != 0, entry.wantedTimeNs())) {
+                coreNetwork.wake();
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,82 @@
+package io.kestrel.server.runtime;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+
+/** What gateways have told this leader's lanes about themselves. The lanes write it, and the consensus thread turns it into events. */
+public final class GatewayReports {
+
+    /** The latest times are dropped first. Their gateways ask again, at least twice a second. */
+    private static final int MAX_WANTED_TIMES = 4096;
+
+    /** The holder of a client ID since its last fence: one gateway, or twins with a range of tokens. */
+    public static final class Holder {
+        private final long firstToken;
+        private final long lastToken;
+
+        /** Set by a lane, and cleared by the consensus thread. */
+        public volatile boolean isHeard = true;
+
+        public volatile boolean isClosed;
+        /** For the consensus thread: the client's last number when it last looked, and its observed time at the last sign of life. */
+        public long lastSeq;
+
+        public long heardNs;
+
+        public Holder(long firstToken, long lastToken) {
+            this.firstToken = firstToken;
+            this.lastToken = lastToken;
+        }
+    }
+
+    public final Map<Integer, Holder> holders = new ConcurrentHashMap<>();
+    /** Set by a lane when a gateway closes. */
+    public volatile boolean hasClosings;
+    /** Set by a lane when the earliest wanted time changes. */
+    public volatile boolean hasEarlierTime;
+
+    private final ConcurrentSkipListSet<Long> wantedTimesNs = new ConcurrentSkipListSet<>();
+    private volatile long writtenTimeNs;
+
+    /** For a lane. Only the client ID's holder is believed. Returns whether the consensus thread should be woken. */
+    public boolean onPresence(int client, long token, boolean isClosing, long wantedTimeNs) {
+        Holder holder = holders.get(client);
+        if (holder == null || token < holder.firstToken || token > holder.lastToken || holder.isClosed) {
+            return false;
+        }
+        if (!isClosing) {
+            holder.isHeard = true;
+            return wantedTimeNs > writtenTimeNs && want(wantedTimeNs);
+        }
+        // A twin that closes may leave others running, so twins only ever fall silent.
+        if (token < 0) {
+            holder.isClosed = true;
+            hasClosings = true;
+        }
+        return token < 0;
+    }
+
+    /** The earliest time that is still to be written, or {@link Long#MAX_VALUE}. */
+    public long earliestWantedTimeNs() {
+        Long earliest = wantedTimesNs.higher(writtenTimeNs);
+        return earliest == null ? Long.MAX_VALUE : earliest;
+    }
+
+    public void onTimeWritten(long timeNs) {
+        writtenTimeNs = timeNs;
+        wantedTimesNs.headSet(timeNs, true).clear();
+    }
+
+    private boolean want(long timeNs) {
+
+        boolean isEarlier = wantedTimesNs.add(timeNs) && timeNs <= earliestWantedTimeNs();
+        if (wantedTimesNs.size() > MAX_WANTED_TIMES) {
+            wantedTimesNs.pollLast();
+        }
+        if (isEarlier) {
+            hasEarlierTime = true;
+        }
+        return isEarlier;
+    }
+}

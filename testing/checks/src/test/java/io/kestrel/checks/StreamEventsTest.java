@@ -1,0 +1,186 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Event;
+import io.kestrel.client.Event.Kind;
+import io.kestrel.client.Message;
+import io.kestrel.client.Subscriber;
+import io.kestrel.log.Filter;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The events of gateways and of time. All times are virtual, and {@code gateway_timeout} is its default of 3 s. */
+class StreamEventsTest {
+    private final Rig rig = new Rig();
+    private final List<Event> events = listen();
+    private final Machine host = rig.fabric.addMachine();
+
+    @Test
+    void gatewayThatClosesIsReportedAtOnceAndAfterItsMessages() {
+        Sender gateway = new Sender(rig, host, 1).awaitOpen().publish(3);
+        gateway.program.execute(gateway.connection::close);
+        rig.world.runFor(20 * MS);
+
+        assertThat(kinds()).containsExactly(Kind.OPENED, Kind.CLOSED);
+        assertThat(events.getLast().client()).isEqualTo(1);
+        assertThat(events.getLast().position()).isGreaterThan(gateway.positions.get(3L));
+    }
+
+    @Test
+    void deadGatewayIsReportedOnceWhateverBecomesOfTheNodes() {
+        new Sender(rig, host, 1).awaitOpen().publish(1).program.kill();
+        long diedNs = rig.world.nowNs();
+        rig.await("it is reported", () -> events.size() == 2);
+        assertThat(rig.world.nowNs() - diedNs).isBetween(3 * SECOND, 3400 * MS);
+
+        new Sender(rig, host, 2).awaitOpen().publish(10 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
+        for (int id = 0; id < Rig.NODES; id++) {
+            rig.programs[id].kill();
+            rig.start(id);
+            rig.world.runFor(4 * SECOND);
+        }
+        List<Event> replayed = listen();
+        rig.world.runFor(SECOND);
+
+        assertThat(kinds()).containsExactly(Kind.OPENED, Kind.SILENT, Kind.OPENED);
+        assertThat(replayed).isEqualTo(events);
+    }
+
+    @Test
+    void gatewayThatDiesWithTheLeaderIsReportedByTheNext() {
+        new Sender(rig, host, 1).awaitOpen().publish(1).program.kill();
+        rig.programs[rig.leader()].kill();
+        rig.world.runFor(3600 * MS);
+
+        assertThat(kinds()).containsExactly(Kind.OPENED, Kind.SILENT);
+    }
+
+    @Test
+    void idleGatewayIsNotReportedThroughElectionsPausesAndOutages() {
+        new Sender(rig, host, 1).awaitOpen().publish(1);
+        rig.world.runFor(2900 * MS);
+        int first = rig.leader();
+        rig.programs[first].kill();
+        rig.world.runFor(5 * SECOND);
+        rig.start(first);
+        rig.world.runFor(SECOND);
+
+        rig.holdAtLeader("lane", 5 * SECOND);
+        rig.world.runFor(9 * SECOND);
+        Arrays.stream(rig.programs).forEach(Program::pause);
+        rig.world.runFor(20 * SECOND);
+        Arrays.stream(rig.programs).forEach(Program::resume);
+        rig.world.runFor(5 * SECOND);
+        Arrays.stream(rig.programs).forEach(Program::kill);
+        rig.world.runFor(20 * SECOND);
+        IntStream.range(0, Rig.NODES).forEach(rig::start);
+        rig.world.runFor(5 * SECOND);
+        new Sender(rig, host, 2).awaitOpen();
+        rig.world.runFor(SECOND);
+
+        assertThat(kinds()).containsExactly(Kind.OPENED, Kind.OPENED);
+    }
+
+    @Test
+    void silentGatewayThatPublishesAgainIsReportedAgain() {
+        Sender gateway = new Sender(rig, host, 1).awaitOpen();
+        gateway.program.pause();
+        rig.world.runFor(4 * SECOND);
+        gateway.program.resume();
+        gateway.publish(1).program.kill();
+        rig.world.runFor(10 * SECOND);
+
+        assertThat(kinds()).containsExactly(Kind.OPENED, Kind.SILENT, Kind.SILENT);
+        assertThat(gateway.positions.get(1L))
+                .isBetween(events.get(1).position(), events.get(2).position());
+    }
+
+    @Test
+    void fencedGatewayNeitherKeepsItsSuccessorAliveNorClosesIt() {
+        Sender closing = new Sender(rig, host, 1).awaitOpen();
+        new Sender(rig, host, 1).awaitOpen();
+        Sender successor = new Sender(rig, host, 1).awaitOpen();
+        closing.program.execute(closing.connection::close);
+        successor.program.kill();
+        rig.world.runFor(4 * SECOND);
+
+        assertThat(kinds()).containsExactly(Kind.OPENED, Kind.OPENED, Kind.OPENED, Kind.SILENT);
+    }
+
+    @Test
+    void twinsAreReportedOnlyWhenTheLastHasGone() {
+        Sender first = Sender.twin(rig, 1).awaitOpen();
+        Sender second = Sender.twin(rig, 1).awaitOpen();
+        first.program.execute(first.connection::close);
+        rig.world.runFor(5 * SECOND);
+        assertThat(kinds()).containsOnly(Kind.OPENED);
+
+        second.program.kill();
+        rig.world.runFor(4 * SECOND);
+        assertThat(kinds()).containsExactly(Kind.OPENED, Kind.OPENED, Kind.SILENT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eachRequestedTimeIsWrittenOnceAndPromptly(boolean leaderDies) {
+        Sender early = new Sender(rig, host, 1).awaitOpen();
+        Sender late = new Sender(rig, host, 2).awaitOpen();
+        rig.await("both are reported", () -> events.size() == 2);
+        long earlyNs = events.getLast().timeNs() + 2 * SECOND;
+        long lateNs = earlyNs + 30 * MS;
+        late.publisher.requestTime(lateNs);
+        early.publisher.requestTime(earlyNs);
+        rig.world.runFor(1800 * MS);
+        if (leaderDies) {
+            rig.programs[rig.leader()].kill();
+        }
+        rig.world.runFor(5 * SECOND);
+
+        assertThat(kinds()).containsExactly(Kind.OPENED, Kind.OPENED, Kind.TIME, Kind.TIME);
+        assertThat(events.get(2).timeNs()).isBetween(earlyNs, earlyNs + 2 * MS);
+        assertThat(events.get(3).timeNs()).isBetween(lateNs, lateNs + 2 * MS);
+    }
+
+    @Test
+    void idleStreamDoesNotGrowWhileATimeIsAwaited() {
+        Sender gateway = new Sender(rig, host, 1).awaitOpen();
+        rig.world.runFor(SECOND);
+        gateway.publisher.requestTime(events.getLast().timeNs() + 3600 * SECOND);
+        long commit = rig.nodes[rig.leader()].state().commit();
+        rig.world.runFor(20 * SECOND);
+
+        assertThat(rig.nodes[rig.leader()].state().commit()).isEqualTo(commit);
+    }
+
+    private List<Kind> kinds() {
+        return events.stream().map(Event::kind).toList();
+    }
+
+    private List<Event> listen() {
+        List<Event> heard = new ArrayList<>();
+        Subscriber.Options options = Subscriber.Options.DEFAULTS.with(Filter.NONE.withEvents());
+        rig.subscribe(rig.outside.start("reader"), From.START, options, new Subscriber.Handler() {
+            @Override
+            public void onMessage(Message message) {
+                throw new AssertionError("the filter passes no message");
+            }
+
+            @Override
+            public void onEvent(Event event) {
+                heard.add(event);
+            }
+        });
+        return heard;
+    }
+}
