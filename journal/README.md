@@ -128,6 +128,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 ## Measurements
 
 - [Performance, build by build](performance-history.md)
+- [Timing a sample of messages at each stage](stage-timing.md)
 - [Capacity of the read side, build by build](capacity-history.md)
 - [The baseline: ca1a275](baseline.md)
 - [A load generator that does not flatter, and does not get in the way](load-generator.md)

@@ -1,20 +1,21 @@
 package io.kestrel.bench;
 
 import io.kestrel.log.Frame;
+import io.kestrel.log.trace.Sample;
 import io.kestrel.log.trace.StageTrace;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.BitUtil;
 import org.agrona.collections.LongArrayList;
 
-/** The gateways' own times for the messages that the nodes sample too: those that reach a multiple of the spacing. */
+/** The gateways' own times for the messages that the nodes sample too: those that reach a mark that {@link Sample} keeps. */
 final class SampledMessages {
     /** A run keeps between half this many samples and this many, however long it is, unless it has too few bytes. */
     private static final int WANTED = 1 << 15;
 
     private static final int WORDS = 4;
 
-    /** @param mark the multiple of the spacing that the message reaches */
+    /** @param mark the mark that the message reaches */
     record Message(long mark, long dueNs, long offeredNs, long answeredNs) {}
 
     private final long spacingBytes;
@@ -31,8 +32,8 @@ final class SampledMessages {
     }
 
     void onSequenced(long position, int payloadBytes, long dueNs, long offeredNs, long nowNs) {
-        long mark = (position + Frame.bytes(payloadBytes)) & -spacingBytes;
-        if (mark > position) {
+        long mark = Sample.lastKeptMark(position, position + Frame.bytes(payloadBytes), spacingBytes);
+        if (mark >= 0) {
             words.addLong(mark);
             words.addLong(dueNs);
             words.addLong(offeredNs);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.log.Frame;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,25 @@ class StageBreakdownTest {
         ObjectNode json = follow(replacedTail, LEADER, "DISK,100,130,10,15,21,28\n" + DECIDING.strip());
         assertThat(json.get("stage_samples")).hasToString("{\"taken\":1,\"followed\":0}");
         assertThat(json.get("stages_us")).isEmpty();
+    }
+
+    /** No message reaches a stride's end, so a long run must not sample at round positions only. */
+    @Test
+    void longRunSamplesMessagesFromAllOverTheStrides() {
+        Traffic hour = new PoissonTraffic(200_000, 1, 120, 0, 3_600_000_000_000L);
+        SampledMessages sampled = new SampledMessages(hour);
+        int strideBytes = 1 << 20;
+        int frameBytes = Frame.bytes(10_000);
+        for (long stride = 0; stride < 400 * SampledMessages.spacingBytes(hour); stride += strideBytes) {
+            for (int offset = 0; offset + frameBytes < strideBytes; offset += frameBytes) {
+                sampled.onSequenced(stride + offset, 10_000, 0, 0, 0);
+            }
+        }
+        assertThat(sampled.measured().size()).isBetween(300, 500);
+        assertThat(sampled.measured().stream()
+                        .map(message -> message.mark() % strideBytes)
+                        .distinct())
+                .hasSizeGreaterThan(25);
     }
 
     private static ObjectNode follow(String... traces) {

@@ -33,7 +33,7 @@ final class TraceFile implements Consumer<Sample>, AutoCloseable {
 
     @Override
     public void accept(Sample sample) {
-        if (out != null && Sample.crossings(sample.start, sample.end, spacingBytes) > 0) {
+        if (out != null && Sample.lastKeptMark(sample.start, sample.end, spacingBytes) >= 0) {
             length += lines.putStringWithoutLengthAscii(length, sample.route.name());
             putField(sample.start);
             putField(sample.end);

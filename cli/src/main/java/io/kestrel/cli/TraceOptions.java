@@ -20,13 +20,13 @@ final class TraceOptions {
             paramLabel = "SIZE",
             defaultValue = "1MiB",
             converter = SizeConverter.class,
-            description = "With --trace: one sample for this much of the stream. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "With --trace: one sample for this much of the stream, on average. Default: ${DEFAULT-VALUE}.")
     long spacingBytes;
 
     TraceFile open() {
-        if (spacingBytes < StageTrace.SPACING_BYTES || Long.bitCount(spacingBytes) != 1) {
-            throw new UsageException(
-                    "Give --trace-every a power of two, from " + (StageTrace.SPACING_BYTES >> 10) + "KiB upward.");
+        if (spacingBytes < StageTrace.SPACING_BYTES) {
+            throw new UsageException("Give --trace-every at least " + (StageTrace.SPACING_BYTES >> 10) + "KiB.");
         }
         return new TraceFile(file, spacingBytes);
     }

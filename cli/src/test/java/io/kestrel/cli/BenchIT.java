@@ -52,7 +52,8 @@ class BenchIT {
                 .contains("passed", "<polyline", "Mean time in each stage");
         assertThat(result.get("by_gateway").findValuesAsText("sequenced")).containsExactly("1500", "100", "50000");
         assertThat(result.at("/stage_samples/followed").asInt())
-                .isGreaterThan(200)
+                .as("one for each of the 100 largest messages, and one for each 32 KiB of the other 2.8 MB")
+                .isGreaterThan(150)
                 .isEqualTo(result.at("/stage_samples/taken").asInt());
         assertThat(result.at("/stages_us/sync/p99").asDouble()).isPositive();
     }

@@ -170,7 +170,8 @@ class OperatorToolsIT {
                             .results()
                             .map(MatchResult::group))
                     .isNotEmpty()
-                    .allSatisfy(name -> assertThat(served).contains("# TYPE " + name + " "));
+                    .allSatisfy(
+                            name -> assertThat(served).containsPattern("# TYPE " + name + " |\n" + name + "\\{le="));
         }
     }
 }

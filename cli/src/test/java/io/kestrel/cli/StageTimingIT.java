@@ -68,8 +68,8 @@ class StageTimingIT {
         try (ProcessCluster cluster = ProcessCluster.planned(3)) {
             cluster.run("node", "--id=0", "--data", cluster.data(0), "--trace=/no/such/folder/trace")
                     .failsWith(1, "give --trace another file");
-            cluster.run("node", "--id=0", "--data", cluster.data(0), "--trace-every=1MB")
-                    .failsWith(2, "a power of two");
+            cluster.run("node", "--id=0", "--data", cluster.data(0), "--trace-every=1KiB")
+                    .failsWith(2, "at least 32KiB");
         }
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.log.trace;
 
+import org.agrona.collections.Hashing;
+
 /** The times at which one range of the log passed along a {@link Route}, by the node's monotonic clock. A collector reuses the object. */
 public final class Sample {
     public final Route route;
@@ -14,15 +16,27 @@ public final class Sample {
         this.timesNs = new long[route.stages().size() + 1];
     }
 
-    /** How many multiples of {@code spacingBytes}, a power of two, lie after {@code start} and not after {@code end}. */
-    public static long crossings(long start, long end, long spacingBytes) {
-        int shift = Long.numberOfTrailingZeros(spacingBytes);
-        return (end >> shift) - (start >> shift);
+    /** How many <i>marks</i>, the multiples of {@link StageTrace#SPACING_BYTES}, lie after {@code start} and not after {@code end}. */
+    static long marks(long start, long end) {
+        return end / StageTrace.SPACING_BYTES - start / StageTrace.SPACING_BYTES;
+    }
+
+    /**
+     * The last mark in that range of those that are kept when there is to be one for each {@code meanSpacingBytes}; or -1. A hash chooses
+     * them, because every nth mark would always be at the same place in a stride, and no message reaches a stride's end.
+     */
+    public static long lastKeptMark(long start, long end, long meanSpacingBytes) {
+        for (long mark = end & -StageTrace.SPACING_BYTES; mark > start; mark -= StageTrace.SPACING_BYTES) {
+            if (Hashing.hash(mark) % (meanSpacingBytes / StageTrace.SPACING_BYTES) == 0) {
+                return mark;
+            }
+        }
+        return -1;
     }
 
     /** How many samples this one stands for. A long range counts several times, or a backlog would weigh too little. */
     public long weight() {
-        return Math.max(1, crossings(start, end, StageTrace.SPACING_BYTES));
+        return Math.max(1, marks(start, end));
     }
 
     /** The length of the route's stage with that index. */

@@ -99,7 +99,7 @@ public final class StageTrace {
 
         /** That range has been appended, and began the route at {@code beganNs}. Call this before other threads can see the range. */
         public void onAppended(long start, long end, int lane, long beganNs) {
-            if (end > start && (Sample.crossings(start, end, SPACING_BYTES) > 0 || beganNs >= dueNs)) {
+            if (end > start && (Sample.marks(start, end) > 0 || beganNs >= dueNs)) {
                 begin(start, end, lane, beganNs);
             }
         }
