@@ -48,7 +48,11 @@
               <bottom>Kestrel ${project.version}</bottom>
               <detectOfflineLinks>false</detectOfflineLinks>
               <sourcepath>src/main/java:../log/src/main/java:../transport/src/main/java</sourcepath>
-              <excludePackageNames>*.client.feed:*.client.publish:*.client.subscribe</excludePackageNames>
+              <sourceFileExcludes>
+                <exclude>io/kestrel/client/feed/**</exclude>
+                <exclude>io/kestrel/client/publish/**</exclude>
+                <exclude>io/kestrel/client/subscribe/**</exclude>
+              </sourceFileExcludes>
               <sourceFileIncludes>
                 <include>io/kestrel/client/**/*.java</include>
                 <include>io/kestrel/log/From.java</include>
