@@ -120,6 +120,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [A layout that shows the design](layout.md), with the old name of each class
 - [Switches that are off by default](switches.md)
 - [The demo, the runbook, and what trying them showed](venue-and-operations.md)
+- [The tarball, the generated reference, and names for keys](release-and-reference.md)
 - [Gauges that said what was not so](gauges-that-said-what-was-not-so.md)
 - [Input as people write it](input-as-people-write-it.md)
 - [Contradictions in the documents](contradictions-in-the-documents.md)
