@@ -41,9 +41,9 @@ Backups of file format 1, a `--moved` that was left over, and reused inodes all 
 
 ## What is left of wrong-35, and of the cold tier
 
-[The keyed hashes](keyed-hashes-on-disk.md#what-remains-and-why) and the cold tier each came with a list of limits. Those that rest on equal runs became assumptions. Two are choices, so they stay known issues.
+[The keyed hashes](keyed-hashes-on-disk.md#what-remains-and-why) and the cold tier each came with a list of limits. Those that rest on equal runs became assumptions. Two were choices, and stayed known issues until they were fixed.
 
-| issue | why it is not impossible | the fix, which is not built |
+| issue | why it is not impossible | the fix |
 |---|---|---|
 | wrong-35 | A peer that answers has the true stride. The case of the damaged segment was reproduced; the two short windows after a start were only read. | Compare each unproven stride, and the log's unhashed end, with a peer's before serving it, whenever a peer answers. This was [built afterwards](comparing-unproven-bytes.md). |
 | wrong-171 | Asking the operator is safe in both runs, and an operator is present at every restore. | Demand `claim-store --history` whenever the latest history was never handed the store. This has [since been built](store-ownership.md#a-restore-now-always-asks). |

@@ -13,7 +13,8 @@ So nodes that all withheld the same bytes would have waited for each other, and 
 | Ask the peers for the SHA-256 of a range, on the port that answers for seals | Chosen. A digest serves nothing, so a node can answer while it withholds. It adds two messages. |
 
 `RangeVote` counts each copy as one vote. A majority decides at once. Otherwise the node waits 0.45 s for silent peers, and serves the range unless one has other bytes.
-Only a majority with one and the same other digest condemns a copy. Before, any majority that differed did.
+
+This first step was reverted once (591b9942), because one released cluster in `ReleasedClustersIT` elected no leader. That did not recur once the test removed stale witnesses.
 
 ## What each change gains by itself
 
@@ -34,16 +35,56 @@ The last two were not known. The fourth was found by reading, and the third beca
   `forgedTailIsNotServedThoughAllNodesHaveANewKey` therefore passed before too, and only guards against a return.
 - The first version closed a vote when silent peers had let it pass. The first node to start after a power loss would then never have been found out. Such a vote on the tail now stays open.
 
+## The fifth way: a forged leader
+
+A forged node was elected and sent its last batches to a node that lacked them. The two copies then outvoted the true one.
+The rule is now: **a leader replicates nothing until its peers have had their say on all that it loaded and cannot prove.** It then commits nothing either, so no answer rests on a forged client table.
+
+| Option | Verdict |
+|---|---|
+| The node does not stand until the vote is over | Rejected. Silence would have to count from the start, and the first node up after an outage hears only silence. |
+| The leader withholds only the unproven bytes | Rejected. It would commit with the follower that has them, and judge retries and write checkpoints from forged state. |
+| The leader replicates nothing | Chosen. It is one test where a follower's flow starts. |
+
+Who may lead is unchanged, and so is the Spin model: to it, a leader that waits is a slow network, and a dropped segment is a cut log.
+
+Each part was taken out by itself, and these tests then failed:
+
+| Part | Without it | Test |
+|---|---|---|
+| The leader waits | The forgery is served | `forgedTailIsNotServedThoughItsNodeLeads...` and four more |
+| A peer answers for as much of a range as it has | A forged tail that is one batch longer than the true one meets no contradiction. The first step had this hole. | `forgedTailIsDisprovedByAPeerThatHasOnlyItsStart` |
+| Silence counts only from when a reader or follower waits, and again at the first leadership | A node that starts alone clears its own tail | `silenceOfPeersThatHadNotStarted...` |
+| What passed in silence gets no keyed hash while it is in memory | A second start takes it as proven. The first step had this hole too. | `forgedBytesThatPassedInSilence...` |
+| One proven copy stops a forged leader | After a total power loss only the longest log can win, and it holds up the cluster for good | `forgedNodeThatAloneCanWin...` |
+
+An uncommitted tail of another epoch is no contradiction. Its peer is waited for as if it were silent, because matching the leader's log cuts one of the two tails, and needs no replication. The next answer then covers what they share.
+
+A wrong turn: at first one proven copy stopped any node. `UnprovenSegmentTest.onePeersWord...` failed, rightly, as that took the majority away while the third node was down. A follower now only withholds.
+
 ## Cost
 
-A message's path is unchanged. A node that restarts after a crash serves about one round trip later, or up to 10 ms if it first has to learn the commit. It waits 0.45 s if no majority confirms the bytes and a peer is silent.
-After a power loss that can also hold up the first commit, as a leader sends a lagging follower nothing that it withholds.
-A node hashes at most 256 MiB a second for its peers, so after an upgrade each loaded segment of 64 MiB takes about half a second when three nodes ask at once. These times follow from the constants, and were not measured.
+A message's path is unchanged. The vote opens at the start, so it is usually over before there is a leader. These are simulated milliseconds, as the median and the worst of 30 seeds, with three nodes and messages in flight at the fault:
+
+| From the fault until | Before | First step | With the leader's wait |
+|---|---|---|---|
+| an acknowledgment, after the leader dies | 32, 33 | 32, 33 | 32, 33 |
+| a restarted follower serves | 35, 45 | 35, 45 | 35, 45 |
+| a restarted leader serves | 77, 88 | 78, 89 | 77, 88 |
+| an acknowledgment, after all are killed or lose power | 159, 174 | 159, 174 | 159, 174 |
+| a node serves, after all start with a new key | 815, 836 | 78, 88 | 77, 88 |
+| an acknowledgment, when the leader dies, one node restarts and the third lacks the tail | 179, 180 | 179, 180 | 556, 560 |
+
+The last row is the fifth way's own situation, so its wait for the silent peer is the price of the rule.
+A node hashes at most 256 MiB a second for its peers. So after an upgrade or a new key on all nodes, each loaded segment of 64 MiB holds up the first commit by about half a second. That follows from the constant, and was not measured.
+
+## Under load
+
+700 new seeds broke no promise. `kestrel chaos` ran kills, reboots and damaged tails on three nodes (seed 1464818434) and on five (seed 143502181).
+Both first missed the 20 s limit for service, on four cores that other clusters were using. A node's process took 15 s or more to start there, and no election had been won, so no leader had waited.
+Each seed was repeated once on eight other cores, and broke no promise.
 
 ## What remains
 
-- **A forged tail that is copied before it is known to be committed** (wrong-35). The forged node is elected and sends its last batches to a node that lacked them. The two copies then outvote the true one.
-  The fix is to compare uncommitted bytes, by epoch, before a node leads. That puts a wait into elections and needs the Spin model, so it was not attempted.
-- **A tie.** If one sound and one forged copy are all that can be read, and neither has hashes, neither is served. That takes two bad disks of three, or lasts only while the third node is down.
-  The operator ends it by removing the forged copy.
-- Peers that are silent for 0.45 s count as out of reach, which is [an assumption](../docs/assumptions.md#no-forgery-of-the-only-copy).
+- **A tie.** If one sound and one forged copy are all that exist, and neither has hashes, neither is served or replicated. Nothing shows which is true. The operator ends it by removing the forged copy.
+- **An only copy**, which is [an assumption](../docs/assumptions.md#no-forgery-of-the-only-copy). That includes a copy whose peers are silent for 0.45 s, and batches that no peer has in that epoch.

@@ -67,12 +67,12 @@ The Spin model is unchanged. A rejected segment is damage that ends a log before
 hashed whole, and began the search again. After an upgrade that is 64 MiB for each of some 20 probes. Probes are now only hints, and the two that enclose
 the answer are read again as proven bytes. That costs every search by time or number two more strides. The test passes unchanged.
 
-## An attempt to close the rest of wrong-35, which is not merged
+## An attempt to close the rest of wrong-35, which was merged only later
 
 Nodes asked each other for the SHA-256 of a range, on the port that answers for seals. A digest serves nothing, so nodes that withhold the same bytes no longer wait for each other.
 In the simulator that closed the damaged segment's window and that of the last 10 ms, and 300 seeds broke no promise. But one of the 11 released clusters in `ReleasedClustersIT` then elected no leader.
 That failure was not traced, and the full suite did not run, so the change (929d9a19) was reverted. The disk was marked as lost, which a witness left by an
-interrupted run of that test would explain, as the cluster's ID is fixed. The test now removes such a witness first. The attempt showed three more ways in which forged bytes are served, and all are still open:
+interrupted run of that test would explain, as the cluster's ID is fixed. The test now removes such a witness first. The attempt showed three more ways in which forged bytes are served, which have [since been closed](comparing-unproven-bytes.md):
 
 - A start publishes its commit before `TailCheck` exists, so only the batches after that commit are ever withheld. Withholding must begin when the log is loaded.
 - `CommitRecorder` hashes bytes that are withheld, so a second start takes them as proven. The hash must stop where withholding starts.

@@ -172,18 +172,20 @@ class PeerComparisonTest extends LossScenario {
 
     @Test
     void forgedTailIsDisprovedByAPeerThatHasOnlyItsStart() {
-        makeLead(site(0));
-        site(2).kill();
-        site(0).hold("disk-commit-record", World.SECOND);
-        last = writer.publish(1).acknowledged.lastKey();
-        site(1).hold("core", 3 * World.SECOND);
-        writer.offer("only node 0 gets this");
-        cluster.world.runFor(World.SECOND / 50);
-        site(0).kill();
-        new FolderForger(site(0)).changeMessage(last);
+        forgeATailOfWhichNodeOneHasOnlyTheStart(0);
 
         site(0).start();
         site(2).start();
+
+        requireForgerToStopAndAllToServeTheTruth();
+    }
+
+    @Test
+    void forgedNodeThatAloneCanWinAfterATotalPowerLossGivesWayToAProvenCopy() {
+        forgeATailOfWhichNodeOneHasOnlyTheStart(World.SECOND / 20);
+        cluster.sites.forEach(site -> site.host.losePower());
+
+        cluster.sites.forEach(Site::start);
 
         requireForgerToStopAndAllToServeTheTruth();
     }
@@ -274,6 +276,20 @@ class PeerComparisonTest extends LossScenario {
 
     private void forgeWhatNodeTwoLacks() {
         publishWithoutNodeTwoAndKillNodeZero();
+        new FolderForger(site(0)).changeMessage(last);
+    }
+
+    /** @param hashingNs the time that node 1 gets to record a keyed hash of its copy */
+    private void forgeATailOfWhichNodeOneHasOnlyTheStart(long hashingNs) {
+        makeLead(site(0));
+        site(2).kill();
+        site(0).hold("disk-commit-record", World.SECOND);
+        last = writer.publish(1).acknowledged.lastKey();
+        cluster.world.runFor(hashingNs);
+        site(1).hold("core", 3 * World.SECOND);
+        writer.offer("only node 0 gets this");
+        cluster.world.runFor(World.SECOND / 50);
+        site(0).kill();
         new FolderForger(site(0)).changeMessage(last);
     }
 
