@@ -42,8 +42,8 @@ class FlippedHeapTest {
         rig.programs[(leader + 1) % Rig.NODES].kill();
         rig.programs[(leader + 2) % Rig.NODES].kill();
 
-        Object follower =
-                ((Object[]) Fields.get(rig.nodes[leader], "core.leader.quorum.peers"))[(leader + 1) % Rig.NODES];
+        Object follower = ((Object[]) Fields.get(rig.nodes[leader], "consensusWorker.roles.leader.quorum.peers"))
+                [(leader + 1) % Rig.NODES];
         Field durable = Fields.field(follower, "durable");
         durable.setLong(follower, durable.getLong(follower) ^ 1L << 20);
         sender.offer();

@@ -40,6 +40,7 @@ class UnknownRecordTest {
     }
 
     private void append(int type) throws ReflectiveOperationException {
-        ((Appender) Fields.get(rig.nodes[rig.leader()], "core.leader.sequencer.appender")).claim(type, 1, 1, 0);
+        ((Appender) Fields.get(rig.nodes[rig.leader()], "consensusWorker.roles.leader.sequencer.appender"))
+                .claim(type, 1, 1, 0);
     }
 }
