@@ -32,6 +32,11 @@ This change gains no speed. Each cost was measured by itself.
 | One thread that samples, stamps four stages every 16 messages, and collects; five runs of 100M messages | 3.6 to 4.3 ns a message once warm, and no allocation. This leaves out traffic between cores |
 | Profile of the leader at 1M msg/s on tmpfs: samples inside the hooks | core 4 of 1,066; lanes 11 of 5,764; disk writer 3 of 341. Inlining may hide a few |
 | The collector's thread in that run, with `--trace` | 28 ms in 3 s |
+| Three alternating runs at 500k msg/s from 16 sockets on tmpfs, p50 / p99 in ms: without | 1.39 / 7.0, 0.75 / 2.6, 1.74 / 11.1 |
+| The same, with the stamps and the trace | 0.94 / 3.7, 1.20 / 7.8, 0.92 / 3.3 |
+
+Other work used 4 to 23 cores around those runs, so they rule out only a large cost. One pair at the peak held 1.88M msg/s without and 1.75M with, the second beside
+more other work. No comparison was made on a quiet machine. In the runs at 500k the generator was late by 74 to 91 µs at p50 and 0.8 to 1.8 ms at p99.
 
 ## What it showed at once
 
@@ -44,6 +49,7 @@ were held back for seconds while their admitted messages passed in milliseconds.
   sampled. A test that expected more samples than it got led to this. A hash now chooses the marks.
 - **The node to blame cannot be read off at the commit,** because by then the awaited report has come, and all nodes may be level. The leader notes whom it awaits at each
   heartbeat instead (`CommitWaits`). It also notes how late the heartbeat was, or a leader that had been paused would blame its followers.
+  Lateness first went by the heartbeat's due time, which a status request moves into the past; it now goes by the regular gap. That was found by reading, and has no test.
 - **`offer_us` could not clear the generator,** as it includes back-pressure. `generator_late_us` counts from the end of back-pressure. It is still large while a backlog of seconds is
   offered, and rightly so: the loader's thread is then the limit.
 - `promtool check metrics` refuses milliseconds and microseconds in names, so two gauges were renamed.

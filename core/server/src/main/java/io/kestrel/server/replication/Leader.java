@@ -320,9 +320,14 @@ final class Leader implements StatusService.ReadIndex {
     }
 
     private void beat(long nowNs) {
-        node.counters().traces().commitWaits().onHeartbeat(heartbeatDueNs, nowNs, leadership.commit(), awaitedNodes());
+        long gapNs = Math.min(MAX_HEARTBEAT_GAP_NS, timeoutNs / HEARTBEATS_PER_TIMEOUT);
+        // A heartbeat that was brought forward may have been due in the past, so lateness goes by the regular gap.
+        node.counters()
+                .traces()
+                .commitWaits()
+                .onHeartbeat(heartbeatNs + gapNs, nowNs, leadership.commit(), awaitedNodes());
         heartbeatNs = nowNs;
-        heartbeatDueNs = nowNs + Math.min(MAX_HEARTBEAT_GAP_NS, timeoutNs / HEARTBEATS_PER_TIMEOUT);
+        heartbeatDueNs = nowNs + gapNs;
         if (quorum.heardNs(nowNs) < nowNs - TIMEOUTS_WITHOUT_MAJORITY * timeoutNs) {
             LOG.warn("Node {} gives up epoch {}: no majority in good standing answers", node.id(), leadership.epoch);
             node.counters().increment(Counter.QUORUMS_LOST);
