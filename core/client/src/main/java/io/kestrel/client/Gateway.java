@@ -35,17 +35,17 @@ public final class Gateway {
     public static final int RESUME_CODE_BITS = Open.RESUME_CODE_BITS;
 
     private final GatewayWorker gatewayWorker;
-    private final GatewayState dispatch;
+    private final GatewayState gatewayState;
     private final long topic;
 
-    Gateway(GatewayWorker gatewayWorker, GatewayState dispatch) {
-        this(gatewayWorker, dispatch, Topic.NONE);
+    Gateway(GatewayWorker gatewayWorker, GatewayState gatewayState) {
+        this(gatewayWorker, gatewayState, Topic.NONE);
     }
 
-    private Gateway(GatewayWorker gatewayWorker, GatewayState dispatch, long topic) {
+    private Gateway(GatewayWorker gatewayWorker, GatewayState gatewayState, long topic) {
         this.topic = topic;
         this.gatewayWorker = gatewayWorker;
-        this.dispatch = dispatch;
+        this.gatewayState = gatewayState;
     }
 
     /**
@@ -53,11 +53,11 @@ public final class Gateway {
      * share one run of sequence numbers. The topic takes 8 of a message's 64 KiB, and a retry with another topic is refused as a conflict.
      */
     public Gateway withTopic(long newTopic) {
-        return new Gateway(gatewayWorker, dispatch, Topic.requireValid(newTopic));
+        return new Gateway(gatewayWorker, gatewayState, Topic.requireValid(newTopic));
     }
 
     public int client() {
-        return dispatch.client;
+        return gatewayState.client;
     }
 
     /**
@@ -68,8 +68,8 @@ public final class Gateway {
      *     that is an {@link UnsettledOpeningException}.
      */
     public long lastSequenced() {
-        gatewayWorker.awaitOpen(dispatch);
-        return dispatch.lastSequenced();
+        gatewayWorker.awaitOpen(gatewayState);
+        return gatewayState.lastSequenced();
     }
 
     /** Whether this gateway has learned that it can never publish again. If so, stop retrying. It is true before any outcome says so. */
@@ -82,13 +82,13 @@ public final class Gateway {
      * {@link Failure#OPEN_AGAIN}, or {@link Failure#CLOSED} if its client was closed or has failed.
      */
     public Optional<Failure> endedBy() {
-        return gatewayWorker.endOf(dispatch);
+        return gatewayWorker.endOf(gatewayState);
     }
 
     /** What to give {@link Kestrel#resume}. It waits and throws as {@link #lastSequenced} does. */
     public int resumeCode() {
-        gatewayWorker.awaitOpen(dispatch);
-        return dispatch.resumeCode();
+        gatewayWorker.awaitOpen(gatewayState);
+        return gatewayState.resumeCode();
     }
 
     /**
@@ -97,11 +97,11 @@ public final class Gateway {
      */
     public void requestTime(Instant time) {
         gatewayWorker.requestTime(
-                dispatch, Math.max(1, TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time))));
+                gatewayState, Math.max(1, TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time))));
     }
 
     public void withdrawTimeRequest() {
-        gatewayWorker.requestTime(dispatch, Publisher.NO_TIME);
+        gatewayWorker.requestTime(gatewayState, Publisher.NO_TIME);
     }
 
     /** Publishes under the next number, and waits for the outcome. */
@@ -123,7 +123,7 @@ public final class Gateway {
      * thread, or by {@link Kestrel#close}, so what depends on it must not block.
      */
     public CompletableFuture<Outcome> publishAsync(byte[] bytes) {
-        return gatewayWorker.submit(dispatch, Outcome.NO_SEQ, topic, bytes);
+        return gatewayWorker.submit(gatewayState, Outcome.NO_SEQ, topic, bytes);
     }
 
     /** As {@link #publishAsync(byte[])}, under a number from 1 upward. */
@@ -131,6 +131,6 @@ public final class Gateway {
         if (seq < 1) {
             throw new IllegalArgumentException("Sequence numbers start at 1.");
         }
-        return gatewayWorker.submit(dispatch, seq, topic, bytes);
+        return gatewayWorker.submit(gatewayState, seq, topic, bytes);
     }
 }

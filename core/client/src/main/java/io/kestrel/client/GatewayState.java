@@ -16,19 +16,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** A {@link Gateway}'s state on the {@link GatewayWorker}'s thread: it offers parcels, and words their outcomes. */
+/** A {@link Gateway}'s state on the {@link GatewayWorker}'s thread: it offers messages, and words their outcomes. */
 final class GatewayState implements Publisher.Listener {
     final int client;
 
-    /** The parcels that could not be sent at once, in order. */
+    /** The messages that could not be sent at once, in order. */
     final Queue<PendingMessage> backlog = new ArrayDeque<>();
     /** Those of them whose callers were held, and some that have left since. */
     final Queue<PendingMessage> held = new ArrayDeque<>();
-    /** The weight of the parcels that callers have posted, and that have been neither sent nor turned away. */
+    /** The weight of the messages that callers have posted, and that have been neither sent nor turned away. */
     final AtomicLong waitingBytes = new AtomicLong();
 
     private final boolean twin;
-    private final FenceRequest opening;
+    private final FenceRequest fenceRequest;
     private final Set<GatewayState> overdue;
     /** The callers that wait for the opening. Each is told what stands in its way, or null. */
     private final List<CompletableFuture<String>> awaitingOpen = new ArrayList<>();
@@ -52,10 +52,10 @@ final class GatewayState implements Publisher.Listener {
     private volatile int resumeCode;
 
     /** It adds itself to {@code overdue} when it needs {@link #pollOverdue}. */
-    GatewayState(int client, boolean twin, FenceRequest opening, Set<GatewayState> overdue) {
+    GatewayState(int client, boolean twin, FenceRequest fenceRequest, Set<GatewayState> overdue) {
         this.client = client;
         this.twin = twin;
-        this.opening = opening;
+        this.fenceRequest = fenceRequest;
         this.overdue = overdue;
     }
 
@@ -68,11 +68,11 @@ final class GatewayState implements Publisher.Listener {
     }
 
     boolean mayFence() {
-        return opening.mayFence();
+        return fenceRequest.mayFence();
     }
 
     boolean isNotResumed() {
-        return opening.isNotResumed;
+        return fenceRequest.isNotResumed;
     }
 
     long lastSequenced() {
@@ -109,7 +109,7 @@ final class GatewayState implements Publisher.Listener {
     /** Asks for the client ID if it has not yet, and returns whether the cluster has answered. */
     boolean pollOpening(Connection connection) {
         if (publisher == null && connection.outbox().hasRoomForControl()) {
-            publisher = connection.open(client, twin, opening, this);
+            publisher = connection.open(client, twin, fenceRequest, this);
             publisher.requestTime(wantedTimeNs);
             publisher.openUntil(wantedUntilNs);
         }
@@ -118,8 +118,8 @@ final class GatewayState implements Publisher.Listener {
         }
         lastSequenced = publisher.lastSequenced();
         resumeCode = Open.resumeCode(publisher.token);
-        hasOpened = opening.obstacle == null;
-        endOpening(opening.obstacle);
+        hasOpened = fenceRequest.obstacle == null;
+        endOpening(fenceRequest.obstacle);
         return true;
     }
 
@@ -136,7 +136,7 @@ final class GatewayState implements Publisher.Listener {
         return publisher.resends.isEmpty() && !publisher.awaitsAnswer();
     }
 
-    /** Whether nothing but the connection's credit and room keeps it from taking that parcel. */
+    /** Whether nothing but the connection's credit and room keeps it from taking that message. */
     boolean isReadyFor(PendingMessage pendingMessage) {
         return publisher != null
                 && publisher.isReady()
@@ -154,12 +154,12 @@ final class GatewayState implements Publisher.Listener {
         }
     }
 
-    /** Whether later parcels can get in without that one. */
+    /** Whether later messages can get in without that one. */
     boolean maySkip(PendingMessage pendingMessage) {
         return pendingMessage.seq == Outcome.NO_SEQ || pendingMessage.seq < publisher.nextSeq();
     }
 
-    /** It must be ready. Returns false if the parcel was pushed back; otherwise that is now sent, or has its outcome. */
+    /** It must be ready. Returns false if the message was pushed back; otherwise that is now sent, or has its outcome. */
     boolean offer(PendingMessage pendingMessage, boolean overdraws) {
         if (twin && !sendUnsentBefore(pendingMessage, overdraws)) {
             return false;
@@ -167,7 +167,7 @@ final class GatewayState implements Publisher.Listener {
         Publisher.Offer offer = send(pendingMessage, overdraws);
         switch (offer) {
             case ACCEPTED, BACK_PRESSURED -> {}
-            case ENDED -> failUnsent(pendingMessage, endReasonOr(opening.obstacle));
+            case ENDED -> failUnsent(pendingMessage, endReasonOr(fenceRequest.obstacle));
             case OPENING, SKIPS_AHEAD -> throw new IllegalStateException("a parcel's offer was answered with " + offer);
         }
         return offer != Publisher.Offer.BACK_PRESSURED;
@@ -184,7 +184,7 @@ final class GatewayState implements Publisher.Listener {
         pendingMessage.settle(seq == Outcome.NO_SEQ ? new Outcome.Refused(seq, told) : new Outcome.Unknown(seq, told));
     }
 
-    /** As {@link #failUnsent}, on the dispatcher's thread, for a gateway that may yet send later messages. */
+    /** As {@link #failUnsent}, on the gateway worker's thread, for a gateway that may yet send later messages. */
     void turnAway(PendingMessage pendingMessage, String reason) {
         if (twin && pendingMessage.seq != Outcome.NO_SEQ) {
             unsent.add(pendingMessage.seq, pendingMessage.content());
@@ -192,7 +192,7 @@ final class GatewayState implements Publisher.Listener {
         failUnsent(pendingMessage, reason);
     }
 
-    /** Reports a parcel that was sent as unknown, and sees to it that it gets in, if no other has been promised its number. */
+    /** Reports a message that was sent as unknown, and sees to it that it gets in, if no other has been promised its number. */
     void giveUp(PendingMessage pendingMessage, String reason) {
         if (twin || !pendingMessage.isAhead) {
             publisher.keep(pendingMessage.seq, pendingMessage.content());
@@ -225,7 +225,8 @@ final class GatewayState implements Publisher.Listener {
             pendingMessage.failure = failure;
             turnedDown.add(pendingMessage);
         } else if (failure != Failure.TIMED_OUT) {
-            // One that has timed out is past its own deadline too, and the dispatcher reports it with what it knows of
+            // One that has timed out is past its own deadline too, and the gateway worker reports it with what it knows
+            // of
             // the cause.
             String reason = skipsAhead ? publisher.whySkipsAhead(lastSequenced) : failure.reason();
             if (failure.isRefusal() || isOwnAndAbsent(pendingMessage, failure)) {
@@ -243,7 +244,7 @@ final class GatewayState implements Publisher.Listener {
     /** Once the gateway has ended, that is the reason for every failure, as any other would advise a retry. */
     private String endReasonOr(String reason) {
         return endedBy()
-                .map(end -> Objects.requireNonNullElse(opening.obstacle, end.reason()))
+                .map(end -> Objects.requireNonNullElse(fenceRequest.obstacle, end.reason()))
                 .orElse(reason);
     }
 
@@ -254,7 +255,7 @@ final class GatewayState implements Publisher.Listener {
         pendingMessage.settle(new Outcome.Unknown(pendingMessage.seq, endReasonOr(reason)));
     }
 
-    /** Whether the parcel retries a message that only this gateway sent, and whose number was still free after the gateway's end. */
+    /** Whether the message retries a message that only this gateway sent, and whose number was still free after the gateway's end. */
     private boolean isOwnAndAbsent(PendingMessage pendingMessage, Failure failure) {
         return (failure == Failure.FENCED || failure == Failure.INTERRUPTED)
                 && pendingMessage.seq > publisher.lastSeqAtDenial

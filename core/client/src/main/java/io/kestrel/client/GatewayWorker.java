@@ -38,9 +38,9 @@ final class GatewayWorker implements Worker {
             "no majority could be reached in time, or the cluster is overloaded; check `kestrel status`, then retry";
 
     /** A caller's wish that a gateway be open by then. It is told what stands in the way, or null. */
-    private record Wish(GatewayState dispatch, long deadlineNs, CompletableFuture<String> obstacle) {}
+    private record Wish(GatewayState gatewayState, long deadlineNs, CompletableFuture<String> obstacle) {}
 
-    private record TimeRequest(GatewayState dispatch, long timeNs) {}
+    private record TimeRequest(GatewayState gatewayState, long timeNs) {}
 
     private record Question(int client, long query, CompletableFuture<Long> answer) {
         void abandon() {
@@ -96,7 +96,7 @@ final class GatewayWorker implements Worker {
 
     private volatile String ended;
 
-    /** @param owners the threads of all of a client's dispatchers, none of which may wait for any */
+    /** @param owners the threads of all of a client's gateway workers, none of which may wait for any */
     GatewayWorker(Host host, Cluster cluster, Key key, Kestrel.Options options, Set<Thread> owners) {
         this.owners = owners;
         this.clock = host.clock();
@@ -120,36 +120,36 @@ final class GatewayWorker implements Worker {
 
     /** Any thread. */
     GatewayState open(int client, boolean twin, FenceRequest terms) {
-        GatewayState dispatch = new GatewayState(client, twin, terms, overdue);
-        var _ = wishOpen(dispatch);
-        return dispatch;
+        GatewayState gatewayState = new GatewayState(client, twin, terms, overdue);
+        var _ = wishOpen(gatewayState);
+        return gatewayState;
     }
 
     /** Any thread. */
-    Optional<Failure> endOf(GatewayState dispatch) {
-        return dispatch.endedBy().or(() -> ended == null ? Optional.empty() : Optional.of(Failure.CLOSED));
+    Optional<Failure> endOf(GatewayState gatewayState) {
+        return gatewayState.endedBy().or(() -> ended == null ? Optional.empty() : Optional.of(Failure.CLOSED));
     }
 
     /** Any thread. */
-    void awaitOpen(GatewayState dispatch) {
-        if (dispatch.hasOpened()) {
+    void awaitOpen(GatewayState gatewayState) {
+        if (gatewayState.hasOpened()) {
             return;
         }
         requireMayBlock();
-        String obstacle = wishOpen(dispatch)
+        String obstacle = wishOpen(gatewayState)
                 .completeOnTimeout(NOT_SENT, timeoutNs, TimeUnit.NANOSECONDS)
                 .join();
         if (obstacle != null) {
             // What a leader has answered stands, whatever another node has claimed.
             boolean timedOut = obstacle.equals(NOT_SENT);
-            boolean isRevoked = dispatch.endedBy().orElse(null) == Failure.REVOKED;
+            boolean isRevoked = gatewayState.endedBy().orElse(null) == Failure.REVOKED;
             Rejection claimed = isRevoked ? Rejection.REVOKED : timedOut ? rejection : null;
             String reason = timedOut ? Objects.requireNonNullElse(cause, obstacle) : obstacle;
-            String message = "Cannot publish as client " + dispatch.client + ": " + reason + ".";
-            if (dispatch.mayFence()) {
+            String message = "Cannot publish as client " + gatewayState.client + ": " + reason + ".";
+            if (gatewayState.mayFence()) {
                 throw new UnsettledOpeningException(message + " Whoever had the client ID may have been fenced.");
             }
-            if (dispatch.isNotResumed()) {
+            if (gatewayState.isNotResumed()) {
                 throw new NotResumedException(message);
             }
             throw claimed == null ? new KestrelException(message) : new TurnedAwayException(message, claimed);
@@ -180,13 +180,13 @@ final class GatewayWorker implements Worker {
     }
 
     /** Any thread. */
-    CompletableFuture<Outcome> submit(GatewayState dispatch, long seq, long topic, byte[] bytes) {
+    CompletableFuture<Outcome> submit(GatewayState gatewayState, long seq, long topic, byte[] bytes) {
         int maxBytes = connection.maxPayloadBytes() - Topic.bytes(topic);
         if (bytes.length < 1 || bytes.length > maxBytes) {
             String reason = "a message has 1 to " + maxBytes + " bytes, not " + bytes.length;
             return CompletableFuture.completedFuture(new Outcome.Refused(seq, reason));
         }
-        PendingMessage pendingMessage = post(dispatch, seq, topic, bytes);
+        PendingMessage pendingMessage = post(gatewayState, seq, topic, bytes);
         if (pendingMessage.hold != null && !owners.contains(Thread.currentThread())) {
             pendingMessage.hold.join();
         }
@@ -194,10 +194,10 @@ final class GatewayWorker implements Worker {
     }
 
     /** Any thread. It never waits. */
-    PendingMessage post(GatewayState dispatch, long seq, long topic, byte[] bytes) {
-        boolean isHeld = dispatch.waitingBytes.addAndGet(PendingMessage.weightBytes(bytes)) > roomBytes;
+    PendingMessage post(GatewayState gatewayState, long seq, long topic, byte[] bytes) {
+        boolean isHeld = gatewayState.waitingBytes.addAndGet(PendingMessage.weightBytes(bytes)) > roomBytes;
         PendingMessage pendingMessage =
-                new PendingMessage(dispatch, seq, topic, bytes.clone(), isHeld, clock.nanoTime());
+                new PendingMessage(gatewayState, seq, topic, bytes.clone(), isHeld, clock.nanoTime());
         if (!handOver(pendingMessage, arriving)) {
             abandon(pendingMessage);
         }
@@ -205,8 +205,8 @@ final class GatewayWorker implements Worker {
     }
 
     /** Any thread. */
-    void requestTime(GatewayState dispatch, long timeNs) {
-        handOver(new TimeRequest(dispatch, timeNs), timeRequests);
+    void requestTime(GatewayState gatewayState, long timeNs) {
+        handOver(new TimeRequest(gatewayState, timeNs), timeRequests);
     }
 
     void requireMayBlock() {
@@ -224,7 +224,7 @@ final class GatewayWorker implements Worker {
             ended = reason;
             prompt.forEach(this::abandon);
             delayed.forEach(this::abandon);
-            opening.forEach(dispatch -> dispatch.endOpening(reason));
+            opening.forEach(gatewayState -> gatewayState.endOpening(reason));
             for (PendingMessage pendingMessage; (pendingMessage = arriving.poll()) != null; ) {
                 abandon(pendingMessage);
             }
@@ -251,7 +251,7 @@ final class GatewayWorker implements Worker {
         }
         int work = connection.poll();
         if (!opening.isEmpty() || unansweredQuestions > 0) {
-            opening.removeIf(dispatch -> dispatch.pollOpening(connection));
+            opening.removeIf(gatewayState -> gatewayState.pollOpening(connection));
             noteCause();
         }
         long nowNs = clock.nanoTime();
@@ -308,8 +308,8 @@ final class GatewayWorker implements Worker {
         roomBytes = jammed ? ROOM_BYTES : sharedRoomBytes / Math.max(1, backlogged.size());
     }
 
-    private CompletableFuture<String> wishOpen(GatewayState dispatch) {
-        Wish wish = new Wish(dispatch, clock.nanoTime() + timeoutNs, new CompletableFuture<>());
+    private CompletableFuture<String> wishOpen(GatewayState gatewayState) {
+        Wish wish = new Wish(gatewayState, clock.nanoTime() + timeoutNs, new CompletableFuture<>());
         if (!handOver(wish, wishes)) {
             wish.obstacle.complete(ended);
         }
@@ -333,31 +333,32 @@ final class GatewayWorker implements Worker {
         if (pendingMessage.isSent) {
             pendingMessage.settle(new Outcome.Unknown(pendingMessage.seq, ended));
         } else {
-            pendingMessage.dispatch.failUnsent(pendingMessage, ended);
+            pendingMessage.gatewayState.failUnsent(pendingMessage, ended);
         }
         pendingMessage.releaseCaller();
     }
 
-    private long timeLeftNs(Queue<PendingMessage> parcels, long nowNs) {
-        return parcels.isEmpty() ? Long.MAX_VALUE : parcels.peek().calledNs + timeoutNs - nowNs;
+    private long timeLeftNs(Queue<PendingMessage> pendingMessages, long nowNs) {
+        return pendingMessages.isEmpty() ? Long.MAX_VALUE : pendingMessages.peek().calledNs + timeoutNs - nowNs;
     }
 
-    private int expire(Queue<PendingMessage> parcels, long nowNs) {
+    private int expire(Queue<PendingMessage> pendingMessages, long nowNs) {
         int expired = 0;
-        while (!parcels.isEmpty() && (parcels.peek().isSettled() || timeLeftNs(parcels, nowNs) <= 0)) {
-            PendingMessage pendingMessage = parcels.peek();
+        while (!pendingMessages.isEmpty()
+                && (pendingMessages.peek().isSettled() || timeLeftNs(pendingMessages, nowNs) <= 0)) {
+            PendingMessage pendingMessage = pendingMessages.peek();
             if (!pendingMessage.isSettled()) {
                 timeOut(pendingMessage);
                 expired++;
             }
-            parcels.remove();
+            pendingMessages.remove();
         }
         return expired;
     }
 
     private void timeOut(PendingMessage pendingMessage) {
         if (pendingMessage.isSent) {
-            pendingMessage.dispatch.giveUp(pendingMessage, diagnose(Failure.TIMED_OUT.reason()));
+            pendingMessage.gatewayState.giveUp(pendingMessage, diagnose(Failure.TIMED_OUT.reason()));
         } else {
             jammed |= pendingMessage.hold != null && movedNs <= pendingMessage.calledNs;
             turnAway(pendingMessage, diagnose(NOT_SENT));
@@ -366,12 +367,13 @@ final class GatewayWorker implements Worker {
 
     private void pollOverdue(long nowNs) {
         for (Iterator<GatewayState> each = overdue.iterator(); each.hasNext(); ) {
-            GatewayState dispatch = each.next();
-            if (dispatch.pollOverdue(nowNs)) {
+            GatewayState gatewayState = each.next();
+            if (gatewayState.pollOverdue(nowNs)) {
                 each.remove();
             }
-            while (!dispatch.backlog.isEmpty() && dispatch.lacksRoomFor(dispatch.backlog.element(), nowNs)) {
-                turnAway(dispatch.backlog.element(), Failure.FULL.reason());
+            while (!gatewayState.backlog.isEmpty()
+                    && gatewayState.lacksRoomFor(gatewayState.backlog.element(), nowNs)) {
+                turnAway(gatewayState.backlog.element(), Failure.FULL.reason());
             }
         }
     }
@@ -379,8 +381,8 @@ final class GatewayWorker implements Worker {
     private int takeWishes() {
         int count = 0;
         for (Wish wish; (wish = wishes.poll()) != null; count++) {
-            wish.dispatch.tellWhenOpen(wish.obstacle);
-            openUntil(wish.dispatch, wish.deadlineNs);
+            wish.gatewayState.tellWhenOpen(wish.obstacle);
+            openUntil(wish.gatewayState, wish.deadlineNs);
         }
         return count;
     }
@@ -388,9 +390,9 @@ final class GatewayWorker implements Worker {
     private int takeTimeRequests() {
         int count = 0;
         for (TimeRequest request; (request = timeRequests.poll()) != null; count++) {
-            request.dispatch.requestTime(request.timeNs);
-            if (!request.dispatch.hasOpened() && request.timeNs != Publisher.NO_TIME) {
-                openUntil(request.dispatch, clock.nanoTime() + timeoutNs);
+            request.gatewayState.requestTime(request.timeNs);
+            if (!request.gatewayState.hasOpened() && request.timeNs != Publisher.NO_TIME) {
+                openUntil(request.gatewayState, clock.nanoTime() + timeoutNs);
             }
         }
         return count;
@@ -421,32 +423,34 @@ final class GatewayWorker implements Worker {
         return count;
     }
 
-    private void openUntil(GatewayState dispatch, long deadlineNs) {
-        dispatch.openUntil(deadlineNs);
-        opening.add(dispatch);
+    private void openUntil(GatewayState gatewayState, long deadlineNs) {
+        gatewayState.openUntil(deadlineNs);
+        opening.add(gatewayState);
     }
 
     private int takeArrivals(long nowNs) {
         int count = 0;
         for (; count < OFFERS_PER_CYCLE && !arriving.isEmpty(); count++) {
             PendingMessage pendingMessage = arriving.element();
-            GatewayState dispatch = pendingMessage.dispatch;
+            GatewayState gatewayState = pendingMessage.gatewayState;
             boolean jams = jammed || (pendingMessage.hold != null && nowNs - movedNs >= timeoutNs);
             // A message that fails at once must not leave an opening behind, which would fence after its outcome.
-            if (!dispatch.hasOpened() && !jams) {
-                openUntil(dispatch, pendingMessage.calledNs + timeoutNs);
+            if (!gatewayState.hasOpened() && !jams) {
+                openUntil(gatewayState, pendingMessage.calledNs + timeoutNs);
             }
-            if (dispatch.backlog.isEmpty() && dispatch.isReadyFor(pendingMessage) && offer(pendingMessage, false)) {
+            if (gatewayState.backlog.isEmpty()
+                    && gatewayState.isReadyFor(pendingMessage)
+                    && offer(pendingMessage, false)) {
                 prompt.add(arriving.remove());
             } else {
                 delayed.add(arriving.remove());
-                dispatch.backlog.add(pendingMessage);
+                gatewayState.backlog.add(pendingMessage);
                 if (pendingMessage.hold != null) {
-                    dispatch.held.add(pendingMessage);
+                    gatewayState.held.add(pendingMessage);
                 }
                 jammed = jams;
-                backlogged.add(dispatch);
-                if (dispatch.lacksRoomFor(pendingMessage, nowNs)) {
+                backlogged.add(gatewayState);
+                if (gatewayState.lacksRoomFor(pendingMessage, nowNs)) {
                     turnAway(pendingMessage, Failure.FULL.reason());
                 } else if (jammed) {
                     turnAway(pendingMessage, diagnose(NOT_SENT));
@@ -462,13 +466,13 @@ final class GatewayWorker implements Worker {
             return 0;
         }
         int count = 0;
-        for (GatewayState dispatch : backlogged) {
+        for (GatewayState gatewayState : backlogged) {
             for (PendingMessage pendingMessage;
-                    (pendingMessage = dispatch.backlog.peek()) != null && dispatch.isReadyFor(pendingMessage);
+                    (pendingMessage = gatewayState.backlog.peek()) != null && gatewayState.isReadyFor(pendingMessage);
                     count++) {
                 long leftNs = pendingMessage.calledNs + timeoutNs - nowNs;
                 boolean isDraining = nowNs < drainingUntilNs;
-                boolean maySkip = isDraining && dispatch.backlog.size() > 1 && dispatch.maySkip(pendingMessage);
+                boolean maySkip = isDraining && gatewayState.backlog.size() > 1 && gatewayState.maySkip(pendingMessage);
                 // A cluster that is only slow must not see refusals, nor is a message refused in an outage whose caller
                 // went on.
                 boolean overdraws = leftNs < timeoutNs / 2 && (isDraining ? !maySkip : !pendingMessage.holdsCaller());
@@ -476,20 +480,20 @@ final class GatewayWorker implements Worker {
                     // Otherwise every turn would go to a gateway's oldest message, and none would be answered in time.
                     turnAway(pendingMessage, diagnose(NOT_SENT));
                 } else if (offer(pendingMessage, overdraws)) {
-                    dispatch.backlog.remove();
+                    gatewayState.backlog.remove();
                 } else {
                     break;
                 }
             }
-            dispatch.releaseCallersIfUnder(roomBytes);
+            gatewayState.releaseCallersIfUnder(roomBytes);
         }
-        backlogged.removeIf(dispatch -> dispatch.backlog.isEmpty());
+        backlogged.removeIf(gatewayState -> gatewayState.backlog.isEmpty());
         return count;
     }
 
-    /** Returns false if the parcel must wait. */
+    /** Returns false if the message must wait. */
     private boolean offer(PendingMessage pendingMessage, boolean overdraws) {
-        if (!pendingMessage.dispatch.offer(pendingMessage, overdraws)) {
+        if (!pendingMessage.gatewayState.offer(pendingMessage, overdraws)) {
             return false;
         }
         release(pendingMessage);
@@ -497,13 +501,13 @@ final class GatewayWorker implements Worker {
     }
 
     private void turnAway(PendingMessage pendingMessage, String reason) {
-        pendingMessage.dispatch.backlog.remove(pendingMessage);
-        pendingMessage.dispatch.turnAway(pendingMessage, reason);
+        pendingMessage.gatewayState.backlog.remove(pendingMessage);
+        pendingMessage.gatewayState.turnAway(pendingMessage, reason);
         release(pendingMessage);
     }
 
     private void release(PendingMessage pendingMessage) {
-        pendingMessage.dispatch.waitingBytes.addAndGet(-pendingMessage.weightBytes);
+        pendingMessage.gatewayState.waitingBytes.addAndGet(-pendingMessage.weightBytes);
         pendingMessage.releaseCaller();
     }
 

@@ -124,7 +124,7 @@ public final class Kestrel implements AutoCloseable {
      * @throws KestrelException if no leader answers within the timeout
      */
     public Holder holder(int client) {
-        return dispatcherFor(client, false).holder(client);
+        return workerFor(client, false).holder(client);
     }
 
     /**
@@ -265,17 +265,17 @@ public final class Kestrel implements AutoCloseable {
     }
 
     private Gateway open(Holder holder, long firstSeq, int resumeCode) {
-        FenceRequest opening = new FenceRequest(holder.askedNs(), firstSeq, resumeCode);
-        opening.onlyGeneration = holder.generation();
-        return open(holder.client(), false, opening);
+        FenceRequest fenceRequest = new FenceRequest(holder.askedNs(), firstSeq, resumeCode);
+        fenceRequest.onlyGeneration = holder.generation();
+        return open(holder.client(), false, fenceRequest);
     }
 
-    private synchronized Gateway open(int client, boolean twin, FenceRequest opening) {
-        GatewayWorker gatewayWorker = dispatcherFor(client, twin);
-        return new Gateway(gatewayWorker, gatewayWorker.open(client, twin, opening));
+    private synchronized Gateway open(int client, boolean twin, FenceRequest fenceRequest) {
+        GatewayWorker gatewayWorker = workerFor(client, twin);
+        return new Gateway(gatewayWorker, gatewayWorker.open(client, twin, fenceRequest));
     }
 
-    private synchronized GatewayWorker dispatcherFor(int client, boolean twin) {
+    private synchronized GatewayWorker workerFor(int client, boolean twin) {
         requireOpen();
         RequestTracker.requireMayPublish(key.grant(), client);
         return byTwinship.computeIfAbsent(twin, _ -> start()).gatewayWorker;

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 final class PendingMessage {
     private static final int OVERHEAD_BYTES = 64;
 
-    final GatewayState dispatch;
+    final GatewayState gatewayState;
     final long calledNs;
     final long topic;
     /** The caller left the number to the gateway. */
@@ -28,8 +28,8 @@ final class PendingMessage {
     /** How the leader turned it down, while that waits to be reported. */
     Failure failure;
 
-    PendingMessage(GatewayState dispatch, long seq, long topic, byte[] bytes, boolean isHeld, long calledNs) {
-        this.dispatch = dispatch;
+    PendingMessage(GatewayState gatewayState, long seq, long topic, byte[] bytes, boolean isHeld, long calledNs) {
+        this.gatewayState = gatewayState;
         this.seq = seq;
         this.topic = topic;
         this.wasUnnumbered = seq == Outcome.NO_SEQ;

@@ -74,11 +74,12 @@ final class RequestTracker {
         return Math.min(outbox.deadlineNs(), attended.isEmpty() ? Long.MAX_VALUE : nowNs + ATTEND_NS);
     }
 
-    Publisher open(Connection connection, int client, boolean twin, FenceRequest opening, Publisher.Listener listener) {
+    Publisher open(
+            Connection connection, int client, boolean twin, FenceRequest fenceRequest, Publisher.Listener listener) {
         requireMayPublish(grant, client);
         requireRoomForControl();
-        Publisher publisher = new Publisher(connection, publishers.size(), client, twin, opening, listener);
-        publisher.token = opening.tokenFrom(host.random().nextLong());
+        Publisher publisher = new Publisher(connection, publishers.size(), client, twin, fenceRequest, listener);
+        publisher.token = fenceRequest.tokenFrom(host.random().nextLong());
         publishers.add(publisher);
         addOpen(publisher, Open.NO_TICKET);
         return publisher;

@@ -12,7 +12,7 @@ import io.kestrel.log.UnknownFormatException;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * All that is derived from the log, as a list of {@link LogState}s. The ledger hands them the log's records, and gathers their
+ * All that is derived from the log, as a list of {@link LogState}s. The replicated state hands them the log's records, and gathers their
  * sections into checkpoints. Every node applies every batch, committed or not, so that any can lead at once.
  */
 public final class ReplicatedState implements Appender.Checkpoints {

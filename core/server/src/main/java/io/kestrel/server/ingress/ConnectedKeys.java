@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.agrona.collections.Hashing;
 
-/** The keys whose sessions are in touch with one lane, as a bit for each key's hash. The lane writes it, and the core counts. */
+/** The keys whose sessions are in touch with one lane, as a bit for each key's hash. The lane writes it, and the consensus thread counts. */
 public final class ConnectedKeys {
     /** Three keep-alives. */
     static final long WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(1500);

@@ -46,10 +46,10 @@ public final class Lane implements Worker, AutoCloseable {
 
     private final Network coreNetwork;
     private final PublisherSessions publisherSessions;
-    private final Acceptor gate;
+    private final Acceptor acceptor;
     private final PresenceReceiver presence;
     private final VersionMismatchLog mismatches = new VersionMismatchLog();
-    private final CoalescingDelay pace;
+    private final CoalescingDelay coalescingDelay;
     private final StageTrace.Stamper releaseStage;
     private final StageTrace.Stamper answerStage;
     private final Socket.Listener receiver = this::onDatagram;
@@ -78,7 +78,7 @@ public final class Lane implements Worker, AutoCloseable {
         long address = node.cluster().laneAddress(node.id(), index);
         this.socket = node.open(sequencerPipe.laneNetwork, address);
         this.publisherSessions = new PublisherSessions(node, this, address, replicatedState);
-        this.gate = new Acceptor(
+        this.acceptor = new Acceptor(
                 node.cluster().id(),
                 grant -> Key.proof(node.key().root(), grant),
                 cookies,
@@ -91,7 +91,7 @@ public final class Lane implements Worker, AutoCloseable {
         StageTrace trace = node.counters().traces().requests();
         this.releaseStage = trace.stamper(TraceStage.RELEASE, node.host().clock(), index);
         this.answerStage = trace.stamper(TraceStage.ANSWER, node.host().clock(), index);
-        this.pace = new CoalescingDelay(node.counters(), nowNs);
+        this.coalescingDelay = new CoalescingDelay(node.counters(), nowNs);
     }
 
     @Override
@@ -126,10 +126,10 @@ public final class Lane implements Worker, AutoCloseable {
         work += releaseAnswers(commit);
         flush();
         answerStage.reach(commit);
-        pace.onCycle(datagrams, work > 0, nowNs);
+        coalescingDelay.onCycle(datagrams, work > 0, nowNs);
         if (nowNs >= sweepDueNs) {
             sweepDueNs = nowNs + SWEEP_NS;
-            sequencerPipe.isLaneSaturated = pace.isSaturated();
+            sequencerPipe.isLaneSaturated = coalescingDelay.isSaturated();
             publisherSessions.sweep(nowNs);
             publisherSessions.noteKeysInTouch(sequencerPipe.keys, nowNs);
             callEveryone();
@@ -169,13 +169,13 @@ public final class Lane implements Worker, AutoCloseable {
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
         if (type == Wire.MALFORMED) {
-            if (gate.answerProbe(from, buffer, offset, length)) {
+            if (acceptor.answerProbe(from, buffer, offset, length)) {
                 return;
             }
             mismatches.onRefused(from, buffer, offset, length, nowNs);
         }
         boolean understood = type == HelloDecoder.TEMPLATE_ID
-                ? gate.onHello(from, nowNs)
+                ? acceptor.onHello(from, nowNs)
                 : type != Wire.MALFORMED && onSessionDatagram(type, publisherSessions.get(wire.session()));
         if (!understood) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
@@ -273,7 +273,7 @@ public final class Lane implements Worker, AutoCloseable {
                 if (publisherSession.pipe != publisherSession.udp) {
                     publisherSession.pipe.flush(nowNs);
                 }
-                publisherSession.udp.askForPace(pace.micros());
+                publisherSession.udp.askForPace(coalescingDelay.micros());
                 publisherSession.udp.flush(nowNs);
                 if (publisherSession.udp.hasBacklog()) {
                     markDirty(publisherSession);
