@@ -53,6 +53,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [The cold tier](cold-tier.md)
 - [Room, and who uploads](room-and-uploader.md)
 - [A store that is slow, and who goes first](slow-store.md)
+- [Real object stores: stalls, credentials, latency and size](real-stores.md)
 - [Margins on a slow store](slow-store-margins.md)
 - [The upload lease went to nodes that read the store slowly](upload-lease-and-slow-readers.md)
 - [Who may change the cold store](store-ownership.md)

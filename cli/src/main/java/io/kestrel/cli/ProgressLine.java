@@ -6,13 +6,15 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 
-/** One line on stderr that is redrawn as a long read goes on. It stays off unless stderr is a terminal. */
+/** One line on stderr that is redrawn as a long read goes on. By default it stays off unless stderr is a terminal. */
 final class ProgressLine implements AutoCloseable {
     private static final long GAP_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long LOG_GAP_NS = TimeUnit.MINUTES.toNanos(1);
     private static final int BAR = 20;
     private static final String ERASE = "\r\033[K";
 
     private final boolean visible;
+    private boolean isLogged;
     private final long startNs = System.nanoTime();
     private long dueNs = startNs + GAP_NS;
     private boolean drawn;
@@ -22,16 +24,27 @@ final class ProgressLine implements AutoCloseable {
         visible = isTerminal(2) && !(sharesStdout && isTerminal(1));
     }
 
+    /** For a job that may take hours: if stderr is not a terminal, it gets a whole line once a minute. */
+    static ProgressLine alsoInLogs() {
+        ProgressLine line = new ProgressLine(false);
+        if (!line.visible) {
+            line.isLogged = true;
+            line.dueNs = line.startNs + LOG_GAP_NS;
+        }
+        return line;
+    }
+
     boolean isDue() {
-        return visible && System.nanoTime() >= dueNs;
+        return (visible || isLogged) && System.nanoTime() >= dueNs;
     }
 
     /** @param share how much is done, from 0 to 1; negative if that is not known */
     void draw(double share, long bytes, String place) {
         long nowNs = System.nanoTime();
-        dueNs = nowNs + GAP_NS;
-        drawn = true;
-        System.err.print(ERASE + describe(share, bytes, (nowNs - startNs) / 1e9) + ", at " + place);
+        String text = describe(share, bytes, (nowNs - startNs) / 1e9) + ", at " + place;
+        dueNs = nowNs + (isLogged ? LOG_GAP_NS : GAP_NS);
+        drawn = visible;
+        System.err.print(isLogged ? text + System.lineSeparator() : ERASE + text);
         System.err.flush();
     }
 

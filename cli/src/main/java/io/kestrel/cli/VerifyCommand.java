@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.os.ColdReadAhead;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
@@ -13,6 +14,7 @@ import io.kestrel.server.audit.ClusterAudit;
 import io.kestrel.server.audit.Finding;
 import io.kestrel.server.audit.FolderCopy;
 import io.kestrel.server.audit.Head;
+import io.kestrel.transport.Host;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,6 +39,8 @@ import picocli.CommandLine.Option;
             "  kestrel verify --cluster venue/cluster.toml --head 134217728:9f2c...e1"
         })
 final class VerifyCommand implements Runnable {
+    private static final int MAX_PARALLEL = 256;
+
     @Mixin
     ClientOptions options;
 
@@ -49,6 +53,9 @@ final class VerifyCommand implements Runnable {
     @Option(names = "--from", paramLabel = "POSITION", description = "Read no segment that ends before that.")
     long from;
 
+    @Option(names = "--parallel", paramLabel = "N", description = "Reads in flight to each cold store (default: 64).")
+    int parallel = 64;
+
     @Mixin
     Output output;
 
@@ -56,6 +63,9 @@ final class VerifyCommand implements Runnable {
     public void run() {
         if (data != null && options.given != null) {
             throw new UsageException("Give either --data or --cluster, not both.");
+        }
+        if (parallel < 1 || parallel > MAX_PARALLEL) {
+            throw new UsageException("Give --parallel a number from 1 to " + MAX_PARALLEL + ".");
         }
         try {
             print(verify());
@@ -76,7 +86,7 @@ final class VerifyCommand implements Runnable {
     }
 
     private Audit.Result verify() {
-        try (ProgressLine line = new ProgressLine(false)) {
+        try (ProgressLine line = ProgressLine.alsoInLogs()) {
             Audit.Progress progress = (start, position, end) -> {
                 if (line.isDue()) {
                     line.draw(
@@ -100,7 +110,11 @@ final class VerifyCommand implements Runnable {
 
     private Audit.Result verifyCluster(Audit.Progress progress) {
         Cluster cluster = options.cluster();
-        try (ClusterAudit audit = new ClusterAudit(Hosts.of(cluster), cluster, options.key());
+        Host host = Hosts.of(cluster);
+        // Virtual threads keep no process alive, so a finding is reported without waiting for the reads beyond it.
+        ClusterAudit.ColdSources sources = (store, end) -> new ColdReadAhead(
+                store, cluster.settings().geometry(), host.memory(), end, Thread::startVirtualThread, parallel);
+        try (ClusterAudit audit = new ClusterAudit(host, cluster, options.key(), sources);
                 Store store = ColdStores.open(cluster, -1)) {
             return audit.verify(store, from, kept, progress);
         }

@@ -42,7 +42,8 @@ final class Agent {
         socket.toFile().deleteOnExit();
         ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
         server.bind(UnixDomainSocketAddress.of(socket));
-        Store store = new S3Store(args[0], args[1], args[2], () -> PACER.orElse(IntUnaryOperator.identity()));
+        Store store = new S3Store(
+                args[0], args[1], args[2], () -> PACER.orElse(IntUnaryOperator.identity()), S3Store.SILENCE);
         Thread.ofPlatform()
                 .daemon()
                 .start(() -> accept(server, store, Thread.ofPlatform().daemon().factory()));
@@ -96,6 +97,7 @@ final class Agent {
             case GET -> length = store.get(call.text, call.offset, new UnsafeBuffer(room()), call.length);
             case LIST -> text = String.join("\n", store.list(call.text, call.length));
             case DELETE -> store.delete(call.text);
+            case DELETE_IN_ORDER -> store.deleteInOrder(call.text.lines().toList());
             case DONE, FAILED, PERMIT -> throw new IOException("that is no request");
         }
         call.send(Call.Kind.DONE, 0, length, text);

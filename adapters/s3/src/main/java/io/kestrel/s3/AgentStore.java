@@ -9,6 +9,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -27,6 +28,10 @@ public final class AgentStore implements Store {
 
     private static final long PACER_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
+    /** Twice the time that the client allows for one attempt. */
+    private static final Duration CALL_DEADLINE = Duration.ofMinutes(10);
+
+    private final AgentWatchdog watchdog;
     private final String location;
     private final List<String> command;
     private final boolean isOnThisHost;
@@ -45,6 +50,11 @@ public final class AgentStore implements Store {
     }
 
     public AgentStore(String location, String endpoint, String profile) {
+        this(location, endpoint, profile, CALL_DEADLINE);
+    }
+
+    AgentStore(String location, String endpoint, String profile, Duration callDeadline) {
+        this.watchdog = new AgentWatchdog(callDeadline);
         this.location = S3Store.describe(location, endpoint);
         this.isOnThisHost = endpoint.matches("https?://(localhost|127\\.[\\d.]+)([:/].*)?");
         this.command = List.of(
@@ -91,6 +101,11 @@ public final class AgentStore implements Store {
     }
 
     @Override
+    public void deleteInOrder(List<String> names) {
+        ask(Call.Kind.DELETE_IN_ORDER, String.join("\n", names), 0, null, 0);
+    }
+
+    @Override
     public void paceUploads(IntUnaryOperator newPacer) {
         pacer = isOnThisHost ? pacer : newPacer;
     }
@@ -105,6 +120,7 @@ public final class AgentStore implements Store {
 
     private Call ask(Call.Kind kind, String name, long offset, UnsafeBuffer buffer, int length) {
         Call call = calls.get();
+        watchdog.onCalled();
         try {
             if (call == null || !call.channel.isOpen()) {
                 call = new Call(SocketChannel.open(UnixDomainSocketAddress.of(socket())));
@@ -113,6 +129,8 @@ public final class AgentStore implements Store {
             exchange(call, kind, name, offset, buffer, length);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot reach the process that runs the S3 client: " + e.getMessage(), e);
+        } finally {
+            watchdog.onReturned();
         }
         if (call.kind == Call.Kind.FAILED) {
             throw new UncheckedIOException(call.text, new IOException(call.text));
@@ -172,6 +190,13 @@ public final class AgentStore implements Store {
                 builder.environment().computeIfPresent(variable, (_, flags) -> flags.replaceAll(TOOL_FLAGS, ""));
             }
             agent = builder.start();
+            try {
+                watchdog.watch(agent);
+            } catch (OutOfMemoryError noThread) {
+                agent.destroyForcibly();
+                agent = null;
+                throw new IOException(noThread.getMessage(), noThread);
+            }
             sendProperties(new DataOutputStream(agent.getOutputStream()));
             socket = Path.of(new String(agent.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip());
         }

@@ -16,6 +16,7 @@ final class Call {
         GET,
         LIST,
         DELETE,
+        DELETE_IN_ORDER,
         DONE,
         FAILED,
         /** From the agent, during a put: how much may it send now? */

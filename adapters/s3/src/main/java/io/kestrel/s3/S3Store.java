@@ -1,16 +1,11 @@
 package io.kestrel.s3;
 
-import static software.amazon.awssdk.http.HttpStatusCode.FORBIDDEN;
-import static software.amazon.awssdk.http.HttpStatusCode.INTERNAL_SERVER_ERROR;
-import static software.amazon.awssdk.http.HttpStatusCode.NOT_FOUND;
-
-import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -18,13 +13,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.io.DirectBufferInputStream;
-import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
-import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
@@ -32,9 +24,7 @@ import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.ObjectLockLegalHoldStatus;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -43,13 +33,17 @@ import software.amazon.awssdk.utils.Md5Utils;
  * secret is in the cluster file. The SDK's checksums are off: not every store takes them, and uploads are read back.
  */
 public final class S3Store implements Store {
-    private static final int RANGE_NOT_SATISFIABLE = 416;
-    private static final int NOT_IMPLEMENTED = 501;
+    static final int RANGE_NOT_SATISFIABLE = 416;
+    static final int NOT_IMPLEMENTED = 501;
     private static final Pattern ASKS_FOR_MD5 = Pattern.compile("content-md5", Pattern.CASE_INSENSITIVE);
     private static final int CHUNK_BYTES = 64 << 10;
     private static final Pattern CONTENT_RANGE = Pattern.compile("bytes (\\d{1,18})-\\d+/(\\d{1,18})");
-    private static final Duration SILENCE = Duration.ofSeconds(20);
+    static final Duration SILENCE = Duration.ofSeconds(20);
     private static final Duration ATTEMPT = Duration.ofMinutes(5);
+    private static final Pattern DIRECTORY_BUCKET = Pattern.compile(".*--xa?-s3");
+
+    /** What is set up at the first call, so that a mistake in the SDK's settings is a failed call like any other. */
+    private record Session(StoreHttpClient http, S3Client client, BucketListing listing, BucketDeleter deleter) {}
 
     private final String location;
     private final String bucket;
@@ -58,12 +52,11 @@ public final class S3Store implements Store {
     private final String profile;
 
     private final Supplier<IntUnaryOperator> pacers;
-    private S3Client client;
+    private final Duration silence;
+    private Session session;
 
     /** A bucket with Object Lock refuses a write without an MD5, which costs other buckets' users half a core at peak. */
     private volatile boolean wantsMd5;
-
-    private volatile boolean seesLocks;
 
     /**
      * @param location {@code s3://BUCKET/PREFIX}
@@ -75,11 +68,12 @@ public final class S3Store implements Store {
 
     /** @param profile the AWS profile from which alone the credentials and the region come; or empty */
     public S3Store(String location, String endpoint, String profile) {
-        this(location, endpoint, profile, IntUnaryOperator::identity);
+        this(location, endpoint, profile, IntUnaryOperator::identity, SILENCE);
     }
 
-    /** @param pacers as for {@link PacedHttpClient} */
-    S3Store(String location, String endpoint, String profile, Supplier<IntUnaryOperator> pacers) {
+    /** The last two are as for {@link StoreHttpClient}. */
+    S3Store(String location, String endpoint, String profile, Supplier<IntUnaryOperator> pacers, Duration silence) {
+        this.silence = silence;
         this.profile = profile;
         this.pacers = pacers;
         String[] parts = (location.substring("s3://".length()) + "/")
@@ -112,22 +106,14 @@ public final class S3Store implements Store {
     @Override
     public int get(String name, long offset, UnsafeBuffer into, int length) {
         String range = "bytes=" + offset + "-" + (offset + length - 1);
-        try (ResponseInputStream<GetObjectResponse> body = client().getObject(
-                        request -> request.bucket(bucket).key(prefix + name).range(range))) {
-            int expected = bytesIn(body.response().contentRange(), offset, length);
-            byte[] chunk = new byte[Math.min(length, CHUNK_BYTES)];
-            for (int done = 0; done < expected; ) {
-                int count = body.read(chunk, 0, Math.min(chunk.length, expected - done));
-                if (count <= 0) {
-                    throw new IOException("the answer broke off");
-                }
-                into.putBytes(done, chunk, 0, count);
-                done += count;
-            }
-            return expected;
+        try {
+            // Inside the call, the body too is under the attempt's time limit.
+            return client().getObject(
+                            request -> request.bucket(bucket).key(prefix + name).range(range),
+                            (response, body) -> readBody(body, bytesIn(response.contentRange(), offset, length), into));
         } catch (NoSuchKeyException e) {
             return MISSING;
-        } catch (SdkException | IOException e) {
+        } catch (SdkException e) {
             if (e instanceof S3Exception refusal && refusal.statusCode() == RANGE_NOT_SATISFIABLE) {
                 return 0;
             }
@@ -138,7 +124,7 @@ public final class S3Store implements Store {
     @Override
     public List<String> list(String after, int limit) {
         try {
-            return new BucketListing(client(), bucket, prefix).firstAfter(after, limit);
+            return session().listing.firstAfter(after, limit);
         } catch (SdkException e) {
             throw failure("list", e);
         }
@@ -152,19 +138,26 @@ public final class S3Store implements Store {
     @Override
     public void delete(String name) {
         try {
-            if (Index.segmentOf(name) >= 0) {
-                requireUnlocked(name);
-            }
-            client().deleteObject(request -> request.bucket(bucket).key(prefix + name));
-        } catch (SdkException | IOException e) {
+            session().deleter.delete(name);
+        } catch (SdkException e) {
             throw failure("delete " + name + " in", e);
         }
     }
 
     @Override
+    public void deleteInOrder(List<String> names) {
+        try {
+            session().deleter.deleteInOrder(names);
+        } catch (SdkException e) {
+            throw failure("delete all of " + names.size() + " objects in", e);
+        }
+    }
+
+    @Override
     public synchronized void close() {
-        if (client != null) {
-            client.close();
+        if (session != null) {
+            session.client.close();
+            session.http.close();
         }
     }
 
@@ -182,60 +175,17 @@ public final class S3Store implements Store {
         return Math.clamp(Long.parseLong(range.group(2)) - offset, 0, length);
     }
 
-    /**
-     * A versioned bucket accepts the deletion of a locked object, and hides the object behind a delete marker. So the lock has to be
-     * looked for first.
-     */
-    private void requireUnlocked(String name) throws IOException {
-        GetObjectResponse object;
-        try {
-            object = client().getObjectAsBytes(
-                            request -> request.bucket(bucket).key(prefix + name).range("bytes=0-0"))
-                    .response();
-        } catch (S3Exception e) {
-            // An object that is missing, empty or unreadable is of no use to the stream, and a locked version of it
-            // stays anyway.
-            if (List.of(NOT_FOUND, RANGE_NOT_SATISFIABLE, FORBIDDEN).contains(e.statusCode())) {
-                return;
+    private static int readBody(InputStream body, int length, UnsafeBuffer into) throws IOException {
+        byte[] chunk = new byte[Math.min(length, CHUNK_BYTES)];
+        for (int done = 0; done < length; ) {
+            int count = body.read(chunk, 0, Math.min(chunk.length, length - done));
+            if (count <= 0) {
+                throw new IOException("the answer broke off");
             }
-            throw e;
+            into.putBytes(done, chunk, 0, count);
+            done += count;
         }
-        if (object.objectLockLegalHoldStatus() == ObjectLockLegalHoldStatus.ON) {
-            throw new IOException("it is under a legal hold");
-        }
-        Instant lockedUntil = object.objectLockRetainUntilDate();
-        if (lockedUntil != null && lockedUntil.isAfter(Instant.now())) {
-            throw new IOException("it is locked until " + lockedUntil);
-        }
-        if (object.versionId() != null && !object.versionId().equals("null") && !maySeeLocks(name)) {
-            throw new IOException(
-                    "the bucket keeps versions, and does not say whether this one is locked; allow the nodes"
-                            + " s3:GetObjectLegalHold and s3:GetObjectRetention");
-        }
-    }
-
-    /** An answer silently leaves out the locks that the caller may not see, so the right to see them is tried until it is found. */
-    private boolean maySeeLocks(String name) {
-        String key = prefix + name;
-        seesLocks = seesLocks
-                || (isAllowed(() -> client().getObjectLegalHold(
-                                        request -> request.bucket(bucket).key(key)))
-                        && isAllowed(() -> client().getObjectRetention(
-                                        request -> request.bucket(bucket).key(key))));
-        return seesLocks;
-    }
-
-    /** Any other refusal says that the object, the bucket or the server has no locks. */
-    private static boolean isAllowed(Runnable request) {
-        try {
-            request.run();
-            return true;
-        } catch (S3Exception e) {
-            if (e.statusCode() >= INTERNAL_SERVER_ERROR && e.statusCode() != NOT_IMPLEMENTED) {
-                throw e;
-            }
-            return e.statusCode() != FORBIDDEN;
-        }
+        return length;
     }
 
     private static String md5(UnsafeBuffer from, int length) {
@@ -246,14 +196,14 @@ public final class S3Store implements Store {
         }
     }
 
-    private synchronized S3Client client() {
-        if (client == null) {
+    private S3Client client() {
+        return session().client;
+    }
+
+    private synchronized Session session() {
+        if (session == null) {
             S3ClientBuilder builder = S3Client.builder()
-                    .httpClient(new PacedHttpClient(
-                            UrlConnectionHttpClient.builder()
-                                    .socketTimeout(SILENCE)
-                                    .build(),
-                            pacers))
+                    .credentialsProvider(Credentials.provider(profile))
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                     .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                     .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
@@ -267,15 +217,32 @@ public final class S3Store implements Store {
                         .region(regions.getRegion());
             }
             if (!profile.isEmpty()) {
-                builder.credentialsProvider(ProfileCredentialsProvider.create(profile))
-                        .region(new AwsRegionProviderChain(
-                                        new AwsProfileRegionProvider(ProfileFile::defaultProfileFile, profile),
-                                        () -> Region.US_EAST_1)
-                                .getRegion());
+                builder.region(new AwsRegionProviderChain(
+                                new AwsProfileRegionProvider(ProfileFile::defaultProfileFile, profile),
+                                () -> Region.US_EAST_1)
+                        .getRegion());
             }
-            client = builder.build();
+            session = open(builder);
         }
-        return client;
+        return session;
+    }
+
+    private Session open(S3ClientBuilder builder) {
+        StoreHttpClient http = new StoreHttpClient(silence, pacers);
+        try {
+            S3Client client = builder.httpClient(http).build();
+            boolean isKnownToSort =
+                    client.serviceClientConfiguration().endpointOverride().isEmpty()
+                            && !DIRECTORY_BUCKET.matcher(bucket).matches();
+            return new Session(
+                    http,
+                    client,
+                    new BucketListing(client, bucket, prefix, isKnownToSort),
+                    new BucketDeleter(client, bucket, prefix));
+        } catch (RuntimeException e) {
+            http.close();
+            throw e;
+        }
     }
 
     private UncheckedIOException failure(String action, Exception cause) {

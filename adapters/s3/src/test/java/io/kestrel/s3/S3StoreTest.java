@@ -9,15 +9,21 @@ import com.sun.net.httpserver.HttpServer;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -26,20 +32,36 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The S3 client, against a small server that lists in any order, keeps versions, and locks objects. */
 class S3StoreTest {
-    private static final int KEYS_PER_PAGE = 3;
     private static final String INDEX = Index.name(0);
     private static final String HOLD = "x-amz-object-lock-legal-hold";
     private static final String RETAINED = "x-amz-object-lock-retain-until-date";
+
+    private static final long SEGMENT_BYTES = 64 << 20;
+
+    /** What the server does with a listing's parameter {@code start-after}. */
+    enum StartAfter {
+        HONOURED,
+        IGNORED,
+        REFUSED
+    }
+
+    private final AtomicInteger requests = new AtomicInteger();
 
     /** The lock headers of each object, by its name. */
     private final NavigableMap<String, Map<String, String>> objects = new ConcurrentSkipListMap<>();
 
     private volatile Comparator<String> order = Comparator.naturalOrder();
     private volatile boolean showsLocks = true;
+    private volatile int keysPerPage = 3;
+    private volatile StartAfter startAfter = StartAfter.IGNORED;
+    private volatile Duration latency = Duration.ZERO;
+    private volatile String undeletable = "";
     private HttpServer server;
     private Store store;
 
@@ -48,6 +70,7 @@ class S3StoreTest {
         System.setProperty("aws.accessKeyId", "test");
         System.setProperty("aws.secretAccessKey", "test");
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::answer);
+        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.start();
         store = new S3Store(
                 "s3://bucket", "http://127.0.0.1:" + server.getAddress().getPort());
@@ -124,6 +147,124 @@ class S3StoreTest {
         assertThat(objects.get(INDEX)).containsEntry("md5", "kAFQmDzST7DWlj99KOF/cg==");
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void everyListingIsRightWhateverTheServerHasShownOfItsOrder(StartAfter treatment) {
+        startAfter = treatment;
+        keysPerPage = 20;
+        addSegments(0, 30, SEGMENT_BYTES);
+        addSegments(1L << 36, 60, 1L << 36);
+        objects.put("identity", Map.of());
+        List<String> places =
+                List.of("", Index.stem(0), Index.name(29 * SEGMENT_BYTES), Index.stem(32L << 36), "h", "");
+
+        for (Comparator<String> serversOrder : orders().toList()) {
+            order = serversOrder;
+            try (Store fresh = newStore(S3Store.SILENCE)) {
+                for (String after : places) {
+                    assertThat(fresh.list(after, 5))
+                            .isEqualTo(objects.tailMap(after, false).keySet().stream()
+                                    .limit(5)
+                                    .toList());
+                }
+            }
+        }
+    }
+
+    /** Every folder is there, and those that are looked into are full. */
+    @ParameterizedTest
+    @ValueSource(longs = {3 << 20, 10 << 20})
+    void listingTakesAsFewRequestsWithTenMillionSegmentsAsWithFewer(long segments) {
+        startAfter = StartAfter.HONOURED;
+        keysPerPage = 1000;
+        long end = segments * SEGMENT_BYTES;
+        addSegments(0, segments / 1024, 1024 * SEGMENT_BYTES);
+        addSegments(0, 1024, SEGMENT_BYTES);
+        addSegments(end / 2, 1024, SEGMENT_BYTES);
+
+        assertThat(store.list(Index.stem(end), 64)).isEmpty();
+        assertThat(requests.getAndSet(0))
+                .as("requests for what a node's start asks")
+                .isEqualTo(1);
+        assertThat(store.list(2)).endsWith(INDEX);
+        requests.set(0);
+
+        assertThat(store.list(512)).hasSize(512).contains(INDEX);
+        assertThat(requests.getAndSet(0))
+                .as("requests for a round of expiry, after the first")
+                .isEqualTo(2);
+        assertThat(store.list(Index.stem(end / 2), 2)).endsWith(Index.name(end / 2));
+        assertThat(requests.get()).as("requests for a listing in the middle").isEqualTo(2);
+    }
+
+    @Test
+    void listingThatOutlastsTheUsualTimeoutSucceeds() {
+        objects.put("identity", Map.of());
+        latency = Duration.ofMillis(1500);
+        try (Store impatient = newStore(Duration.ofSeconds(1))) {
+            assertThat(impatient.list(1)).containsExactly("identity");
+        }
+    }
+
+    @Test
+    void deletionKeepsUpWithTwiceThePeakAtATenthOfASecondForEachRequest() {
+        store.deleteInOrder(addSegments(0, 20, SEGMENT_BYTES));
+        List<String> names = addSegments(0, 64, SEGMENT_BYTES);
+        latency = Duration.ofMillis(100);
+        long startNs = System.nanoTime();
+
+        store.deleteInOrder(names);
+
+        assertThat(64e9 / (System.nanoTime() - startNs)).as("segments a second").isGreaterThan(8);
+        assertThat(objects).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void batchLeavesAnObjectThatIsLockedOrRefusedAndAllThatFollowsIt(boolean isLocked) {
+        List<String> names = addSegments(0, 20, SEGMENT_BYTES);
+        if (isLocked) {
+            objects.put(names.get(10), Map.of(HOLD, "ON"));
+        } else {
+            undeletable = names.get(10);
+        }
+
+        assertThatThrownBy(() -> store.deleteInOrder(names)).isInstanceOf(UncheckedIOException.class);
+
+        assertThat(objects.keySet()).containsExactlyElementsOf(names.subList(10, 40));
+    }
+
+    @Test
+    void refusedIndexCostsAtMostTheNextSegmentsDataHoweverOftenTheBatchIsTried() {
+        List<String> names = addSegments(0, 20, SEGMENT_BYTES);
+        undeletable = names.get(11);
+
+        for (int round = 0; round < 3; round++) {
+            assertThatThrownBy(() -> store.deleteInOrder(List.copyOf(objects.keySet())))
+                    .isInstanceOf(UncheckedIOException.class);
+        }
+
+        assertThat(objects.keySet()).contains(undeletable).containsAll(names.subList(13, 40));
+    }
+
+    private Store newStore(Duration silence) {
+        return new S3Store(
+                "s3://bucket",
+                "http://127.0.0.1:" + server.getAddress().getPort(),
+                "",
+                IntUnaryOperator::identity,
+                silence);
+    }
+
+    private List<String> addSegments(long first, long count, long stepBytes) {
+        List<String> names = LongStream.range(0, count)
+                .mapToObj(i -> first + i * stepBytes)
+                .flatMap(segment -> Stream.of(Index.objectName(segment, 0), Index.name(segment)))
+                .toList();
+        names.forEach(name -> objects.put(name, Map.of()));
+        return names;
+    }
+
     private void answer(HttpExchange call) throws IOException {
         String name = call.getRequestURI().getPath().replaceFirst("/bucket/?", "");
         Map<String, String> query = Arrays.stream(
@@ -132,7 +273,13 @@ class S3StoreTest {
                 .collect(Collectors.toMap(pair -> pair[0], pair -> URLDecoder.decode(pair[1], UTF_8)));
         String md5 = call.getRequestHeaders().getFirst("Content-MD5");
         call.getRequestBody().readAllBytes();
-        if (query.containsKey("list-type")) {
+        requests.incrementAndGet();
+        LockSupport.parkNanos(latency.toNanos());
+        if (query.containsKey("start-after") && startAfter == StartAfter.REFUSED) {
+            reply(call, 501, "<Error><Code>NotImplemented</Code></Error>");
+        } else if (call.getRequestMethod().equals("DELETE") && name.equals(undeletable)) {
+            reply(call, 403, "<Error><Code>AccessDenied</Code></Error>");
+        } else if (query.containsKey("list-type")) {
             reply(call, 200, page(query));
         } else if (query.containsKey("legal-hold") || query.containsKey("retention")) {
             reply(call, showsLocks ? 404 : 403, "<Error/>");
@@ -157,14 +304,15 @@ class S3StoreTest {
 
     private String page(Map<String, String> query) {
         String prefix = query.getOrDefault("prefix", "");
-        List<String> keys = objects.keySet().stream()
+        String after = startAfter == StartAfter.HONOURED ? query.getOrDefault("start-after", "") : "";
+        List<String> keys = objects.tailMap(after, false).keySet().stream()
                 .filter(key -> key.startsWith(prefix))
                 .map(key -> query.containsKey("delimiter") && prefix.isEmpty() ? key.replaceFirst("/.*", "/") : key)
                 .distinct()
                 .sorted(order)
                 .toList();
         int start = Integer.parseInt(query.getOrDefault("continuation-token", "0"));
-        int end = Math.min(keys.size(), start + KEYS_PER_PAGE);
+        int end = Math.min(keys.size(), start + keysPerPage);
         return keys.subList(start, end).stream()
                 .map(key -> key.endsWith("/")
                         ? "<CommonPrefixes><Prefix>" + key + "</Prefix></CommonPrefixes>"

@@ -14,7 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Reads indexes and single strides from whichever store of the cold tier has a sound copy. It throws what a store does, unless
  * another has the answer. It belongs to one thread.
  */
-public final class ColdReader {
+public final class ColdReader implements ColdSource {
     private static final int FIRST_NAMES = 16;
     private static final int NAMES_PER_PAGE = 64;
 
@@ -106,6 +106,7 @@ public final class ColdReader {
     }
 
     /** Null if it is missing or damaged in every store. One that this node's own seal contradicts is returned only if there is no other. */
+    @Override
     public Index index(long segment) {
         List<Index> contradicted = new ArrayList<>();
         Index found = failover.first(copy -> {
@@ -145,7 +146,7 @@ public final class ColdReader {
     }
 
     /** The first segment at or after that position that has an index, intact or not; -1 if there is none. */
-    long nextListed(long position) {
+    public long nextListed(long position) {
         for (String after = Index.stem(position); ; ) {
             List<String> names = store.list(after, NAMES_PER_PAGE);
             for (String name : names) {
@@ -176,6 +177,7 @@ public final class ColdReader {
     }
 
     /** Fills the buffer with a whole stride. False if every store lacks it, or has something else than was sealed. */
+    @Override
     public boolean read(long stride, UnsafeBuffer into) {
         return null
                 != failover.first(copy -> {

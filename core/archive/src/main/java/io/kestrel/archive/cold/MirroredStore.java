@@ -56,6 +56,11 @@ public final class MirroredStore implements Store {
     }
 
     @Override
+    public void deleteInOrder(List<String> names) {
+        stores.forEach(store -> store.deleteInOrder(names));
+    }
+
+    @Override
     public String location() {
         return stores.stream().map(Store::location).collect(Collectors.joining(", "));
     }

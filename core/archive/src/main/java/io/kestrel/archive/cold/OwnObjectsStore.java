@@ -91,17 +91,28 @@ public final class OwnObjectsStore implements Store {
 
     @Override
     public void delete(String name) {
-        History own = history.get();
-        if (mayChangeAll(own)) {
-            store.delete(name);
-        } else if (!isInherited(name, own)) {
-            store.delete(ownName(name, own));
-        }
+        deletable(List.of(name)).forEach(store::delete);
+    }
+
+    @Override
+    public void deleteInOrder(List<String> names) {
+        store.deleteInOrder(deletable(names));
     }
 
     @Override
     public String location() {
         return store.location();
+    }
+
+    /** The stored names of those objects that this history may delete. */
+    private List<String> deletable(List<String> names) {
+        History own = history.get();
+        return mayChangeAll(own)
+                ? names
+                : names.stream()
+                        .filter(name -> !isInherited(name, own))
+                        .map(name -> ownName(name, own))
+                        .toList();
     }
 
     /** Throws if the store has gone to a later history, as even this one's own objects are then the owner's. */

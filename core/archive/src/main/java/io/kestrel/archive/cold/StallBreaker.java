@@ -60,6 +60,12 @@ public final class StallBreaker implements Store {
         watchChange(() -> store.delete(name));
     }
 
+    /** Not watched, since a healthy store may take longer than the breaker waits. */
+    @Override
+    public void deleteInOrder(List<String> names) {
+        store.deleteInOrder(names);
+    }
+
     @Override
     public String location() {
         return store.location();

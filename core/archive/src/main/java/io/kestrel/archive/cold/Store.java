@@ -33,6 +33,14 @@ public interface Store extends AutoCloseable {
     /** Does nothing if there is no such object. Fails if it is a segment's, and is under a legal hold or another lock. */
     void delete(String name);
 
+    /**
+     * Deletes the objects of successive segments, and stops at the first that fails. A store may delete an index at the same time as
+     * the next segment's data. Either way, the segments that can still be read have no gap.
+     */
+    default void deleteInOrder(List<String> names) {
+        names.forEach(this::delete);
+    }
+
     /** Where it is, for a message. */
     default String location() {
         return "the cold store";

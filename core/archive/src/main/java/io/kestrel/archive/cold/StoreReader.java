@@ -85,6 +85,12 @@ public final class StoreReader {
         return latest != null;
     }
 
+    /** As {@link #read(long, UnsafeBuffer)}, with the segment's index in hand, or null to read that afresh. Only for a reader that goes by checksums. */
+    public boolean read(Index index, long stride, UnsafeBuffer into) {
+        latest = seals == null ? index : null;
+        return read(stride, into);
+    }
+
     private Index open(long segment) {
         Index index = index(segment);
         if (index == null || seals == null) {

@@ -1,6 +1,7 @@
 package io.kestrel.server.audit;
 
 import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.ColdSource;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.MirroredStore;
@@ -32,9 +33,16 @@ public final class ClusterAudit implements AutoCloseable {
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long ASK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Opens one store for an audit, which reads it in order up to that end. */
+    @FunctionalInterface
+    public interface ColdSources {
+        ColdSource open(Store store, long end);
+    }
+
     private final Host host;
     private final Cluster cluster;
     private final Key key;
+    private final ColdSources coldSources;
     private final Network network;
     private final ArchiveStatusClient asker;
     private final Map<Integer, ArchiveStatus> answers = new TreeMap<>();
@@ -45,11 +53,21 @@ public final class ClusterAudit implements AutoCloseable {
     /** From here on, what a node recycles during the audit is read through it until it expires, as the cold copy ends here. */
     private long coldEnd = Long.MAX_VALUE;
 
+    /** An audit that does everything on the caller's thread. */
     public ClusterAudit(Host host, Cluster cluster, Key key) {
+        this(
+                host,
+                cluster,
+                key,
+                (store, _) -> new ColdReader(store, cluster.settings().geometry(), host.memory()));
+    }
+
+    public ClusterAudit(Host host, Cluster cluster, Key key, ColdSources coldSources) {
         if (!key.grant().maySubscribe()) {
             throw new KestrelException("This key may not read the stream; make one that may with `kestrel key add`.");
         }
         this.host = host;
+        this.coldSources = coldSources;
         this.cluster = cluster;
         this.key = key.asClient();
         this.network = newNetwork();
@@ -91,6 +109,7 @@ public final class ClusterAudit implements AutoCloseable {
                 copies.add(new ColdCopy(
                         name,
                         new ColdReader(each, geometry, host.memory()),
+                        coldSources.open(each, coldEnd),
                         geometry.segmentBytes(),
                         onDisks,
                         coldEnd,

@@ -2,6 +2,7 @@ package io.kestrel.server.audit;
 
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.ColdSource;
 import io.kestrel.archive.cold.Index;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -11,6 +12,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class ColdCopy implements Copy {
     private final String name;
     private final ColdReader reader;
+    private final ColdSource ahead;
     private final long firstAtStart;
     private final long start;
     private final long end;
@@ -20,6 +22,7 @@ final class ColdCopy implements Copy {
     private final Predicate<Index> hasExpired;
 
     /**
+     * @param ahead supplies the same store to the walk through the stream, and may read ahead
      * @param onDisks where the nodes' own segments start
      * @param end how far the nodes believe that it reaches
      * @param expiredEnd how far any node has recorded that the stream expired
@@ -28,6 +31,7 @@ final class ColdCopy implements Copy {
     ColdCopy(
             String name,
             ColdReader reader,
+            ColdSource ahead,
             int segmentBytes,
             long onDisks,
             long end,
@@ -37,6 +41,7 @@ final class ColdCopy implements Copy {
         this.hasExpired = hasExpired;
         this.latestExpiredEnd = expiredEnd;
         this.reader = reader;
+        this.ahead = ahead;
         this.firstAtStart = Math.min(onDisks, reader.first());
         // After the listing, as an object is deleted only once its expiry is on record.
         this.expiredEnd = expiredEnd.getAsLong();
@@ -63,13 +68,13 @@ final class ColdCopy implements Copy {
 
     @Override
     public SegmentDigest imprint(long segment) {
-        Index index = segment >= start && segment < end ? reader.index(segment) : null;
+        Index index = segment >= start && segment < end ? ahead.index(segment) : null;
         return index == null ? null : index.imprint();
     }
 
     @Override
     public int read(long stride, UnsafeBuffer into) {
-        return reader.read(stride, into) ? into.capacity() : 0;
+        return ahead.read(stride, into) ? into.capacity() : 0;
     }
 
     /** Expiry is on record first. Then it deletes a segment's object, and its index a moment later. */
@@ -91,7 +96,8 @@ final class ColdCopy implements Copy {
     public String whyAbsent(long segment) {
         long gapEnd = segment;
         while (gapEnd < Math.min(expiredEnd, end) && reader.index(gapEnd) == null) {
-            gapEnd += segmentBytes;
+            long listed = reader.nextListed(gapEnd + segmentBytes);
+            gapEnd = Math.min(Math.min(expiredEnd, end), listed < 0 ? Long.MAX_VALUE : listed);
         }
         return gapEnd == segment
                 ? Copy.super.whyAbsent(segment)

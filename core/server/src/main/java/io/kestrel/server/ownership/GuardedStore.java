@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's way to one store. Every call fails, as in an outage, unless the store has this stream's {@link StoreIdentity}.
  *
- * <p>The identity is read at the first call, after a refusal, with each listing, and before each deletion. A mount can go at
- * any time, so there it is also read before each write, and after each answer that an object is absent. A read that finds
+ * <p>The identity is read at the first call, after a refusal, with each listing, and before each batch of deletions. A mount can go at
+ * any time, so there it is also read before each write or deletion, and after each answer that an object is absent. A read that finds
  * its object needs only the last check, as the object speaks for itself; but no local copy goes for it before another {@link #check}.
  *
  * <p>An index with this node's seal shows whose store it is. Such a store gets an identity if it never had one, and gets it
@@ -162,17 +162,31 @@ final class GuardedStore implements Store {
 
     @Override
     public void delete(String name) {
-        guard.requireClearance(name, guard.mayExpire());
-        if (!check()) {
-            requireOwnSeal();
-            adoptBySealIfRoom();
-        }
+        requireMayDelete(name);
         store.delete(name);
+    }
+
+    @Override
+    public void deleteInOrder(List<String> names) {
+        if (store.isMounted() || names.isEmpty()) {
+            names.forEach(this::delete);
+        } else {
+            requireMayDelete(names.getFirst());
+            store.deleteInOrder(names);
+        }
     }
 
     @Override
     public String location() {
         return store.location();
+    }
+
+    private void requireMayDelete(String name) {
+        guard.requireClearance(name, guard.mayExpire());
+        if (!check()) {
+            requireOwnSeal();
+            adoptBySealIfRoom();
+        }
     }
 
     private StoreIdentity readIdentity() {

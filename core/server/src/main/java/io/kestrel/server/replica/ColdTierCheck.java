@@ -165,7 +165,7 @@ public final class ColdTierCheck {
                     dueNs = retryNs();
                     return false;
                 }
-                asked.sawSegments = cold.first() != Long.MAX_VALUE;
+                asked.sawSegments = holdsSegments();
                 asked.isDone = true;
             }
             if (from != NOT_WANTED) {
@@ -177,6 +177,12 @@ public final class ColdTierCheck {
             dueNs = retryNs();
             return false;
         }
+    }
+
+    /** Where many objects have been deleted, a listing from the start may take minutes, so the newest recycled segment is tried first. */
+    private boolean holdsSegments() {
+        long recycled = storage.segments.oldest() - node.geometry().segmentBytes();
+        return (recycled > 0 && cold.nextListed(recycled) >= 0) || cold.first() != Long.MAX_VALUE;
     }
 
     private long retryNs() {

@@ -20,7 +20,8 @@ public final class ColdExpiry {
 
     private static final Logger LOG = LoggerFactory.getLogger(ColdExpiry.class);
     private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
-    private static final int NAMES_PER_SWEEP = 128;
+    private static final int NAMES_PER_SWEEP = 512;
+    private static final int NAMES_PER_BATCH = 128;
 
     private final NodeContext node;
     private final TieringContext parts;
@@ -87,7 +88,7 @@ public final class ColdExpiry {
         }
         start.review(first, oldest);
         long limit = Math.min(oldest, parts.peers().oldest());
-        boolean deleted = first < limit && expire(names, limit);
+        boolean deleted = first < limit && expire(names, limit, oldest);
         if (first != Long.MAX_VALUE) {
             // The store may have been full at the deletion, or been set up after something had expired.
             stored.forEach(copy -> copy.extendTo(Math.min(segments.expiry().end(), first)));
@@ -103,29 +104,69 @@ public final class ColdExpiry {
     }
 
     /** The node that uploads also deletes: oldest first, and only once the expiry is on record. What has no index goes when a later index is too old. */
-    private boolean expire(List<String> names, long limit) {
+    private boolean expire(List<String> names, long limit, long oldest) {
         if (!parts.lease().mayUpload()) {
             return false;
         }
-
-        int deleted = 0;
-        for (int i = 0; i < names.size() && Index.segmentOf(names.get(i)) < limit; i++) {
-            long segment = Index.segmentOf(names.get(i));
-            Index index = Index.isName(names.get(i)) ? cold.index(segment) : null;
-            if (index != null && !ages.mayExpireBefore(index.imprint().end())) {
-                break;
+        List<Long> indexed = names.stream()
+                .filter(Index::isName)
+                .map(Index::segmentOf)
+                .filter(segment -> segment < limit)
+                .toList();
+        List<Long> old = indexed.subList(0, countTooOld(indexed));
+        if (!old.isEmpty()) {
+            segments.expiry().extendTo(old.getLast() + node.geometry().segmentBytes());
+        }
+        List<Long> recorded =
+                old.stream().filter(segment -> segment < reviewedExpiry).toList();
+        int count = recorded.isEmpty() ? 0 : names.indexOf(Index.name(recorded.getLast())) + 1;
+        for (int from = 0; from < count; from += NAMES_PER_BATCH) {
+            int to = Math.min(count, from + NAMES_PER_BATCH);
+            stored.forEach(copy -> copy.extendTo(reviewedExpiry));
+            if (!parts.lease().mayUpload() || !delete(names.subList(from, to))) {
+                return false;
             }
-            if (index != null) {
-                segments.expiry().extendTo(segment + node.geometry().segmentBytes());
-            }
-            for (; index != null && segment < reviewedExpiry && deleted <= i; deleted++) {
-                stored.forEach(copy -> copy.extendTo(reviewedExpiry));
-                if (!delete(names.get(deleted))) {
-                    return false;
-                }
+            if (to < count) {
+                start.review(ColdReader.firstIn(names.subList(to, count)), oldest);
             }
         }
-        return deleted > 0;
+        return count > 0;
+    }
+
+    /**
+     * How many of those segments may expire; the last of them has an intact index. Age falls along the stream, so this is a binary
+     * search. It tries both ends first: usually nothing is due, and with a backlog everything is.
+     */
+    private int countTooOld(List<Long> indexed) {
+        int old = 0;
+        int young = indexed.size();
+        for (int probe = 0; old < young; probe = probe == 0 ? young - 1 : (old + young) / 2) {
+            if (ages.mayExpireBefore(indexed.get(probe) + node.geometry().segmentBytes())) {
+                old = probe + 1;
+            } else {
+                young = probe;
+            }
+        }
+        while (old > 0 && cold.index(indexed.get(old - 1)) == null) {
+            old--;
+        }
+        return old;
+    }
+
+    /**
+     * Returns whether all have gone. After a failure it goes through them one by one, to find the object that is refused and to bring
+     * every store of a list up to it. So it does while a store is too full for its record of expiry, which follows as soon as it fits.
+     */
+    private boolean delete(List<String> batch) {
+        try {
+            if (stored.stream().allMatch(copy -> copy.end() >= reviewedExpiry)) {
+                store.deleteInOrder(batch);
+                return true;
+            }
+        } catch (UncheckedIOException e) {
+            LOG.debug("A batch of deletions has failed: {}", e.getMessage());
+        }
+        return batch.stream().allMatch(this::delete);
     }
 
     /**
@@ -133,6 +174,7 @@ public final class ColdExpiry {
      * and audits take the first object for the start of the stream, and a gap after that for a loss.
      */
     private boolean delete(String name) {
+        stored.forEach(copy -> copy.extendTo(reviewedExpiry));
         try {
             store.delete(name);
             return true;

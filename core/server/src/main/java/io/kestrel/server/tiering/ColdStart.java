@@ -78,7 +78,8 @@ final class ColdStart {
         }
         long next = Math.max(segment + node.geometry().segmentBytes(), Math.min(first, oldest));
         while (next < oldest && !cold.read(next, stride)) {
-            next += node.geometry().segmentBytes();
+            long listed = cold.nextListed(next + 1);
+            next = listed < 0 ? oldest : Math.min(listed, oldest);
         }
 
         // To pass what the store still has takes the same proof as to delete it.

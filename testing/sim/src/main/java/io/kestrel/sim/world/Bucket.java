@@ -50,6 +50,7 @@ public final class Bucket {
     private long downloadNs;
     private ToLongFunction<Machine> uploadNs = machine -> 0;
     private long deleteNs;
+    private final Map<String, Long> callsByThread = new HashMap<>();
     private double failures;
     private long slownessNs;
     private double damagedUploads;
@@ -174,6 +175,14 @@ public final class Bucket {
         return objects;
     }
 
+    /** How many calls have been made so far by the threads whose names match that pattern. A process that is starting has the empty name. */
+    public long calls(String threads) {
+        return callsByThread.entrySet().stream()
+                .filter(calls -> calls.getKey().matches(threads))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+    }
+
     public Store connect(Program program) {
         return new Client(program);
     }
@@ -189,7 +198,7 @@ public final class Bucket {
 
         @Override
         public void put(String name, UnsafeBuffer from, int length) {
-            step();
+            begin();
             if (isFull) {
                 throw new UncheckedIOException("the store is full", new IOException());
             }
@@ -217,7 +226,7 @@ public final class Bucket {
 
         @Override
         public int get(String name, long offset, UnsafeBuffer into, int length) {
-            step();
+            begin();
             byte[] bytes = seen().get(name);
             if (bytes != null && isUnreadable.test(bytes)) {
                 throw new UncheckedIOException("permission denied", new IOException());
@@ -237,7 +246,7 @@ public final class Bucket {
 
         @Override
         public List<String> list(String after, int limit) {
-            step();
+            begin();
             List<String> names = seen().keySet().stream()
                     .filter(name -> name.compareTo(after) > 0)
                     .limit(limit)
@@ -253,7 +262,7 @@ public final class Bucket {
 
         @Override
         public void delete(String name) {
-            step();
+            begin();
             if (deleteNs > 0 && world.running != null) {
                 world.running.blockUntil(world.nowNs() + deleteNs);
             }
@@ -291,6 +300,11 @@ public final class Bucket {
                 freeNs[direction] = startNs + Math.min(left, PIECE_BYTES) * World.SECOND / bytesPerSecond;
                 caller.blockUntil(freeNs[direction]);
             }
+        }
+
+        private void begin() {
+            callsByThread.merge(world.running == null ? "" : world.running.name(), 1L, Long::sum);
+            step();
         }
 
         /** A slow call returns at once, and its thread pays before its next cycle. */

@@ -1,0 +1,130 @@
+package io.kestrel.s3;
+
+import static software.amazon.awssdk.http.HttpStatusCode.FORBIDDEN;
+import static software.amazon.awssdk.http.HttpStatusCode.INTERNAL_SERVER_ERROR;
+import static software.amazon.awssdk.http.HttpStatusCode.NOT_FOUND;
+import static software.amazon.awssdk.utils.CompletableFutureUtils.joinLikeSync;
+
+import io.kestrel.archive.cold.Index;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ObjectLockLegalHoldStatus;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Deletes objects under one prefix of a bucket, except a segment's objects that are locked. It is safe for any thread. */
+final class BucketDeleter {
+    /** Few, because a lock that is set after its check is not seen. */
+    private static final int LOCK_CHECKS_AHEAD = 8;
+
+    private final S3Client client;
+    private final String bucket;
+    private final String prefix;
+
+    private volatile boolean seesLocks;
+
+    BucketDeleter(S3Client client, String bucket, String prefix) {
+        this.client = client;
+        this.bucket = bucket;
+        this.prefix = prefix;
+    }
+
+    void delete(String name) {
+        requireUnlocked(name);
+        deleteUnlocked(name);
+    }
+
+    /**
+     * A pipeline that takes one round trip for each segment: locks are checked ahead, and an index is deleted together with the next
+     * segment's data. No more can overlap, since any deletion may be refused, and what follows that must stay readable.
+     */
+    void deleteInOrder(List<String> names) {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<CompletableFuture<Void>> checks = new ArrayList<>();
+            CompletableFuture<Void> lastIndex = CompletableFuture.completedFuture(null);
+            for (int i = 0; i < names.size(); i++) {
+                for (String later : names.subList(checks.size(), Math.min(names.size(), i + LOCK_CHECKS_AHEAD))) {
+                    checks.add(CompletableFuture.runAsync(() -> requireUnlocked(later), threads));
+                }
+                String name = names.get(i);
+                joinLikeSync(checks.get(i));
+                if (name.endsWith(Index.OBJECT_SUFFIX)) {
+                    deleteUnlocked(name);
+                } else {
+                    joinLikeSync(lastIndex);
+                    lastIndex = CompletableFuture.runAsync(() -> deleteUnlocked(name), threads);
+                }
+            }
+            joinLikeSync(lastIndex);
+        }
+    }
+
+    private void deleteUnlocked(String name) {
+        client.deleteObject(request -> request.bucket(bucket).key(prefix + name));
+    }
+
+    /**
+     * A versioned bucket accepts the deletion of a locked object, and hides the object behind a delete marker. So the lock has to be
+     * looked for first.
+     */
+    private void requireUnlocked(String name) {
+        if (Index.segmentOf(name) < 0) {
+            return;
+        }
+        GetObjectResponse object;
+        try {
+            object = client.getObjectAsBytes(
+                            request -> request.bucket(bucket).key(prefix + name).range("bytes=0-0"))
+                    .response();
+        } catch (S3Exception e) {
+            // An object that is missing, empty or unreadable is of no use to the stream, and a locked version of it
+            // stays anyway.
+            if (List.of(NOT_FOUND, S3Store.RANGE_NOT_SATISFIABLE, FORBIDDEN).contains(e.statusCode())) {
+                return;
+            }
+            throw e;
+        }
+        if (object.objectLockLegalHoldStatus() == ObjectLockLegalHoldStatus.ON) {
+            throw SdkClientException.create("it is under a legal hold");
+        }
+        Instant lockedUntil = object.objectLockRetainUntilDate();
+        if (lockedUntil != null && lockedUntil.isAfter(Instant.now())) {
+            throw SdkClientException.create("it is locked until " + lockedUntil);
+        }
+        if (object.versionId() != null && !object.versionId().equals("null") && !maySeeLocks(name)) {
+            throw SdkClientException.create(
+                    "the bucket keeps versions, and does not say whether this one is locked; allow the nodes"
+                            + " s3:GetObjectLegalHold and s3:GetObjectRetention");
+        }
+    }
+
+    /** An answer silently leaves out the locks that the caller may not see, so the right to see them is tried until it is found. */
+    private boolean maySeeLocks(String name) {
+        String key = prefix + name;
+        seesLocks = seesLocks
+                || (isAllowed(() -> client.getObjectLegalHold(
+                                request -> request.bucket(bucket).key(key)))
+                        && isAllowed(() -> client.getObjectRetention(
+                                request -> request.bucket(bucket).key(key))));
+        return seesLocks;
+    }
+
+    /** Any other refusal says that the object, the bucket or the server has no locks. */
+    private static boolean isAllowed(Runnable request) {
+        try {
+            request.run();
+            return true;
+        } catch (S3Exception e) {
+            if (e.statusCode() >= INTERNAL_SERVER_ERROR && e.statusCode() != S3Store.NOT_IMPLEMENTED) {
+                throw e;
+            }
+            return e.statusCode() != FORBIDDEN;
+        }
+    }
+}
