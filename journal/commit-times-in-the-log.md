@@ -93,3 +93,13 @@ That last case is argued, and no seed showed it. `CommitDaterTest` scripts the t
 
 At bf784dd5, seeds 2004149 and 2006765 made no progress: every publisher was still opening after 5 s. In both, a founding had stopped between two stores' identities.
 With 065a3bf4 alone applied there, both pass.
+
+## One gap brought on the next
+
+With two threads renamed, which changes their random draws, seed 7300055 told a subscriber that it was behind at a message that was 86 ms old. Eighteen leaders had followed each other in a second.
+For over 300 ms no majority had confirmed a reading, so the sixteenth rightly marked a gap. It was cut off after its first heartbeat. A follower learned
+an upper bound of the clock only from the answer to its first report, so the seventeenth had none, and marked a gap too. That made the sixteenth's messages stale.
+
+The notice kept to the letter of the promise, and we could have let the checker excuse it. But the bound was there to be had: a vote is cast before the clock starts.
+Votes now carry the voter's boot clock, and the first heartbeat gives each voter its bound. The seed passes with its timing unchanged, and
+`LogClockTest.leaderThatDiesJustAfterItsGapCostsNoSecondGap` scripts it. A second gap remains if none of the next majority both voted for that leader and heard it.

@@ -228,6 +228,7 @@
     <field name="clockConfirmedNs" id="62" type="int64" description="The latest reading that a majority's clocks have reached"/>
     <field name="clockGapNs" id="63" type="int64" description="A lower reading precedes a gap"/>
     <field name="clockMaxOffsetNs" id="64" type="int64" description="The most that the log's clock is ahead of the receiver's boot clock; the least int64 if unknown"/>
+    <field name="clockIncarnation" id="69" type="int64" description="The incarnation of the follower that clockMaxOffsetNs holds for"/>
     <field name="bootNs" id="65" type="int64" description="The sender's boot clock"/>
   </sbe:message>
   <sbe:message name="Report" id="32" description="To the core: what is synced">
@@ -305,6 +306,7 @@
     <field name="clockGapNs" id="63" type="int64" description="The last gap that the reading allows for"/>
     <field name="clockMaxReadingNs" id="64" type="int64" description="An upper bound of that reading; the least int64 if unknown"/>
     <field name="clockEpoch" id="65" type="int32" description="The epoch whose leader these fields come from"/>
+    <field name="bootNs" id="66" type="int64" description="The sender's boot clock"/>
   </sbe:message>
   <sbe:message name="TakeOver" id="37">
     <field name="sender" id="1" type="int32"/>

@@ -40,6 +40,7 @@ public final class LeaderClock {
     private final long[] allowedOffsetsNs;
 
     private final long[] maxOffsetsNs;
+    private final long[] voterIncarnations;
 
     /** By follower, its count less its boot clock when that count last agreed with this clock; or {@link LogClock#UNKNOWN}. */
     private final long[] agreedOffsetsNs;
@@ -71,6 +72,7 @@ public final class LeaderClock {
         Arrays.fill(countsNs, UNKNOWN);
         this.allowedOffsetsNs = countsNs.clone();
         this.maxOffsetsNs = countsNs.clone();
+        this.voterIncarnations = new long[countsNs.length];
         this.agreedOffsetsNs = countsNs.clone();
         this.driftLimitsNs = countsNs.clone();
         this.offsetNs = start.readingNs - bootNs;
@@ -166,6 +168,17 @@ public final class LeaderClock {
             boolean hasAgreed = agreedOffsetsNs[follower] == countOffsetNs;
             driftLimitsNs[follower] = hasAgreed ? allowedOffsetsNs[follower] : Long.MAX_VALUE;
         }
+    }
+
+    /** The vote was cast before this clock started, so it gives a first {@link #maxOffsetNs}. */
+    void onVote(int voter, long incarnation, long voterBootNs) {
+        maxOffsetsNs[voter] = startNs - voterBootNs;
+        voterIncarnations[voter] = incarnation;
+    }
+
+    /** The incarnation for which {@link #maxOffsetNs} holds until that follower's first report, or 0. */
+    public long voterIncarnation(int follower) {
+        return voterIncarnations[follower];
     }
 
     /** Before each heartbeat: confirms what a majority has counted, and sets this clock back if it is ahead of theirs. */

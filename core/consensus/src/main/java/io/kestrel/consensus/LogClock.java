@@ -47,8 +47,19 @@ public final class LogClock {
         }
     }
 
-    /** What a voter says of the clock of that epoch's leader: its present reading lies between two bounds. Either may be {@link #UNKNOWN}. */
-    public record View(int epoch, long timeline, long gapNs, long confirmedNs, long minReadingNs, long maxReadingNs) {}
+    /**
+     * What a voter says of the clock of that epoch's leader: its present reading lies between two bounds. Either may be {@link #UNKNOWN}.
+     *
+     * @param bootNs the voter's boot clock
+     */
+    public record View(
+            int epoch,
+            long timeline,
+            long gapNs,
+            long confirmedNs,
+            long minReadingNs,
+            long maxReadingNs,
+            long bootNs) {}
 
     private final NanoClock bootClock;
     private final Runnable onGap;
@@ -109,7 +120,7 @@ public final class LogClock {
     public View view() {
         long bootNs = bootNs();
         long leastNs = atMost(minOffsetNs, plus(ownOffsetNs, TOLERANCE_NS));
-        return new View(epoch, timeline, gapNs, confirmedNs, plus(leastNs, bootNs), plus(maxOffsetNs, bootNs));
+        return new View(epoch, timeline, gapNs, confirmedNs, plus(leastNs, bootNs), plus(maxOffsetNs, bootNs), bootNs);
     }
 
     /** The latest reading that a majority's own clocks are known to have reached. */

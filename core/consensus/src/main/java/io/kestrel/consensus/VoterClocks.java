@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 /** What a candidate's voters say of the {@link LogClock}, and from that, where the winner takes the clock up. */
 public final class VoterClocks {
     /** @param receivedNs by the candidate's boot clock */
-    private record Heard(View view, long receivedNs) {}
+    private record Heard(View view, long incarnation, long receivedNs) {}
 
     private final int id;
     private final Membership members;
@@ -36,8 +36,8 @@ public final class VoterClocks {
         askedNs = clock.bootNs();
     }
 
-    public void onVote(int voter, View view) {
-        votes[voter] = new Heard(view, clock.bootNs());
+    public void onVote(int voter, long incarnation, View view) {
+        votes[voter] = new Heard(view, incarnation, clock.bootNs());
     }
 
     /**
@@ -47,7 +47,7 @@ public final class VoterClocks {
      */
     public LeaderClock lead(int epoch, int logEpoch, LoggedTime log, LongSupplier random) {
         long ownViewNs = clock.bootNs();
-        onVote(id, clock.view());
+        onVote(id, 0, clock.view());
         long bootNs = clock.bootNs();
         // The clock of an earlier epoch, or from before the last gap, still counts time that the log has since left
         // out.
@@ -81,7 +81,14 @@ public final class VoterClocks {
             boolean mayLoseTime = upperBoundNs == UNKNOWN || highestNs - chosenNs > TOLERANCE_NS;
             start = new LeaderClock.Start(log.timeline(), log.gapNs(), readingNs, floorNs, confirmedNs, mayLoseTime);
         }
-        return new LeaderClock(clock, epoch, id, members, maxUnconfirmedNs, start, bootNs);
+        LeaderClock started = new LeaderClock(clock, epoch, id, members, maxUnconfirmedNs, start, bootNs);
+        // So the first heartbeat bounds the clock from above too, and a successor need not mark a gap for lack of that.
+        for (int voter = 0; voter < votes.length; voter++) {
+            if (votes[voter] != null) {
+                started.onVote(voter, votes[voter].incarnation, votes[voter].view.bootNs());
+            }
+        }
+        return started;
     }
 
     /**

@@ -207,6 +207,20 @@ class LogClockTest {
         }
     }
 
+    @Test
+    void leaderThatDiesJustAfterItsGapCostsNoSecondGap() {
+        members = IntStream.range(0, 3).mapToObj(Member::new).toList();
+        win(members.subList(0, 2));
+        mark();
+        exchange(members.get(1));
+        realNs += 30 * MS;
+
+        win(members.subList(1, 3));
+        mark();
+
+        assertThat(gaps).isEqualTo(1);
+    }
+
     /** A node reboots, and is paused for a day with a heartbeat in its socket. Returns the first leader, which has counted that day. */
     private Member electNodeThatIsADayBehind() {
         found(3);
@@ -246,7 +260,7 @@ class LogClockTest {
         for (Member voter : majority.subList(1, majority.size())) {
             LogClock.View view = voter.clock.view();
             travel();
-            votes.onVote(voter.id, view);
+            votes.onVote(voter.id, 1, view);
         }
         running = votes.lead(++epoch, epoch - 1, log, random::nextLong);
     }

@@ -141,6 +141,7 @@ public final class PeerChannel {
                 .clockReadingNs(view.minReadingNs())
                 .clockMaxReadingNs(view.maxReadingNs())
                 .clockEpoch(view.epoch())
+                .bootNs(view.bootNs())
                 .clockConfirmedNs(view.confirmedNs())
                 .wallTimeNs(node.host().wallClock().nanoTime());
         for (int peer = 0; peer < CrashVector.MAX_NODES; peer++) {
@@ -176,7 +177,8 @@ public final class PeerChannel {
                 vote.clockGapNs(),
                 vote.clockConfirmedNs(),
                 vote.clockReadingNs(),
-                vote.clockMaxReadingNs());
+                vote.clockMaxReadingNs(),
+                vote.bootNs());
     }
 
     public static Vote voteOf(VoteDecoder in) {

@@ -134,9 +134,9 @@ final class Follower {
         coldCheck.onHeartbeat(heartbeat);
         admission.onHeartbeat(heartbeat, admissions, nowNs);
         // The admission numbers may just have shown that this node is superseded, which gives it a new incarnation.
-        boolean isForThisProcess = heartbeat.incarnation() == election.voter().incarnation();
-        clockSync.onHeartbeat(heartbeat, isForThisProcess);
-        if (isForThisProcess) {
+        long incarnation = election.voter().incarnation();
+        clockSync.onHeartbeat(heartbeat, heartbeat.clockIncarnation() == incarnation);
+        if (heartbeat.incarnation() == incarnation) {
             lease.onHeartbeat(heartbeat);
         }
     }

@@ -372,7 +372,7 @@ final class Leader implements StatusService.ReadIndex {
                 .owesComparison(Wire.flag(coldTierCheck.isOwed()));
         admissions.write(heartbeat, peers.wire, follower);
         lease.write(heartbeat, follower, links[follower], nowNs);
-        clockSync.write(heartbeat, follower);
+        clockSync.write(heartbeat, follower, quorum.incarnation(follower));
         peers.send(follower);
     }
 

@@ -61,13 +61,15 @@ final class LeaderClockSync {
         return areTimestampsUncertain;
     }
 
-    void write(HeartbeatEncoder heartbeat, int follower) {
+    /** @param incarnation the follower's, by its reports; 0 until the first */
+    void write(HeartbeatEncoder heartbeat, int follower, long incarnation) {
         heartbeat
                 .bootNs(bootNs)
                 .clockTimeline(logClock.timeline())
                 .clockReadingNs(readingNs)
                 .clockConfirmedNs(replica.logClock.confirmedNs())
                 .clockGapNs(replica.logClock.gapNs())
+                .clockIncarnation(incarnation != 0 ? incarnation : logClock.voterIncarnation(follower))
                 .clockMaxOffsetNs(logClock.maxOffsetNs(follower));
     }
 

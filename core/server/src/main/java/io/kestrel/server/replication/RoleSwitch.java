@@ -165,7 +165,7 @@ final class RoleSwitch implements Election.Member {
             return;
         }
         clock.onPeerTime(vote.sender(), vote.wallTimeNs(), previousNs);
-        voterClocks.onVote(vote.sender(), PeerChannel.clockOf(vote));
+        voterClocks.onVote(vote.sender(), vote.incarnation(), PeerChannel.clockOf(vote));
         if (vote.standing() != 0 && vote.granted() != 0 && vote.epoch() == election.epoch()) {
             comparisonDuty.onVoteReceived(vote.owesComparison() != 0, vote.isVouchedFor() != 0);
             hasUnconfirmedVoter |= vote.isVouchedFor() != 0;
