@@ -34,6 +34,9 @@
     <field name="shared" id="9" type="int8"/>
     <field name="datagramBytes" id="10" type="int32" description="The longest that the client sends or takes"/>
     <field name="pass" id="11" type="int64" description="From a Welcome or a Ticket of any node; 0 if it has had none"/>
+    <field name="firstTopic" id="30" type="int64" description="With the next two, the key's ReadLimit"/>
+    <field name="endTopic" id="31" type="int64"/>
+    <field name="hasOwnClients" id="32" type="int8"/>
   </sbe:message>
   <sbe:message name="Challenge" id="2">
     <field name="session" id="1" type="int64"/>
@@ -81,6 +84,9 @@
     <field name="role" id="8" type="int32"/>
     <field name="firstClient" id="9" type="int32"/>
     <field name="lastClient" id="10" type="int32"/>
+    <field name="firstTopic" id="30" type="int64" description="With the next two, the key's ReadLimit"/>
+    <field name="endTopic" id="31" type="int64"/>
+    <field name="hasOwnClients" id="32" type="int8"/>
   </sbe:message>
   <sbe:message name="Ticket" id="8" description="Followed by the ticket">
     <field name="session" id="1" type="int64"/>
@@ -150,6 +156,7 @@
     <field name="wasAway" id="9" type="int8" description="What this acknowledges may have waited for the reader, so it times no round trip"/>
     <field name="reportsPosition" id="10" type="int8"/>
     <field name="readPosition" id="11" type="int64" description="How far the reader has handled the stream, if it reports that"/>
+    <field name="isFiltered" id="30" type="int8" description="Send Extracts by the session's ReaderFilter, and nothing until that has come"/>
   </sbe:message>
   <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its path, if it is a relay, and its history">
     <field name="session" id="1" type="int64"/>
@@ -185,6 +192,21 @@
     <field name="slot" id="5" type="int32"/>
     <field name="length" id="6" type="int32"/>
     <field name="committedNs" id="7" type="int64"/>
+  </sbe:message>
+  <sbe:message name="ReaderFilter" id="26" description="Followed by ranges, each a first and a last number of 8 bytes: topics, then client IDs">
+    <field name="session" id="1" type="int64"/>
+    <field name="topicRanges" id="2" type="int8"/>
+    <field name="passesEvents" id="3" type="int8"/>
+  </sbe:message>
+  <sbe:message name="Extract" id="27" description="A Supply for a filtered reader. Followed by runs, each an offset (4), a length (4) and those bytes. The rest of the range reads as zeros">
+    <field name="session" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <field name="committedNs" id="3" type="int64"/>
+    <field name="boundary" id="4" type="int64" description="The last start of a batch at or before the range's end"/>
+    <field name="messagesBefore" id="5" type="int64" description="How many messages the stream has before the boundary"/>
+    <field name="length" id="6" type="int32"/>
+    <field name="flow" id="7" type="int32"/>
+    <field name="fromArchive" id="8" type="int8"/>
   </sbe:message>
 
   <!-- Between nodes. Each starts with the sender, most with its epoch next, and each has a trailer before its tag. -->
@@ -352,6 +374,9 @@
     <field name="firstClient" id="5" type="int32"/>
     <field name="lastClient" id="6" type="int32"/>
     <field name="stampNs" id="7" type="int64"/>
+    <field name="firstTopic" id="30" type="int64" description="With the next two, the key's ReadLimit"/>
+    <field name="endTopic" id="31" type="int64"/>
+    <field name="hasOwnClients" id="32" type="int8"/>
   </sbe:message>
   <sbe:message name="State" id="41" description="Followed by the counters">
     <field name="nonce" id="1" type="int64"/>

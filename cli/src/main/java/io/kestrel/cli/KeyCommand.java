@@ -1,5 +1,7 @@
 package io.kestrel.cli;
 
+import java.util.Locale;
+import io.kestrel.transport.ReadLimit;
 import io.kestrel.client.Connection;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
@@ -36,14 +38,13 @@ final class KeyCommand {
             description = "Make a key. It works at once, and the cluster need not be running.",
             footer = {"", "Example:", "  kestrel key add --role publish --client 12 --out gateway-12.key"})
     static final class Add implements Runnable {
-        private static final Pattern RANGE = Pattern.compile("(\\d{1,10})(?:-(\\d{1,10}))?");
 
         enum Role {
             PUBLISH,
             SUBSCRIBE,
-            RELAY,
-            ADMIN
-        }
+            PUBLISH_SUBSCRIBE, RELAY, ADMIN;
+
+@Override public String toString() { return name().toLowerCase(Locale.ROOT).replace('_', '-'); } }
 
         @Mixin
         ClusterOption cluster;
@@ -58,14 +59,15 @@ final class KeyCommand {
                 names = "--role",
                 paramLabel = "ROLE",
                 required = true,
-                description = "publish, subscribe, relay or admin.")
+                description = "publish, subscribe, publish-subscribe, relay or admin.")
         Role role;
 
         @Option(
                 names = "--client",
                 paramLabel = "ID[-ID]",
-                description = "The client ID, or the range of them, that it may publish as. Default: any.")
-        String clients;
+                description = "The client ID, or the range of them, that it may publish as; for the role subscribe, whose messages it may read. Default: any.") String clients;
+
+@Option(names = "--topic", paramLabel = "N[-N]", description = "It may read only the messages with those topics, and those of any --client. Default: no such limit.") String topics;
 
         @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the key.")
         Path out;
@@ -96,22 +98,18 @@ final class KeyCommand {
                             grant);
             String id = HexFormat.of().toHexDigits(grant.keyId());
             output.print(
-                    "Wrote " + out + "; `kestrel key revoke " + id + "` withdraws it.",
+                    "Wrote " + out + (grant.maySubscribe() ? ", which may read " + grant.readable() : "") + "; `kestrel key revoke " + id + "` withdraws it.",
                     Output.object().put("id", id).put("key", out.toString()));
         }
 
         private Grant grant() {
-            if (clients != null && role != Role.PUBLISH && role != Role.ADMIN) {
-                throw new UsageException("A key of that role does not publish; leave --client out.");
-            }
-            Matcher range = RANGE.matcher(clients == null ? "0-" + Integer.MAX_VALUE : clients);
-            long first = range.matches() ? Long.parseLong(range.group(1)) : -1;
-            long last = first < 0 || range.group(2) == null ? first : Long.parseLong(range.group(2));
-            if (first < 0 || last < first || last > Integer.MAX_VALUE) {
-                throw new UsageException("'" + clients + "' is not a client ID; write one such as 12, or 100-199.");
-            }
-            return new Grant(new SecureRandom().nextLong(), Grant.Role.valueOf(role.name()), (int) first, (int) last);
-        }
+ if (clients != null && role == Role.RELAY) { throw new UsageException("A key of that role does not publish; leave --client out."); }
+ if (topics != null && role != Role.SUBSCRIBE && role != Role.PUBLISH_SUBSCRIBE) { throw new UsageException("--topic limits what a key may read; leave it out, or use the role subscribe or publish-subscribe."); }
+ NumberRange ids = clients == null ? new NumberRange(0, Integer.MAX_VALUE) : NumberRange.ofClients(clients);
+ boolean readsOwnClients = clients != null && (role == Role.SUBSCRIBE || topics != null);
+ NumberRange readable = topics == null ? new NumberRange(0, -1) : NumberRange.ofTopics(topics);
+ return new Grant(new SecureRandom().nextLong(), Grant.Role.valueOf(role.name()), (int) ids.first(), (int) ids.last(), new ReadLimit(readable.first(), readable.last() + 1, readsOwnClients));
+}
     }
 
     @Command(

@@ -47,7 +47,7 @@ final class KeyListCommand implements Runnable {
     }
 
     private static String row(Object... cells) {
-        return "%-16s  %-9s  %-11s  %-20s  %-8s  %s".formatted(cells);
+        return "%-16s  %-17s  %-11s  %-20s  %-8s  %s".formatted(cells);
     }
 
     private static String clients(ObjectNode key) {

@@ -33,11 +33,12 @@ record KeyRegister(Path clusterFile) {
     void noteIssued(String name, Grant grant) {
         ObjectNode entry = entry(grant.keyId())
                 .put("name", name)
-                .put("role", grant.role().name().toLowerCase(Locale.ROOT));
+                .put("role", grant.role().name().toLowerCase(Locale.ROOT).replace('_', '-'));
         if (grant.mayPublishAs(grant.firstClient())) {
             entry.put("first_client", grant.firstClient()).put("last_client", grant.lastClient());
         }
-        append(entry.put("issued", now()).put("state", "issued"));
+        if (grant.maySubscribe() && !grant.mayReadEverything()) { entry.put("reads_only", grant.readable().toString()); }
+append(entry.put("issued", now()).put("state", "issued"));
     }
 
     /** Call this only once the cluster has committed the revocation. */

@@ -1,5 +1,7 @@
 package io.kestrel.cli;
 
+import java.util.Locale;
+import io.kestrel.client.Event;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.log.From;
@@ -15,7 +17,7 @@ import org.agrona.collections.IntHashSet;
 final class StreamPrinter implements Subscriber.Handler {
     private final Stdout out;
     private final boolean json;
-    private final IntHashSet clients = new IntHashSet();
+    
     private final long endTimeNs;
     private Subscriber subscriber;
     private long endPosition;
@@ -25,11 +27,11 @@ final class StreamPrinter implements Subscriber.Handler {
     private long timeNs;
     private boolean wasTimeUncertain;
 
-    /** With no clients, it prints every client's. {@code to} may be null. */
-    StreamPrinter(Stdout out, boolean json, List<Integer> clients, From to) {
+    /** {@code to} may be null. */
+    StreamPrinter(Stdout out, boolean json,  From to) {
         this.out = out;
         this.json = json;
-        this.clients.addAll(clients);
+        
         this.endTimeNs = to != null && to.kind() == From.Kind.TIME ? to.value() : Long.MAX_VALUE;
         this.endPosition = to != null && to.kind() == From.Kind.POSITION ? to.value() : Long.MAX_VALUE;
     }
@@ -37,7 +39,7 @@ final class StreamPrinter implements Subscriber.Handler {
     /** Polls the subscriber, and prints what it delivers. */
     int poll(Subscriber polled) {
         subscriber = polled;
-        return polled.poll(this);
+        int work = polled.poll(this); if (polled.isLocated()) { position = polled.position(); firstPosition = firstPosition < 0 ? position : firstPosition; } return work;
     }
 
     void stopBefore(long position) {
@@ -59,23 +61,18 @@ final class StreamPrinter implements Subscriber.Handler {
             progress.draw(
                     share,
                     position - firstPosition,
-                    Instant.ofEpochSecond(TimeUnit.NANOSECONDS.toSeconds(timeNs))
+                    timeNs == 0 ? "" : Instant.ofEpochSecond(TimeUnit.NANOSECONDS.toSeconds(timeNs))
                             .toString());
         }
     }
 
     @Override
     public void onMessage(Message message) {
-        position = message.position();
-        timeNs = message.timeNs();
-        if (firstPosition < 0) {
-            firstPosition = position;
-            firstTimeNs = timeNs;
-        }
+        timeNs = message.timeNs(); firstTimeNs = firstTimeNs == 0 ? timeNs : firstTimeNs;
         if (message.timeNs() >= endTimeNs) {
             stopBefore(message.position());
         }
-        if (message.position() < endPosition && (clients.isEmpty() || clients.contains(message.client()))) {
+        if (message.position() < endPosition ) {
             if (json) {
                 printJson(message);
             } else {
@@ -86,6 +83,19 @@ final class StreamPrinter implements Subscriber.Handler {
     }
 
     @Override
+public void onEvent(Event event) {
+ if (event.timeNs() >= endTimeNs) { stopBefore(event.position()); }
+ if (event.position() >= endPosition) { return; }
+ String kind = event.kind().name().toLowerCase(Locale.ROOT);
+ boolean hasClient = event.client() != Event.NO_CLIENT;
+ if (json) {
+  printEvent(kind, event.position(), (hasClient ? ",\"client\":" + event.client() : "") + ",\"time\":" + event.timeNs());
+ } else {
+  out.ascii(event.position() + " " + Instant.ofEpochSecond(0, event.timeNs()) + (hasClient ? " client " + event.client() : "") + " event " + kind).endLine();
+ }
+}
+
+@Override
     public void onFellBehind(long position) {
         long lagBytes = subscriber.lagBytes();
         long lagMs = TimeUnit.NANOSECONDS.toMillis(subscriber.lagNs());

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.log.Filter;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
@@ -72,8 +73,14 @@ final class SubCommand implements Runnable {
                     "Read from that relay only. As it has no archive, the nodes supply what is too old for it, but only while it is ready.")
     Endpoint relay;
 
-    @Option(names = "--client", paramLabel = "ID", description = "Print only that client's messages. Repeatable.")
-    List<Integer> clients = new ArrayList<>();
+    @Option(names = "--client", paramLabel = "ID[-ID]", description = "Read only those clients' messages, and those of any --topic. Repeatable.")
+List<String> clients = new ArrayList<>();
+
+@Option(names = "--topic", paramLabel = "N[-N]", description = "Read only the messages with those topics, and those of any --client. Repeatable.")
+List<String> topics = new ArrayList<>();
+
+@Option(names = "--events", description = "Also print when a gateway has opened, closed or fallen silent, and the times that were asked for.")
+boolean events;
 
     @Option(
             names = "--via",
@@ -125,10 +132,10 @@ final class SubCommand implements Runnable {
         if (stream != null && !stream.matches("\\p{XDigit}{16}")) {
             throw new UsageException("Give --stream the 16 hexadecimal digits that `kestrel status --json` shows.");
         }
-        Subscriber.Options sources = new Subscriber.Options(via, feeds(), relay != null && node == null);
+        Subscriber.Options sources = new Subscriber.Options(via, feeds(), relay != null && node == null, filter());
         Host host = Hosts.of(options.cluster(), sources.feeds());
         Stdout out = new Stdout();
-        StreamPrinter printer = new StreamPrinter(out, output.json, clients, to);
+        StreamPrinter printer = new StreamPrinter(out, output.json, to);
         boolean endsAtTime = to != null && to.kind() == From.Kind.TIME;
         // The survey's answers lie unread between looks, so on the subscriber's network they would keep it from
         // sleeping.
@@ -150,7 +157,14 @@ final class SubCommand implements Runnable {
         }
     }
 
-    private List<Long> feeds() {
+    private Filter filter() {
+ Filter filter = clients.isEmpty() && topics.isEmpty() ? Filter.ALL : Filter.NONE;
+ for (String text : clients) { NumberRange range = NumberRange.ofClients(text); filter = filter.orClients((int) range.first(), (int) range.last()); }
+ for (String text : topics) { NumberRange range = NumberRange.ofTopics(text); filter = filter.orTopics(range.first(), range.last()); }
+ return events ? filter.withEvents() : filter;
+}
+
+private List<Long> feeds() {
         List<Long> feeds = new ArrayList<>();
         if (node != null) {
             feeds.add(options.cluster().feedAddress(options.node("--node", node)));

@@ -12,17 +12,27 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** The stream as a session: packet n is the stream's n-th message, on every relay and after any fail-over. */
+/** The stream as a session: packet n is the stream's n-th message, on every relay and after any fail-over.
+ * A message that the user's key may not read is an empty packet, since a SoupBinTCP client finds its place by counting packets. */
 final class Reading implements Service {
-    private final ReaderName name;
+    /** Empty packets are sent this soon, so that few of them ever stand before the user's next message. */
+private static final Duration LIMITED_PATIENCE = Duration.ofMillis(10);
+
+private static final byte[] EMPTY = {};
+
+private final ReaderName name; private final boolean isLimited;
     private final long first;
     private final Subscription subscription;
     private final List<String> notices = new ArrayList<>();
     private long number;
+/** The message that follows the empty packets which are being sent, or null. */
+private Delivery waiting;
+
+
     private boolean wasBehind;
 
     /** @param requested 0 for the newest message, as SoupBinTCP specifies; empty for the next to come */
-    Reading(Kestrel kestrel, ReaderName name, OptionalLong requested) {
+    Reading(Kestrel kestrel, ReaderName name, OptionalLong requested, boolean isLimited) { this.isLimited = isLimited;
         long wanted = requested.orElse(0) > 0 ? requested.getAsLong() : kestrel.messageCount() + 1;
         Optional<Subscription> fromNewest =
                 requested.equals(OptionalLong.of(0)) ? subscribeIfKept(kestrel, wanted - 1) : Optional.empty();
@@ -76,7 +86,16 @@ final class Reading implements Service {
 
     @Override
     public Optional<byte[]> next(Duration patience) {
-        Optional<Delivery> message = subscription.next(patience);
+        if (waiting == null && !(isLimited && number <= subscription.lastNumber())) {
+ waiting = subscription.next(isLimited && patience.compareTo(LIMITED_PATIENCE) > 0 ? LIMITED_PATIENCE : patience).orElse(null);
+}
+if (isLimited && number < (waiting == null ? subscription.lastNumber() + 1 : waiting.number())) {
+ requireNoLoss(subscription.firstNumberFrom(number));
+ number++;
+ return Optional.of(EMPTY);
+}
+Optional<Delivery> message = Optional.ofNullable(waiting);
+waiting = null;
         if (subscription.isBehind() != wasBehind) {
             wasBehind = !wasBehind;
             notices.add(wasBehind ? "Fell behind: what follows is stale, but nothing is skipped." : "Caught up.");
@@ -97,18 +116,14 @@ final class Reading implements Service {
     }
 
     /** No message is empty, so an empty packet can stand for one that does not fit, and the numbers stay right. */
-    private byte[] payload(Delivery message) {
-        if (message.number() != number) {
-            throw new KestrelException("The cluster has lost whatever followed message " + (number - 1)
-                    + "; to read on, log in" + " again at number " + message.number() + ".");
-        }
+    private byte[] payload(Delivery message) { requireNoLoss(message.number());
         number++;
         int timeBytes = name.isTimed() ? Long.BYTES : 0;
         if (timeBytes + message.bytes().length > Link.MAX_PAYLOAD_BYTES) {
             notices.add("Message " + message.number() + " has " + message.bytes().length
                     + " bytes, too many for SoupBinTCP, so its packet is empty; read it with `kestrel sub --from "
                     + message.position() + "`.");
-            return new byte[0];
+            return EMPTY;
         }
         return name.isTimed()
                 ? ByteBuffer.allocate(timeBytes + message.bytes().length)
@@ -117,4 +132,6 @@ final class Reading implements Service {
                         .array()
                 : message.bytes();
     }
+
+private void requireNoLoss(long nextInStream) { if (nextInStream != number) { throw new KestrelException("The cluster has lost whatever followed message " + (number - 1) + "; to read on, log in again at number " + nextInStream + "."); } }
 }

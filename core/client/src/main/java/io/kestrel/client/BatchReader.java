@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.feed.ExtractReceiver;
 import io.kestrel.client.Subscriber.Handler;
 import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.Upstream;
@@ -133,13 +134,15 @@ final class BatchReader {
         long start = chain.position();
         upstream.setReadPosition(start);
         int work = upstream.poll(start + ring.capacity(), nowNs);
-        while (chain.position() < upstream.received() && mayGoOnFrom(start)) {
+        ExtractReceiver extracts = upstream.extracts();
+while (chain.position() < (extracts == null ? upstream.received() : extracts.wholeEnd()) && mayGoOnFrom(start)) {
             long at = chain.position();
             if (cursor.isLive() && upstream.cameFromArchive(at)) {
                 cursor.fallBehind(handler);
                 return 1;
             }
-            Chain.Link link = chain.extend(ring.buffer(), ring.offset(at), upstream.received() - at);
+            if (extracts != null) { deliverExtract(handler, upstream, nowNs); work++; continue; }
+Chain.Link link = chain.extend(ring.buffer(), ring.offset(at), upstream.received() - at);
             if (link == Chain.Link.BROKEN && isUnjoined) {
                 // It has read from a cluster that ran on old copies, before that found itself behind its cold tier.
                 throw StartLocator.lost(
@@ -183,7 +186,26 @@ final class BatchReader {
         return work;
     }
 
-    private boolean mayGoOnFrom(long pollStart) {
+    /** Moves past what the source has left out, or else past the next batch. */
+private void deliverExtract(Handler handler, Upstream upstream, long nowNs) {
+ ExtractReceiver extracts = upstream.extracts();
+ Ring ring = sources.ring;
+ long at = chain.position();
+ long next = extracts.nextBatch(ring, at);
+ if (next > at) {
+  chain.startAt(next);
+  cursor.skipTo(next);
+ } else if (chain.extendWithExtract(ring.buffer(), ring.offset(at), extracts.wholeEnd() - at) != Chain.Link.JOINED) {
+  upstream.distrust(at, nowNs);
+  return;
+ }
+ isUnjoined = false;
+ hasBegun = true;
+ cursor.setCountAt(extracts.wholeEnd(), extracts.messagesBeforeWholeEnd());
+ if (next == at) { cursor.beginBatch(handler); }
+}
+
+private boolean mayGoOnFrom(long pollStart) {
         return !cursor.isClosed()
                 && chain.position() - pollStart < POLL_BYTES
                 && tick.nanoTime() - pollTickNs < POLL_NS;

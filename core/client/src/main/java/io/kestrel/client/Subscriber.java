@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.transport.Grant;
 import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.status.StatusClient;
@@ -89,7 +90,19 @@ public final class Subscriber implements AutoCloseable {
             this(via, feeds, needsFirstFeed, Filter.ALL);
         }
 
-        public Options with(Filter newFilter) {
+        /** For a key that may read only a part of the stream, {@link Filter#ALL} means that part. Such a key never uses shared memory. */
+private Options within(Grant grant) {
+ if (!grant.maySubscribe()) { throw new KestrelException("This key may not subscribe; make one that may with `kestrel key add`."); }
+ if (grant.mayReadEverything()) { return this; }
+ Filter readable = grant.readable();
+ if (via == Via.SHM) { throw new KestrelException("This key may read only " + readable + ", so it cannot use shared memory; allow UDP."); }
+ if (filter.passesAllMessages()) { return new Options(Via.UDP, feeds, needsFirstFeed, filter.passesEvents() ? readable.withEvents() : readable); }
+ if (!readable.covers(filter)) { throw new KestrelException("This key may read only " + readable + "; ask for less, or use another key."); }
+ return new Options(Via.UDP, feeds, needsFirstFeed, filter);
+}
+
+/** Over UDP the source applies the filter, and sends nothing else. */
+public Options with(Filter newFilter) {
             return new Options(via, feeds, needsFirstFeed, newFilter);
         }
     }
@@ -112,10 +125,7 @@ public final class Subscriber implements AutoCloseable {
     private long returnedNs = NOT_RETURNING;
     private boolean polling;
 
-    public Subscriber(Host host, Network network, Cluster cluster, Key key, From from, Options options) {
-        if (!key.grant().maySubscribe()) {
-            throw new KestrelException("This key may not subscribe; make one that may with `kestrel key add`.");
-        }
+    public Subscriber(Host host, Network network, Cluster cluster, Key key, From from, Options asked) { Options options = asked.within(key.grant());
         this.clock = host.clock();
         NanoClock tick = host.ticks().get();
         this.from = from;
@@ -256,7 +266,9 @@ public final class Subscriber implements AutoCloseable {
         sources.trustRelay(address);
     }
 
-    StalenessTracker backlog() {
+    History history() { return cursor.history(); }
+
+StalenessTracker backlog() {
         return backlog;
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.log.Filter;
 import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.SharedReplayReader;
 import io.kestrel.client.feed.Upstream;
@@ -36,7 +37,7 @@ final class SubscriberSources implements AutoCloseable {
     /** A source that has supplied nothing for this long is left if it is not current. */
     final long standstillNs;
 
-    private final Via via;
+    private final Via via; private final Filter filter;
     private final Supplier<Upstream> upstreams;
     private final Chain chain;
     private final Cursor cursor;
@@ -64,7 +65,7 @@ final class SubscriberSources implements AutoCloseable {
         FeedChoice feeds = FeedChoice.of(cluster, options.feeds(), host.random());
         Geometry geometry = cluster.settings().geometry();
         this.standstillNs = 4 * cluster.settings().backgroundTickNs();
-        this.via = options.via();
+        this.via = options.via(); this.filter = options.filter();
         this.upstreams = () -> new Upstream(
                 host,
                 network,
@@ -165,7 +166,7 @@ final class SubscriberSources implements AutoCloseable {
             }
             upstream.keepTo(cursor.history().id());
             upstream.keepToStream(streamId);
-            upstream.showPass(pass);
+            upstream.showPass(pass); if (!filter.passesAllMessages()) { upstream.askOnlyFor(filter); }
             upstream.trustRelay(trustedRelay);
         }
         return upstream;

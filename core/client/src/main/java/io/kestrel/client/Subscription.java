@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.log.History;
 import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
@@ -53,7 +54,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     /** The subscriber's own verdict is not enough, since messages also wait in {@link #ready}. */
     private final StalenessTracker backlog;
 
-    private boolean live;
+    private long lastNumber; private boolean live;
     private volatile boolean behind;
     private volatile boolean closed;
 
@@ -107,7 +108,8 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
                 return Optional.empty();
             }
             judgeAge(subscriber.offsetOf(ready.peek().position()));
-            return Optional.of(type.cast(ready.poll()));
+            lastNumber = ready.peek() instanceof Delivery message ? message.number() : lastNumber;
+return Optional.of(type.cast(ready.poll()));
         } finally {
             reading.unlock();
         }
@@ -164,7 +166,22 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         return subscriber.streamId();
     }
 
-    /** Any thread may close it, which ends the reader's wait. */
+    /**
+ * The {@link Delivery#number} of the last message that has been returned or that the filter has left out; 0 until something has been read. For the
+ * thread that reads.
+ */
+public long lastNumber() {
+ reading.lock();
+ try {
+  lastNumber = ready.isEmpty() ? subscriber.lastNumber() : lastNumber;
+  return lastNumber;
+ } finally { reading.unlock(); }
+}
+
+/** That message number, unless it is among those that an accepted loss has jumped over; then the first after the jump. For the thread that reads. */
+public long firstNumberFrom(long number) { History history = subscriber.history(); return history.countOf(number) == History.LOST ? history.jumpAfter(From.number(number)).firstNumber() : number; }
+
+/** Any thread may close it, which ends the reader's wait. */
     @Override
     public void close() {
         closed = true;

@@ -1,5 +1,6 @@
 package io.kestrel.log;
 
+import org.agrona.MutableDirectBuffer;
 import org.agrona.DirectBuffer;
 
 /**
@@ -34,6 +35,12 @@ public final class Batch {
         position = buffer.getLong(offset + POSITION);
         nextFrame = offset + HEADER_BYTES;
         return this;
+    }
+
+    /** Zeroes both checksums in a copy of a header. They would give a filtered reader 64 bits of what it may not see. */
+    public static void eraseChecksums(MutableDirectBuffer header, int offset) {
+        header.putInt(offset + CRC, 0);
+        header.putInt(offset + PREVIOUS_CRC, 0);
     }
 
     public long position() {

@@ -103,6 +103,17 @@ public final class Chain {
         return sound ? bytes : 0;
     }
 
+    /** Like {@link #extend}, for a filtered copy of a batch. That has no checksums, as its source has verified it, so only its form is checked. */
+    public Link extendWithExtract(DirectBuffer buffer, int offset, long availableBytes) {
+        int length = buffer.getInt(offset + Batch.LENGTH);
+        int count = length <= availableBytes && fits(buffer, offset, position, length) ? countMessages(buffer, offset) : -1;
+        if (count < 0) {
+            return Link.BROKEN;
+        }
+        startAt(batch.wrap(buffer, offset).end());
+        return Link.JOINED;
+    }
+
     /** Moves past a batch that {@link #verifyCopies} has counted. It is then in {@link #batch}. */
     public void passVerified(DirectBuffer copy, int offset) {
         pass(copy, offset, 0);

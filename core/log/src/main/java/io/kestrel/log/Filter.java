@@ -11,8 +11,7 @@ import java.util.StringJoiner;
  * }</pre>
  */
 public final class Filter {
-    /** So many ranges of topics and client IDs fit in the smallest datagram. Adjacent numbers count as one range. */
-    public static final int MAX_RANGES = 30;
+    
 
     /** Every message, and no events. */
     public static final Filter ALL = new Filter(true, Ranges.NONE, Ranges.NONE, false);
@@ -25,11 +24,7 @@ public final class Filter {
     private final boolean passesEvents;
 
     private Filter(boolean passesAllMessages, Ranges topics, Ranges clients, boolean passesEvents) {
-        if (topics.count() + clients.count() > MAX_RANGES) {
-            throw new IllegalArgumentException("A filter has at most " + MAX_RANGES
-                    + " ranges of topics and client IDs; use fewer and wider ones.");
-        }
-        this.passesAllMessages = passesAllMessages;
+                this.passesAllMessages = passesAllMessages;
         this.topics = topics;
         this.clients = clients;
         this.passesEvents = passesEvents;
@@ -85,6 +80,11 @@ public final class Filter {
     /** @param topic may be {@link Topic#NONE} */
     public boolean passes(int client, long topic) {
         return passesAllMessages || topics.contains(topic) || clients.contains(client);
+    }
+
+    /** Whether it passes every message that the other does. */
+    public boolean covers(Filter other) {
+        return passesAllMessages || (!other.passesAllMessages && topics.containsAll(other.topics) && clients.containsAll(other.clients));
     }
 
     @Override

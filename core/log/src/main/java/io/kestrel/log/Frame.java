@@ -57,7 +57,13 @@ public final class Frame {
     /** Precedes the messages of a batch whose timestamp no majority of wall clocks bore out. */
     public static final int UNCERTAIN_TIMESTAMP = FIRST_OPTIONAL + 3;
 
-    private static final int CLIENT = 4;
+    /**
+     * Never in the log. In a filtered reader's copy of a batch it stands for frames that the source left out. Its client field counts the messages
+     * among them, and its number is 1 if the batch's timestamp is uncertain.
+     */
+    public static final int SKIPPED = 255;
+
+private static final int CLIENT = 4;
     private static final int SEQ = 8;
     private static final int LENGTH_BITS = 24;
 
@@ -125,6 +131,13 @@ public final class Frame {
 
     public static long seq(DirectBuffer buffer, int offset) {
         return buffer.getLong(offset + SEQ);
+    }
+
+    /** Writes the header of a {@link #SKIPPED} frame that takes that many bytes of the stream. */
+    public static void putSkipped(MutableDirectBuffer buffer, int offset, int bytes, int messages, boolean isTimeUncertain) {
+        buffer.putInt(offset, word(SKIPPED, bytes - HEADER_BYTES));
+        buffer.putInt(offset + CLIENT, messages);
+        buffer.putLong(offset + SEQ, isTimeUncertain ? 1 : 0);
     }
 
     /** Also zeroes the frame's last word, so the payload must be written afterwards. */

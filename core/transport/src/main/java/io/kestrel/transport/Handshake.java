@@ -140,7 +140,7 @@ public final class Handshake {
                 .cookie(cookie)
                 .keyId(grant.keyId())
                 .role(grant.role().ordinal())
-                .firstClient(grant.firstClient())
+                .firstTopic(grant.readLimit().firstTopic()).endTopic(grant.readLimit().endTopic()).hasOwnClients(Wire.flag(grant.readLimit().hasOwnClients())).firstClient(grant.firstClient())
                 .lastClient(grant.lastClient())
                 .attempt(attempt)
                 .shared(Wire.flag(offersSharedMemory))

@@ -1,5 +1,6 @@
 package io.kestrel.transport;
 
+import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /**
@@ -10,7 +11,9 @@ import java.util.random.RandomGenerator;
  * @param root the cluster's, only in a node's key; otherwise null
  */
 public record Key(long clusterId, Grant grant, Secret write, Secret root) {
-    /** The key that the nodes of a new cluster share. */
+    private static final int TERMS_WITHOUT_LIMIT = 4;
+
+/** The key that the nodes of a new cluster share. */
     public static Key found(long clusterId, RandomGenerator random) {
         return issue(clusterId, Secret.random(random), new Grant(0, Grant.Role.NODE, 0, 0));
     }
@@ -54,7 +57,10 @@ public record Key(long clusterId, Grant grant, Secret write, Secret root) {
     }
 
     private static Secret derive(Secret parent, String purpose, Grant grant) {
-        return parent.derive(purpose, grant.keyId(), grant.role().ordinal(), grant.firstClient(), grant.lastClient());
+        ReadLimit limit = grant.readLimit();
+long[] terms = {grant.keyId(), grant.role().ordinal(), grant.firstClient(), grant.lastClient(), limit.firstTopic(), limit.endTopic(), limit.hasOwnClients() ? 1 : 0};
+// A key without a limit keeps the secret that earlier releases gave it.
+return parent.derive(purpose, limit.equals(ReadLimit.NONE) ? Arrays.copyOf(terms, TERMS_WITHOUT_LIMIT) : terms);
     }
 
     private static Key issue(long clusterId, Secret root, Grant grant) {

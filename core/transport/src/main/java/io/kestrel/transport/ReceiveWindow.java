@@ -71,10 +71,15 @@ public final class ReceiveWindow {
         }
         long from = Math.max(position, received);
         long to = Math.min(position + length, limit);
+        if (!accept(from, to, nowNs)) { return false; } ring.put(from, buffer, offset + (int) (from - position), (int) (to - from));
+        return true;
+    }
+
+    /** For a caller that stores the bytes itself: notes that a range beyond {@link #received} has come. Returns whether it was taken. */
+    public boolean accept(long from, long to, long nowNs) {
         if (to <= from || !onSent(from, nowNs)) {
             return false;
         }
-        ring.put(from, buffer, offset + (int) (from - position), (int) (to - from));
         if (from < highest) {
             fill(from, to, nowNs);
         }

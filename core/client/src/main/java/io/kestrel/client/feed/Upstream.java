@@ -1,5 +1,7 @@
 package io.kestrel.client.feed;
 
+import io.kestrel.log.Filter;
+import io.kestrel.transport.wire.ExtractDecoder;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
 import io.kestrel.log.Chain;
@@ -185,7 +187,13 @@ public final class Upstream implements AutoCloseable {
         }
     }
 
-    /** Stops any flow and looks for a place, which {@link #place} then returns. */
+    /** Before the first {@link #follow}: the sources send only what passes that filter, and the ring holds zeros in the place of the rest. */
+public void askOnlyFor(Filter wanted) { statusSender.readerFilter = wanted; }
+
+/** Null unless it {@linkplain #askOnlyFor has a filter}. */
+public ExtractReceiver extracts() { return statusSender.readerFilter == null ? null : flow.extracts; }
+
+/** Stops any flow and looks for a place, which {@link #place} then returns. */
     public void seek(From from, long atNs) {
         flow.stop();
         restart(atNs);
@@ -491,7 +499,8 @@ public final class Upstream implements AutoCloseable {
             switch (type) {
                 case SupplyDecoder.TEMPLATE_ID -> onSupply(source);
                 case LoanDecoder.TEMPLATE_ID -> onLoan(source);
-                case OfferDecoder.TEMPLATE_ID -> onOffer(source);
+                case ExtractDecoder.TEMPLATE_ID -> onExtract(source);
+case OfferDecoder.TEMPLATE_ID -> onOffer(source);
                 case FoundDecoder.TEMPLATE_ID -> onFound(source);
                 default -> {}
             }
@@ -527,7 +536,9 @@ public final class Upstream implements AutoCloseable {
         }
     }
 
-    private void onLoan(FeedSource source) {
+    private void onExtract(FeedSource source) { if (maySupply(source) && statusSender.readerFilter != null) { flow.onExtract(source, nowNs); } }
+
+private void onLoan(FeedSource source) {
         if (maySupply(source) && !flow.onLoan(source, nowNs)) {
             newFlow();
         }

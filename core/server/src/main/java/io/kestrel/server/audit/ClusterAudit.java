@@ -63,7 +63,7 @@ public final class ClusterAudit implements AutoCloseable {
     }
 
     public ClusterAudit(Host host, Cluster cluster, Key key, ColdSources coldSources) {
-        if (!key.grant().maySubscribe()) {
+        if (!key.grant().mayReadEverything()) {
             throw new KestrelException("This key may not read the stream; make one that may with `kestrel key add`.");
         }
         this.host = host;

@@ -1,5 +1,6 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.transport.wire.ReaderFilterDecoder;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.client.Settings;
@@ -84,7 +85,7 @@ public final class Feed implements Worker {
     final TermBuffers terms;
     final CommitTimeCache commitTimes;
     final StreamReader reader;
-    final StrideCache strides;
+    final StrideCache strides; final StrideIndexes indexes;
     final LinkScheduler link;
     final TokenBucket repairs;
     final FeedGroup feedGroup;
@@ -151,7 +152,7 @@ public final class Feed implements Worker {
         this.supplyBytes = wire.room();
         this.reader = new StreamReader(terms, station.strideSource, settings.geometry());
         this.strides = new StrideCache(host, archive, network, terms, settings.geometry(), socket.address());
-        this.repairs = new TokenBucket(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
+        this.indexes = new StrideIndexes(host.memory(), settings.geometry(), terms); this.repairs = new TokenBucket(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.feedGroup = station.feedGroup;
         this.link = station.link;
         this.revocationGuard = new RevocationGuard(SharedStream.leaseNs(settings));
@@ -288,7 +289,8 @@ public final class Feed implements Worker {
             }
             return true;
         }
-        if (type == ByeDecoder.TEMPLATE_ID) {
+        if (type == ReaderFilterDecoder.TEMPLATE_ID) { return subscriberSession.onFilter(); }
+if (type == ByeDecoder.TEMPLATE_ID) {
             subscriberSessions.close(subscriberSession);
             return true;
         }

@@ -1,5 +1,6 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.transport.ReadLimit;
 import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
@@ -125,7 +126,7 @@ final class NodeAuth implements ReaderAuth {
 
     private boolean onTicketRequest(long from, long nowNs) {
         Grant reader = wire.read(request)
-                ? Grant.decode(request.keyId(), request.role(), request.firstClient(), request.lastClient())
+                ? Grant.decode(request.keyId(), request.role(), request.firstClient(), request.lastClient(), new ReadLimit(request.firstTopic(), request.endTopic(), request.hasOwnClients() != 0))
                 : null;
         if (reader == null || reader.role() == Grant.Role.NODE) {
             return false;

@@ -1,5 +1,7 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.transport.Extracts;
+import io.kestrel.log.Filter;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Marker;
@@ -57,7 +59,15 @@ final class SubscriberSession implements SendWindow.Source {
     private long readPosition = -1;
 
     private boolean flowing;
-    private boolean borrows;
+    private boolean borrows; private boolean isFiltered;
+/** Null until the reader has sent a filter that its key allows. */
+private ExtractSender extracts;
+
+/** The present turn ends when {@link ExtractSender#sentBytes} reaches this. */
+private long turnEndBytes;
+
+private long turnCommit;
+
     private boolean stuck;
     private long missingUntilNs = Long.MIN_VALUE;
     private boolean wasThrottled;
@@ -138,7 +148,17 @@ final class SubscriberSession implements SendWindow.Source {
         timedPosition = -1;
     }
 
-    /** The demand's gaps are next in the wire. */
+    /** Takes the open datagram, and returns false if it is malformed or asks for more than the key allows. A session keeps its first filter. */
+boolean onFilter() {
+ if (extracts == null) {
+  Filter filter = Extracts.readFilter(feed.wire);
+  boolean isAllowed = filter != null && session.grant().readable().covers(filter);
+  extracts = isAllowed ? new ExtractSender(feed, session, filter) : null;
+ }
+ return extracts != null;
+}
+
+/** The demand's gaps are next in the wire. */
     void onDemand(DemandDecoder demand, long atNs) {
         nowNs = atNs;
         if (demand.received() > MAX_POSITION) {
@@ -147,7 +167,8 @@ final class SubscriberSession implements SendWindow.Source {
         if (demand.flow() > flow || (demand.flow() == flow && !flowing)) {
             flow = demand.flow();
             history = demand.history();
-            flowing = demand.received() >= 0;
+            isFiltered = demand.isFiltered() != 0;
+flowing = demand.received() >= 0 && (isFiltered ? extracts != null : session.grant().mayReadEverything());
             stuck = false;
             joinedNs = atNs + JOINING_NS;
             leaveQueues();
@@ -157,7 +178,7 @@ final class SubscriberSession implements SendWindow.Source {
             readPosition = demand.reportsPosition() != 0 ? demand.readPosition() : -1;
         }
         if (demand.flow() == flow && flowing) {
-            borrows = demand.borrows() != 0;
+            borrows = demand.borrows() != 0 && !isFiltered;
             long received = Math.max(sendWindow.acknowledged(), Math.min(demand.received(), sendWindow.sent()));
             repairs.spend(sendWindow.acknowledged() - received);
             sendWindow.onStatus(
@@ -198,7 +219,8 @@ final class SubscriberSession implements SendWindow.Source {
             return repaired;
         }
         long position = sendWindow.sent();
-        int fresh = sendWindow.advance(commit, Math.min(maxBytes - repaired, TURN_BYTES), this);
+        int turnBytes = Math.min(maxBytes - repaired, TURN_BYTES);
+int fresh = isFiltered ? advanceFiltered(commit, turnBytes) : sendWindow.advance(commit, turnBytes, this);
         if (fresh > 0) {
             turnDueNs = atNs + gatherNs;
             freshBytes = Math.min(TURN_BYTES, freshBytes + fresh);
@@ -227,7 +249,8 @@ final class SubscriberSession implements SendWindow.Source {
         if (!isPeer && !feed.revocationGuard.isOver()) {
             return 0;
         }
-        CommitTimes.Sample committed = feed.commitTimes.covering(position);
+        if (isFiltered) { return sendFiltered(position, maxBytes); }
+CommitTimes.Sample committed = feed.commitTimes.covering(position);
         Wire wire = beginSupply(position, false, committed.timeNs);
         // A datagram has one commit time, so old bytes and new ones do not share it.
         int bytes =
@@ -248,7 +271,34 @@ final class SubscriberSession implements SendWindow.Source {
         return bytes;
     }
 
-    private int repair(int maxBytes) {
+    /** A filtered reader's turn is measured in what its datagrams hold, which this returns, and not in how much of the stream they cover. */
+private int advanceFiltered(long commit, int turnBytes) {
+ long before = extracts.sentBytes(); turnCommit = commit;
+ turnEndBytes = before + turnBytes;
+ sendWindow.advance(commit, feed.reader.geometry().strideBytes(), this);
+ return (int) (extracts.sentBytes() - before);
+}
+
+private int sendFiltered(long position, int maxBytes) {
+ // As for any reader, the revocation is looked up after the commit position was read, and the history after the copy.
+ if (position + maxBytes > feed.terms.commit() || feed.subscriberSessions.isRevoked(session.grant())) { return 0; }
+ StrideIndex index = position < feed.terms.floor() ? null : feed.indexes.fromMemory(position);
+ if (history != feed.terms.historyId()) { return 0; }
+ return index == null ? replay(position, maxBytes) : extract(index, position, maxBytes, false);
+}
+
+private int extract(StrideIndex index, long position, int maxBytes, boolean isFromArchive) {
+ // The index ends before a batch that is damaged.
+ stuck = index.end() <= position;
+ boolean isRepair = position < sendWindow.sent();
+ int budgetBytes = isRepair ? maxBytes : (int) (turnEndBytes - extracts.sentBytes());
+ if (stuck || budgetBytes <= 0) { return 0; }
+ long end = Math.min(position + maxBytes, index.end());
+ extracts.label(flow, isFromArchive);
+ return extracts.send(index, position, end, budgetBytes, !isRepair && end == turnCommit, nowNs);
+}
+
+private int repair(int maxBytes) {
         int own = repairs.available(nowNs);
         if (own == 0 && !wasThrottled) {
             wasThrottled = true;
@@ -294,8 +344,7 @@ final class SubscriberSession implements SendWindow.Source {
         }
         int offset = (int) (position - stride);
         int end = Math.min(offset + wanted, slot.bytes.capacity());
-        if (lends) {
-            lend(slot, position, end - offset);
+        if (isFiltered) { end = offset + extract(feed.indexes.fromArchive(stride, slot.bytes), position, wanted, true); } else if (lends) { lend(slot, position, end - offset);
         } else {
             supply(slot, stride, offset, end);
         }

@@ -70,7 +70,7 @@ final class PublisherSessions implements Acceptor.Sessions {
 
     @Override
     public Rejection screen(Grant grant) {
-        if (grant.role() != Grant.Role.PUBLISH && grant.role() != Grant.Role.ADMIN) {
+        if (!grant.mayPublish()) {
             return Rejection.BAD_KEY;
         }
         return replicatedState.isRevoked(grant.keyId())

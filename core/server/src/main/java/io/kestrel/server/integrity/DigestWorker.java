@@ -1,5 +1,6 @@
 package io.kestrel.server.integrity;
 
+import io.kestrel.transport.ReadLimit;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.SegmentDigester;
@@ -225,7 +226,7 @@ public final class DigestWorker implements Worker {
                 && wire.read(query)
                 && query.clusterId() == node.cluster().id();
         Grant grant =
-                wellFormed ? Grant.decode(query.keyId(), query.role(), query.firstClient(), query.lastClient()) : null;
+                wellFormed ? Grant.decode(query.keyId(), query.role(), query.firstClient(), query.lastClient(), ReadLimit.NONE) : null;
         PacketMac mac = grant == null ? null : macOf(grant);
         if (mac == null || !wire.bears(mac)) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);

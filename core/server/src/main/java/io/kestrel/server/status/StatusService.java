@@ -1,5 +1,6 @@
 package io.kestrel.server.status;
 
+import io.kestrel.transport.ReadLimit;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.server.peer.PeerChannel;
@@ -63,7 +64,7 @@ public final class StatusService {
     public boolean onInquiry(long from, long nowNs) {
         Grant grant = peers.wire.read(inquiry)
                         && inquiry.clusterId() == node.cluster().id()
-                ? Grant.decode(inquiry.keyId(), inquiry.role(), inquiry.firstClient(), inquiry.lastClient())
+                ? Grant.decode(inquiry.keyId(), inquiry.role(), inquiry.firstClient(), inquiry.lastClient(), new ReadLimit(inquiry.firstTopic(), inquiry.endTopic(), inquiry.hasOwnClients() != 0))
                 : null;
         if (grant == null || replicatedState.isRevoked(grant.keyId())) {
             return false;

@@ -1,0 +1,72 @@
+package io.kestrel.server.feed;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import io.kestrel.log.Memory;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.TermBuffers;
+/** A feed's least-recently-used cache of {@link StrideIndex}es. It takes no memory until a filtered reader comes. */
+final class StrideIndexes {
+    private static final int CAPACITY = 8;
+
+    private final List<StrideIndex> indexes = new ArrayList<>();
+    private final Memory memory;
+    private final Geometry geometry;
+    private final TermBuffers terms;
+    private long history;
+    private long streamId;
+    private long uses;
+
+    StrideIndexes(Memory memory, Geometry geometry, TermBuffers terms) {
+        this.memory = memory;
+        this.geometry = geometry;
+        this.terms = terms;
+    }
+
+    /** The index of that position's stride, as far as it is committed. Null if the stride has left memory, and is not all in the index. */
+    StrideIndex fromMemory(long position) {
+        StrideIndex index = find(geometry.strideStart(position));
+        long end = Math.min(terms.commit(), geometry.strideEnd(position));
+        if (end > index.end()) {
+            if (!terms.copy(index.end(), index.bytes, (int) (index.end() - index.stride()), (int) (end - index.end()))) {
+                return null;
+            }
+            index.extendTo(end);
+        }
+        return index;
+    }
+
+    /** The index of a whole stride that has been read from the archive. */
+    StrideIndex fromArchive(long stride, DirectBuffer bytes) {
+        StrideIndex index = find(stride);
+        int known = (int) (index.end() - stride);
+        if (known < bytes.capacity()) {
+            index.bytes.putBytes(known, bytes, known, bytes.capacity() - known);
+            index.extendTo(stride + bytes.capacity());
+        }
+        return index;
+    }
+
+    private StrideIndex find(long stride) {
+        if (history != terms.historyId() || streamId != terms.streamId()) {
+            history = terms.historyId();
+            streamId = terms.streamId();
+            indexes.forEach(index -> index.reset(-1));
+        }
+        StrideIndex chosen = null;
+        for (int i = 0; i < indexes.size() && (chosen == null || chosen.stride() != stride); i++) {
+            StrideIndex index = indexes.get(i);
+            chosen = chosen == null || index.stride() == stride || index.usedAt < chosen.usedAt ? index : chosen;
+        }
+        if (chosen == null || (chosen.stride() != stride && indexes.size() < CAPACITY)) {
+            chosen = new StrideIndex(memory, geometry);
+            indexes.add(chosen);
+        }
+        if (chosen.stride() != stride) {
+            chosen.reset(stride);
+        }
+        chosen.usedAt = ++uses;
+        return chosen;
+    }
+}

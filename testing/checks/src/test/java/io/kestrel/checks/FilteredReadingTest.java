@@ -1,0 +1,182 @@
+package io.kestrel.checks;
+
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import io.kestrel.client.Failure;
+import io.kestrel.log.Filter;
+import java.util.ArrayList;
+import java.util.Map;
+import io.kestrel.sim.world.Machine;
+import org.agrona.concurrent.UnsafeBuffer;
+import io.kestrel.client.Via;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Arrays;
+import io.kestrel.log.Ring;
+import io.kestrel.client.Message;
+import java.util.List;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Grant;
+import io.kestrel.client.feed.Upstream;
+import io.kestrel.log.From;
+import io.kestrel.transport.ReadLimit;
+import io.kestrel.client.Subscriber;
+import io.kestrel.server.relay.Relay;
+import java.nio.charset.StandardCharsets;
+import io.kestrel.transport.Network;
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Key;
+import io.kestrel.client.Publisher;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+
+/** Topics, and what a source sends to a filtered reader or a limited key. Each payload repeats one byte, which names its topic. */
+class FilteredReadingTest {
+    private static final int TOPICS = 20;
+    private static final int OWN = 7;
+    private static final int PAYLOAD_BYTES = 200;
+
+    private final Rig rig = new Rig();
+    private final Machine home = rig.fabric.addMachine();
+    private final Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+    private final Key limited = rig.nodeKey.issue(new Grant(77, Grant.Role.SUBSCRIBE, 2, 2, new ReadLimit(OWN, OWN + 1, true)));
+    private final List<byte[]> received = new ArrayList<>();
+
+    FilteredReadingTest() {
+        rig.tap(datagram -> {
+            if (Address.ip(datagram.to()) == Address.ip(home.address(0))) {
+                received.add(datagram.bytes());
+            }
+        });
+    }
+
+    @Test
+    void retryWithAnotherTopicOrWithNoneIsAConflict() {
+        UnsafeBuffer topicThenBytes = new UnsafeBuffer(new byte[16]);
+        topicThenBytes.putLong(0, OWN);
+        sender.publisher.offer(1, OWN, topicThenBytes, 8, 8);
+        rig.await("it is sequenced", () -> sender.positions.size() == 1);
+
+        sender.publisher.offer(1, OWN + 1, topicThenBytes, 8, 8);
+        sender.publisher.offer(1, topicThenBytes, 8, 8);
+        sender.publisher.offer(1, topicThenBytes, 0, 16);
+        sender.publisher.offer(1, OWN, topicThenBytes, 8, 8);
+        rig.world.runFor(SECOND);
+
+        assertThat(sender.failures).containsExactly(Failure.CONFLICT, Failure.CONFLICT, Failure.CONFLICT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void limitedKeyIsSentOnlyItsOwnFromTheArchiveAndLive(boolean viaRelay) {
+        long relayAddress = rig.outside.address(8000);
+        if (viaRelay) {
+            Program program = rig.outside.start("relay");
+            new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), relayAddress, List.of()).workers().forEach(program::run);
+        }
+        publish(1500);
+        Map<Long, Long> read = new LinkedHashMap<>();
+        Subscriber.Options options = new Subscriber.Options(Via.AUTO, viaRelay ? List.of(relayAddress) : List.of());
+        Rig.subscribe(home.start("reader"), rig.cluster, limited, From.START, options, message -> read.put(message.number(), message.position()));
+        rig.world.runFor(500 * MS);
+        publish(1500);
+        rig.await("it has all of its own", () -> read.size() == 3000 / TOPICS);
+
+        assertThat(List.copyOf(read.entrySet())).isEqualTo(sender.positions.entrySet().stream().filter(sent -> sent.getKey() % TOPICS == OWN).toList());
+        assertThat(topicsOnTheWire()).containsExactly(OWN);
+        assertThat(received.stream().mapToInt(bytes -> bytes.length).sum()).isLessThan(3000 * PAYLOAD_BYTES / 4);
+    }
+
+    @Test
+    void limitedKeyOnANodesHostUsesNoSharedMemory() {
+        publish(TOPICS);
+        List<Long> topics = new ArrayList<>();
+        Subscriber reader = Rig.subscribe(rig.hosts.get(rig.follower()).start("reader"), rig.cluster, limited, From.START, Subscriber.Options.DEFAULTS, message -> topics.add(message.topic()));
+        rig.world.runFor(SECOND);
+
+        assertThat(topics).containsExactly((long) OWN);
+        assertThat(reader.via()).isEqualTo(Via.UDP);
+    }
+
+    @Test
+    void readerThatAsksForMoreThanItsKeyAllowsIsSentNothing() {
+        publish(1500);
+        Key stripped = new Key(limited.clusterId(), new Grant(77, Grant.Role.SUBSCRIBE, 2, 2), limited.write(), null);
+        for (long from : new long[] {0, rig.cluster.settings().geometry().strideStart(sender.positions.get(1400L))}) {
+            pull(limited, null, from);
+            pull(limited, Filter.NONE.orTopics(OWN, OWN + 1), from);
+            pull(limited, Filter.topic(OWN).orClient(1), from);
+            pull(stripped, null, from);
+        }
+        rig.world.runFor(2 * SECOND);
+        assertThat(topicsOnTheWire()).isEmpty();
+
+        pull(limited, Filter.topic(OWN), 0);
+        rig.world.runFor(SECOND);
+        assertThat(topicsOnTheWire()).containsExactly(OWN);
+    }
+
+    @Test
+    void limitedKeyLearnsOnlyOfItsOwnGateways() {
+        new Sender(rig, rig.outside, 2).awaitOpen();
+        List<Integer> clients = new ArrayList<>();
+        Rig.subscribe(home.start("reader"), rig.cluster, limited, From.START, Subscriber.Options.DEFAULTS.with(Filter.ALL.withEvents()), new Subscriber.Handler() {
+            @Override
+            public void onMessage(Message message) {}
+
+            @Override
+            public void onEvent(io.kestrel.client.Event event) {
+                clients.add(event.client());
+            }
+        });
+        rig.world.runFor(SECOND);
+
+        assertThat(clients).containsExactly(2);
+    }
+
+    @Test
+    void filterMayHaveMoreRangesThanADatagramHolds() {
+        Filter filter = Filter.NONE;
+        for (int topic = 0; topic < 200; topic += 2) {
+            filter = filter.orTopic(topic);
+        }
+        List<Long> topics = new ArrayList<>();
+        rig.subscribe(home.start("reader"), From.START, Subscriber.Options.DEFAULTS.with(filter), message -> topics.add(message.topic()));
+        for (int topic = 0; topic < 210; topic++) {
+            sender.publisher.offer(topic + 1, topic, new UnsafeBuffer(new byte[1]), 0, 1);
+        }
+        rig.world.runFor(SECOND);
+
+        assertThat(topics).isEqualTo(LongStream.range(0, 100).map(half -> 2 * half).boxed().toList());
+    }
+
+    /** Reads below the {@link Subscriber}, which would refuse to ask. {@code filter} may be null. */
+    private void pull(Key key, Filter filter, long from) {
+        Program program = home.start("reader");
+        Network network = program.host().networks().get();
+        Upstream upstream = new Upstream(program.host(), network, rig.cluster.settings(), key, List.of(rig.cluster.feedAddress(rig.follower())), false);
+        Ring ring = new Ring(new UnsafeBuffer(new byte[Rig.SEGMENT_BYTES]));
+        upstream.askOnlyFor(filter);
+        upstream.follow(ring, from, program.host().clock().nanoTime());
+        Rig.run(program, network, () -> upstream.poll(from + ring.capacity(), program.host().clock().nanoTime()));
+    }
+
+    private void publish(int count) {
+        long last = sender.publisher.lastSequenced() + count;
+        byte[] payload = new byte[PAYLOAD_BYTES];
+        while (sender.publisher.nextSeq() <= last) {
+            long seq = sender.publisher.nextSeq();
+            Arrays.fill(payload, (byte) ('A' + seq % TOPICS));
+            rig.await("it is accepted", () -> sender.publisher.offer(seq, seq % TOPICS, new UnsafeBuffer(payload), 0, PAYLOAD_BYTES) == Publisher.Offer.ACCEPTED);
+        }
+        rig.await("all are sequenced", () -> sender.positions.size() == last);
+    }
+
+    private List<Integer> topicsOnTheWire() {
+        List<String> datagrams = received.stream().map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1)).toList();
+        return IntStream.range(0, TOPICS).filter(topic -> datagrams.stream().anyMatch(text -> text.contains(Character.toString('A' + topic).repeat(8)))).boxed().toList();
+    }
+}
