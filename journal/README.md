@@ -77,6 +77,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Old retries must not starve their connection](old-retries.md)
 - [Twins that differ](twins-that-differ.md)
 - [How a publisher ends](ends-of-a-publisher.md)
+- [Events in the stream: gateways that go, and time](events-in-the-stream.md)
 
 ## Overload and fairness
 
@@ -96,6 +97,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [A subscriber that was 10 s behind was not told](behind-by-age.md)
 - [Commit times go in the log](commit-times-in-the-log.md)
 - [A fast reader checks every message](checking-every-message.md)
+- [Topics, filtered reading and limited keys](filtered-reading.md)
 
 ## The network and the host
 

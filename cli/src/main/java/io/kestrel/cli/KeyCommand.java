@@ -1,7 +1,5 @@
 package io.kestrel.cli;
 
-import java.util.Locale;
-import io.kestrel.transport.ReadLimit;
 import io.kestrel.client.Connection;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
@@ -10,14 +8,14 @@ import io.kestrel.server.relay.Relay;
 import io.kestrel.soupbintcp.Users;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.ReadLimit;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,9 +40,15 @@ final class KeyCommand {
         enum Role {
             PUBLISH,
             SUBSCRIBE,
-            PUBLISH_SUBSCRIBE, RELAY, ADMIN;
+            PUBLISH_SUBSCRIBE,
+            RELAY,
+            ADMIN;
 
-@Override public String toString() { return name().toLowerCase(Locale.ROOT).replace('_', '-'); } }
+            @Override
+            public String toString() {
+                return name().toLowerCase(Locale.ROOT).replace('_', '-');
+            }
+        }
 
         @Mixin
         ClusterOption cluster;
@@ -65,9 +69,16 @@ final class KeyCommand {
         @Option(
                 names = "--client",
                 paramLabel = "ID[-ID]",
-                description = "The client ID, or the range of them, that it may publish as; for the role subscribe, whose messages it may read. Default: any.") String clients;
+                description =
+                        "The client ID, or the range of them, that it may publish as; for the role subscribe, whose messages it may read. Default: any.")
+        String clients;
 
-@Option(names = "--topic", paramLabel = "N[-N]", description = "It may read only the messages with those topics, and those of any --client. Default: no such limit.") String topics;
+        @Option(
+                names = "--topic",
+                paramLabel = "N[-N]",
+                description =
+                        "It may read only the messages with those topics, and those of any --client. Default: no such limit.")
+        String topics;
 
         @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the key.")
         Path out;
@@ -98,18 +109,29 @@ final class KeyCommand {
                             grant);
             String id = HexFormat.of().toHexDigits(grant.keyId());
             output.print(
-                    "Wrote " + out + (grant.maySubscribe() ? ", which may read " + grant.readable() : "") + "; `kestrel key revoke " + id + "` withdraws it.",
+                    "Wrote " + out + (grant.maySubscribe() ? ", which may read " + grant.readable() : "")
+                            + "; `kestrel key revoke " + id + "` withdraws it.",
                     Output.object().put("id", id).put("key", out.toString()));
         }
 
         private Grant grant() {
- if (clients != null && role == Role.RELAY) { throw new UsageException("A key of that role does not publish; leave --client out."); }
- if (topics != null && role != Role.SUBSCRIBE && role != Role.PUBLISH_SUBSCRIBE) { throw new UsageException("--topic limits what a key may read; leave it out, or use the role subscribe or publish-subscribe."); }
- NumberRange ids = clients == null ? new NumberRange(0, Integer.MAX_VALUE) : NumberRange.ofClients(clients);
- boolean readsOwnClients = clients != null && (role == Role.SUBSCRIBE || topics != null);
- NumberRange readable = topics == null ? new NumberRange(0, -1) : NumberRange.ofTopics(topics);
- return new Grant(new SecureRandom().nextLong(), Grant.Role.valueOf(role.name()), (int) ids.first(), (int) ids.last(), new ReadLimit(readable.first(), readable.last() + 1, readsOwnClients));
-}
+            if (clients != null && role == Role.RELAY) {
+                throw new UsageException("A key of that role does not publish; leave --client out.");
+            }
+            if (topics != null && role != Role.SUBSCRIBE && role != Role.PUBLISH_SUBSCRIBE) {
+                throw new UsageException(
+                        "--topic limits what a key may read; leave it out, or use the role subscribe or publish-subscribe.");
+            }
+            NumberRange ids = clients == null ? new NumberRange(0, Integer.MAX_VALUE) : NumberRange.ofClients(clients);
+            boolean readsOwnClients = clients != null && (role == Role.SUBSCRIBE || topics != null);
+            NumberRange readable = topics == null ? new NumberRange(0, -1) : NumberRange.ofTopics(topics);
+            return new Grant(
+                    new SecureRandom().nextLong(),
+                    Grant.Role.valueOf(role.name()),
+                    (int) ids.first(),
+                    (int) ids.last(),
+                    new ReadLimit(readable.first(), readable.last() + 1, readsOwnClients));
+        }
     }
 
     @Command(

@@ -37,8 +37,10 @@ record KeyRegister(Path clusterFile) {
         if (grant.mayPublishAs(grant.firstClient())) {
             entry.put("first_client", grant.firstClient()).put("last_client", grant.lastClient());
         }
-        if (grant.maySubscribe() && !grant.mayReadEverything()) { entry.put("reads_only", grant.readable().toString()); }
-append(entry.put("issued", now()).put("state", "issued"));
+        if (grant.maySubscribe() && !grant.mayReadEverything()) {
+            entry.put("reads_only", grant.readable().toString());
+        }
+        append(entry.put("issued", now()).put("state", "issued"));
     }
 
     /** Call this only once the cluster has committed the revocation. */

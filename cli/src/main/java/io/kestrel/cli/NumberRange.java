@@ -1,8 +1,9 @@
 package io.kestrel.cli;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import java.math.BigInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** A flag's value such as {@code 12} or {@code 100-199}. Both ends are included. */
 record NumberRange(long first, long last) {
     private static final Pattern FORM = Pattern.compile("(\\d+)(?:-(\\d+))?");

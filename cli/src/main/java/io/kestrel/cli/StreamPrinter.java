@@ -1,6 +1,5 @@
 package io.kestrel.cli;
 
-import java.util.Locale;
 import io.kestrel.client.Event;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
@@ -9,15 +8,14 @@ import io.kestrel.log.Topic;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Base64;
-import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.IntHashSet;
 
 /** Prints the messages that {@code sub} was asked for, and knows where they end. */
 final class StreamPrinter implements Subscriber.Handler {
     private final Stdout out;
     private final boolean json;
-    
+
     private final long endTimeNs;
     private Subscriber subscriber;
     private long endPosition;
@@ -28,10 +26,10 @@ final class StreamPrinter implements Subscriber.Handler {
     private boolean wasTimeUncertain;
 
     /** {@code to} may be null. */
-    StreamPrinter(Stdout out, boolean json,  From to) {
+    StreamPrinter(Stdout out, boolean json, From to) {
         this.out = out;
         this.json = json;
-        
+
         this.endTimeNs = to != null && to.kind() == From.Kind.TIME ? to.value() : Long.MAX_VALUE;
         this.endPosition = to != null && to.kind() == From.Kind.POSITION ? to.value() : Long.MAX_VALUE;
     }
@@ -39,7 +37,12 @@ final class StreamPrinter implements Subscriber.Handler {
     /** Polls the subscriber, and prints what it delivers. */
     int poll(Subscriber polled) {
         subscriber = polled;
-        int work = polled.poll(this); if (polled.isLocated()) { position = polled.position(); firstPosition = firstPosition < 0 ? position : firstPosition; } return work;
+        int work = polled.poll(this);
+        if (polled.isLocated()) {
+            position = polled.position();
+            firstPosition = firstPosition < 0 ? position : firstPosition;
+        }
+        return work;
     }
 
     void stopBefore(long position) {
@@ -61,18 +64,21 @@ final class StreamPrinter implements Subscriber.Handler {
             progress.draw(
                     share,
                     position - firstPosition,
-                    timeNs == 0 ? "" : Instant.ofEpochSecond(TimeUnit.NANOSECONDS.toSeconds(timeNs))
-                            .toString());
+                    timeNs == 0
+                            ? ""
+                            : Instant.ofEpochSecond(TimeUnit.NANOSECONDS.toSeconds(timeNs))
+                                    .toString());
         }
     }
 
     @Override
     public void onMessage(Message message) {
-        timeNs = message.timeNs(); firstTimeNs = firstTimeNs == 0 ? timeNs : firstTimeNs;
+        timeNs = message.timeNs();
+        firstTimeNs = firstTimeNs == 0 ? timeNs : firstTimeNs;
         if (message.timeNs() >= endTimeNs) {
             stopBefore(message.position());
         }
-        if (message.position() < endPosition ) {
+        if (message.position() < endPosition) {
             if (json) {
                 printJson(message);
             } else {
@@ -83,19 +89,28 @@ final class StreamPrinter implements Subscriber.Handler {
     }
 
     @Override
-public void onEvent(Event event) {
- if (event.timeNs() >= endTimeNs) { stopBefore(event.position()); }
- if (event.position() >= endPosition) { return; }
- String kind = event.kind().name().toLowerCase(Locale.ROOT);
- boolean hasClient = event.client() != Event.NO_CLIENT;
- if (json) {
-  printEvent(kind, event.position(), (hasClient ? ",\"client\":" + event.client() : "") + ",\"time\":" + event.timeNs());
- } else {
-  out.ascii(event.position() + " " + Instant.ofEpochSecond(0, event.timeNs()) + (hasClient ? " client " + event.client() : "") + " event " + kind).endLine();
- }
-}
+    public void onEvent(Event event) {
+        if (event.timeNs() >= endTimeNs) {
+            stopBefore(event.position());
+        }
+        if (event.position() >= endPosition) {
+            return;
+        }
+        String kind = event.kind().name().toLowerCase(Locale.ROOT);
+        boolean hasClient = event.client() != Event.NO_CLIENT;
+        if (json) {
+            printEvent(
+                    kind,
+                    event.position(),
+                    (hasClient ? ",\"client\":" + event.client() : "") + ",\"time\":" + event.timeNs());
+        } else {
+            out.ascii(event.position() + " " + Instant.ofEpochSecond(0, event.timeNs())
+                            + (hasClient ? " client " + event.client() : "") + " event " + kind)
+                    .endLine();
+        }
+    }
 
-@Override
+    @Override
     public void onFellBehind(long position) {
         long lagBytes = subscriber.lagBytes();
         long lagMs = TimeUnit.NANOSECONDS.toMillis(subscriber.lagNs());

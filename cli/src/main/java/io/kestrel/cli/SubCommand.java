@@ -1,12 +1,12 @@
 package io.kestrel.cli;
 
-import io.kestrel.log.Filter;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.status.StatusClient;
+import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Host;
@@ -73,14 +73,23 @@ final class SubCommand implements Runnable {
                     "Read from that relay only. As it has no archive, the nodes supply what is too old for it, but only while it is ready.")
     Endpoint relay;
 
-    @Option(names = "--client", paramLabel = "ID[-ID]", description = "Read only those clients' messages, and those of any --topic. Repeatable.")
-List<String> clients = new ArrayList<>();
+    @Option(
+            names = "--client",
+            paramLabel = "ID[-ID]",
+            description = "Read only those clients' messages, and those of any --topic. Repeatable.")
+    List<String> clients = new ArrayList<>();
 
-@Option(names = "--topic", paramLabel = "N[-N]", description = "Read only the messages with those topics, and those of any --client. Repeatable.")
-List<String> topics = new ArrayList<>();
+    @Option(
+            names = "--topic",
+            paramLabel = "N[-N]",
+            description = "Read only the messages with those topics, and those of any --client. Repeatable.")
+    List<String> topics = new ArrayList<>();
 
-@Option(names = "--events", description = "Also print when a gateway has opened, closed or fallen silent, and the times that were asked for.")
-boolean events;
+    @Option(
+            names = "--events",
+            description =
+                    "Also print when a gateway has opened, closed or fallen silent, and the times that were asked for.")
+    boolean events;
 
     @Option(
             names = "--via",
@@ -158,13 +167,19 @@ boolean events;
     }
 
     private Filter filter() {
- Filter filter = clients.isEmpty() && topics.isEmpty() ? Filter.ALL : Filter.NONE;
- for (String text : clients) { NumberRange range = NumberRange.ofClients(text); filter = filter.orClients((int) range.first(), (int) range.last()); }
- for (String text : topics) { NumberRange range = NumberRange.ofTopics(text); filter = filter.orTopics(range.first(), range.last()); }
- return events ? filter.withEvents() : filter;
-}
+        Filter filter = clients.isEmpty() && topics.isEmpty() ? Filter.ALL : Filter.NONE;
+        for (String text : clients) {
+            NumberRange range = NumberRange.ofClients(text);
+            filter = filter.orClients((int) range.first(), (int) range.last());
+        }
+        for (String text : topics) {
+            NumberRange range = NumberRange.ofTopics(text);
+            filter = filter.orTopics(range.first(), range.last());
+        }
+        return events ? filter.withEvents() : filter;
+    }
 
-private List<Long> feeds() {
+    private List<Long> feeds() {
         List<Long> feeds = new ArrayList<>();
         if (node != null) {
             feeds.add(options.cluster().feedAddress(options.node("--node", node)));

@@ -125,24 +125,25 @@ class SoupBinTcpIT {
     }
 
     @Test
-void userWithALimitedKeyGetsAnEmptyPacketForEachMessageOfOthers() throws IOException {
- addUser("broker", "--role=subscribe", "--topic=7");
- List<String> expected = List.of("", "", "own", "", "");
- long first;
- try (SoupClient reader = logInAtNext("broker")) {
-  first = reader.first;
-  cluster.pub("a\nb\n", "--client=70", "--topic=8").succeeds();
-  cluster.pub("own\n", "--client=70", "--topic=7").succeeds();
-  cluster.pub("c\nd\n", "--client=70").succeeds();
-  assertThat(reader.await(5).texts()).isEqualTo(expected);
- }
- try (SoupClient again = logIn("broker", "", first + 1); SoupClient all = logIn("feed", "", first)) {
-  assertThat(again.await(4).texts()).isEqualTo(expected.subList(1, 5));
-  assertThat(all.await(5).texts()).containsExactly("a", "b", "own", "c", "d");
- }
-}
+    void userWithALimitedKeyGetsAnEmptyPacketForEachMessageOfOthers() throws IOException {
+        addUser("broker", "--role=subscribe", "--topic=7");
+        List<String> expected = List.of("", "", "own", "", "");
+        long first;
+        try (SoupClient reader = logInAtNext("broker")) {
+            first = reader.first;
+            cluster.pub("a\nb\n", "--client=70", "--topic=8").succeeds();
+            cluster.pub("own\n", "--client=70", "--topic=7").succeeds();
+            cluster.pub("c\nd\n", "--client=70").succeeds();
+            assertThat(reader.await(5).texts()).isEqualTo(expected);
+        }
+        try (SoupClient again = logIn("broker", "", first + 1);
+                SoupClient all = logIn("feed", "", first)) {
+            assertThat(again.await(4).texts()).isEqualTo(expected.subList(1, 5));
+            assertThat(all.await(5).texts()).containsExactly("a", "b", "own", "c", "d");
+        }
+    }
 
-/** A login at number 0 counts them. */
+    /** A login at number 0 counts them. */
     @Test
     void countingTheMessagesKeepsNone() {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

@@ -1,20 +1,22 @@
 package io.kestrel.cli;
 
-import java.nio.file.Path;
-import java.time.Instant;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Event;
+import io.kestrel.client.Kestrel;
 import io.kestrel.client.Subscription;
 import io.kestrel.client.Via;
-import org.junit.jupiter.api.AfterAll;
+import io.kestrel.log.Filter;
+import io.kestrel.log.From;
 import java.io.IOException;
 import java.nio.file.Files;
-import io.kestrel.log.Filter;
-import io.kestrel.client.Kestrel;
-import io.kestrel.log.From;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import io.kestrel.client.Event;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Topics, filters, limited keys and events on real processes. The tests share a cluster; each has client IDs and topics of its own. */
 class TopicsAndEventsIT {
     private static ProcessCluster cluster;
@@ -32,15 +34,23 @@ class TopicsAndEventsIT {
     @Test
     void subscriberGetsOnlyItsTopicsAndClientsAtTheStreamsPositions() {
         cluster.pub("seven\n", "--client=1", "--topic=7").succeeds();
-        cluster.pub(("x".repeat(1000) + "\n").repeat(12_000), "--client=1", "--topic=8").succeeds();
+        cluster.pub(("x".repeat(1000) + "\n").repeat(12_000), "--client=1", "--topic=8")
+                .succeeds();
         cluster.pub("plain\n", "--client=2").succeeds();
         cluster.pub("nine\n", "--client=3", "--topic=9").succeeds();
 
-        List<Entry> wanted = cluster.replay().stream().filter(entry -> List.of("seven", "plain", "nine").contains(entry.payload())).toList();
+        List<Entry> wanted = cluster.replay().stream()
+                .filter(entry -> List.of("seven", "plain", "nine").contains(entry.payload()))
+                .toList();
         for (String via : List.of("--via=udp", "--via=auto")) {
-            assertThat(cluster.replay("--topic=7", "--topic=9-10", "--client=2", via)).hasSize(3).isEqualTo(wanted);
+            assertThat(cluster.replay("--topic=7", "--topic=9-10", "--client=2", via))
+                    .hasSize(3)
+                    .isEqualTo(wanted);
         }
-        assertThat(cluster.run("sub", "--from=start", "--to-end", "--topic=7").succeeds().stdout()).endsWith("client 1 seq 1 topic 7 seven\n");
+        assertThat(cluster.run("sub", "--from=start", "--to-end", "--topic=7")
+                        .succeeds()
+                        .stdout())
+                .endsWith("client 1 seq 1 topic 7 seven\n");
         cluster.pub("seven\n", "--client=1", "--seq=1", "--topic=7").succeeds();
         cluster.pub("seven\n", "--client=1", "--seq=1", "--topic=6").failsWith(1, "other bytes");
     }
@@ -48,7 +58,8 @@ class TopicsAndEventsIT {
     @Test
     void brokersKeyPublishesAndReadsOnlyItsOwn() throws IOException {
         Path key = cluster.folder.resolve("broker.key");
-        cluster.run("key", "add", "--role=publish-subscribe", "--client=12", "--topic=12", "--out", key).succeeds();
+        cluster.run("key", "add", "--role=publish-subscribe", "--client=12", "--topic=12", "--out", key)
+                .succeeds();
         cluster.pub("order\n", "--client=12", "--key", key).succeeds();
         cluster.pub("rival's order\n", "--client=13").succeeds();
         cluster.pub("fill\n", "--client=14", "--topic=12").succeeds();
@@ -59,7 +70,10 @@ class TopicsAndEventsIT {
         cluster.run("sub", "--via=shm", "--key", key).failsWith(1, "cannot use shared memory");
 
         Files.writeString(key, Files.readString(key).replace("last_topic = 12", "last_topic = 13"));
-        assertThat(cluster.run("sub", "--from=start", "--timeout=1s", "--key", key).failsWith(1, "turned this subscriber away").stdout()).isEmpty();
+        assertThat(cluster.run("sub", "--from=start", "--timeout=1s", "--key", key)
+                        .failsWith(1, "turned this subscriber away")
+                        .stdout())
+                .isEmpty();
     }
 
     @Test
@@ -78,13 +92,19 @@ class TopicsAndEventsIT {
         Run.until("the killed gateway is reported", () -> events(live).contains("21 silent"));
 
         assertThat(events(live)).containsOnly("20 opened", "20 closed", "21 opened", "22 opened", "21 silent");
-        assertThat(events(cluster.run("sub", "--json", "--events", "--from=start", "--to-end").succeeds())).isEqualTo(events(live));
-        assertThat(cluster.run("sub", "--json", "--from=start", "--to-end").succeeds().stdout()).doesNotContain("\"event\"");
+        assertThat(events(cluster.run("sub", "--json", "--events", "--from=start", "--to-end")
+                        .succeeds()))
+                .isEqualTo(events(live));
+        assertThat(cluster.run("sub", "--json", "--from=start", "--to-end")
+                        .succeeds()
+                        .stdout())
+                .doesNotContain("\"event\"");
     }
 
     @Test
     void gatewayThatAsksForATimeSeesItInTheStream() {
-        try (Kestrel kestrel = cluster.connect(Via.UDP); Subscription events = kestrel.subscribe(From.LIVE, Filter.NONE.withEvents())) {
+        try (Kestrel kestrel = cluster.connect(Via.UDP);
+                Subscription events = kestrel.subscribe(From.LIVE, Filter.NONE.withEvents())) {
             Instant wanted = Instant.now().plusMillis(500);
             kestrel.gateway(30).requestTime(wanted);
             Event event;
@@ -97,7 +117,9 @@ class TopicsAndEventsIT {
     }
 
     private static List<String> events(Run sub) {
-        return sub.json().stream().filter(line -> line.has("event") && line.path("client").asInt() / 10 == 2)
-                .map(line -> line.get("client") + " " + line.get("event").asText()).toList();
+        return sub.json().stream()
+                .filter(line -> line.has("event") && line.path("client").asInt() / 10 == 2)
+                .map(line -> line.get("client") + " " + line.get("event").asText())
+                .toList();
     }
 }

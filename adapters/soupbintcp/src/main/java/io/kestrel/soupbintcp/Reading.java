@@ -16,23 +16,24 @@ import java.util.OptionalLong;
  * A message that the user's key may not read is an empty packet, since a SoupBinTCP client finds its place by counting packets. */
 final class Reading implements Service {
     /** Empty packets are sent this soon, so that few of them ever stand before the user's next message. */
-private static final Duration LIMITED_PATIENCE = Duration.ofMillis(10);
+    private static final Duration LIMITED_PATIENCE = Duration.ofMillis(10);
 
-private static final byte[] EMPTY = {};
+    private static final byte[] EMPTY = {};
 
-private final ReaderName name; private final boolean isLimited;
+    private final ReaderName name;
+    private final boolean isLimited;
     private final long first;
     private final Subscription subscription;
     private final List<String> notices = new ArrayList<>();
     private long number;
-/** The message that follows the empty packets which are being sent, or null. */
-private Delivery waiting;
-
+    /** The message that follows the empty packets which are being sent, or null. */
+    private Delivery waiting;
 
     private boolean wasBehind;
 
     /** @param requested 0 for the newest message, as SoupBinTCP specifies; empty for the next to come */
-    Reading(Kestrel kestrel, ReaderName name, OptionalLong requested, boolean isLimited) { this.isLimited = isLimited;
+    Reading(Kestrel kestrel, ReaderName name, OptionalLong requested, boolean isLimited) {
+        this.isLimited = isLimited;
         long wanted = requested.orElse(0) > 0 ? requested.getAsLong() : kestrel.messageCount() + 1;
         Optional<Subscription> fromNewest =
                 requested.equals(OptionalLong.of(0)) ? subscribeIfKept(kestrel, wanted - 1) : Optional.empty();
@@ -87,15 +88,17 @@ private Delivery waiting;
     @Override
     public Optional<byte[]> next(Duration patience) {
         if (waiting == null && !(isLimited && number <= subscription.lastNumber())) {
- waiting = subscription.next(isLimited && patience.compareTo(LIMITED_PATIENCE) > 0 ? LIMITED_PATIENCE : patience).orElse(null);
-}
-if (isLimited && number < (waiting == null ? subscription.lastNumber() + 1 : waiting.number())) {
- requireNoLoss(subscription.firstNumberFrom(number));
- number++;
- return Optional.of(EMPTY);
-}
-Optional<Delivery> message = Optional.ofNullable(waiting);
-waiting = null;
+            waiting = subscription
+                    .next(isLimited && patience.compareTo(LIMITED_PATIENCE) > 0 ? LIMITED_PATIENCE : patience)
+                    .orElse(null);
+        }
+        if (isLimited && number < (waiting == null ? subscription.lastNumber() + 1 : waiting.number())) {
+            requireNoLoss(subscription.firstNumberFrom(number));
+            number++;
+            return Optional.of(EMPTY);
+        }
+        Optional<Delivery> message = Optional.ofNullable(waiting);
+        waiting = null;
         if (subscription.isBehind() != wasBehind) {
             wasBehind = !wasBehind;
             notices.add(wasBehind ? "Fell behind: what follows is stale, but nothing is skipped." : "Caught up.");
@@ -116,7 +119,8 @@ waiting = null;
     }
 
     /** No message is empty, so an empty packet can stand for one that does not fit, and the numbers stay right. */
-    private byte[] payload(Delivery message) { requireNoLoss(message.number());
+    private byte[] payload(Delivery message) {
+        requireNoLoss(message.number());
         number++;
         int timeBytes = name.isTimed() ? Long.BYTES : 0;
         if (timeBytes + message.bytes().length > Link.MAX_PAYLOAD_BYTES) {
@@ -133,5 +137,10 @@ waiting = null;
                 : message.bytes();
     }
 
-private void requireNoLoss(long nextInStream) { if (nextInStream != number) { throw new KestrelException("The cluster has lost whatever followed message " + (number - 1) + "; to read on, log in again at number " + nextInStream + "."); } }
+    private void requireNoLoss(long nextInStream) {
+        if (nextInStream != number) {
+            throw new KestrelException("The cluster has lost whatever followed message " + (number - 1)
+                    + "; to read on, log in again at number " + nextInStream + ".");
+        }
+    }
 }

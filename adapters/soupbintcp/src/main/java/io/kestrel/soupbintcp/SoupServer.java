@@ -222,7 +222,14 @@ public final class SoupServer implements AutoCloseable {
             try (Kestrel kestrel = Kestrel.connect(cluster, key, OPTIONS)) {
                 cluster.relays().forEach(kestrel::trustOwnRelay);
                 if (reader != null) {
-                    runSession(link, login, new Reading(kestrel, reader, login.number(), !key.grant().mayReadEverything()));
+                    runSession(
+                            link,
+                            login,
+                            new Reading(
+                                    kestrel,
+                                    reader,
+                                    login.number(),
+                                    !key.grant().mayReadEverything()));
                     return;
                 }
                 switch (new PublisherLogin(kestrel, publisher, number).run()) {

@@ -1,7 +1,7 @@
 package io.kestrel.client;
 
-import io.kestrel.client.feed.ExtractReceiver;
 import io.kestrel.client.Subscriber.Handler;
+import io.kestrel.client.feed.ExtractReceiver;
 import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.subscribe.ContinuityCheck;
@@ -135,14 +135,19 @@ final class BatchReader {
         upstream.setReadPosition(start);
         int work = upstream.poll(start + ring.capacity(), nowNs);
         ExtractReceiver extracts = upstream.extracts();
-while (chain.position() < (extracts == null ? upstream.received() : extracts.wholeEnd()) && mayGoOnFrom(start)) {
+        while (chain.position() < (extracts == null ? upstream.received() : extracts.wholeEnd())
+                && mayGoOnFrom(start)) {
             long at = chain.position();
             if (cursor.isLive() && upstream.cameFromArchive(at)) {
                 cursor.fallBehind(handler);
                 return 1;
             }
-            if (extracts != null) { deliverExtract(handler, upstream, nowNs); work++; continue; }
-Chain.Link link = chain.extend(ring.buffer(), ring.offset(at), upstream.received() - at);
+            if (extracts != null) {
+                deliverExtract(handler, upstream, nowNs);
+                work++;
+                continue;
+            }
+            Chain.Link link = chain.extend(ring.buffer(), ring.offset(at), upstream.received() - at);
             if (link == Chain.Link.BROKEN && isUnjoined) {
                 // It has read from a cluster that ran on old copies, before that found itself behind its cold tier.
                 throw StartLocator.lost(
@@ -187,25 +192,28 @@ Chain.Link link = chain.extend(ring.buffer(), ring.offset(at), upstream.received
     }
 
     /** Moves past what the source has left out, or else past the next batch. */
-private void deliverExtract(Handler handler, Upstream upstream, long nowNs) {
- ExtractReceiver extracts = upstream.extracts();
- Ring ring = sources.ring;
- long at = chain.position();
- long next = extracts.nextBatch(ring, at);
- if (next > at) {
-  chain.startAt(next);
-  cursor.skipTo(next);
- } else if (chain.extendWithExtract(ring.buffer(), ring.offset(at), extracts.wholeEnd() - at) != Chain.Link.JOINED) {
-  upstream.distrust(at, nowNs);
-  return;
- }
- isUnjoined = false;
- hasBegun = true;
- cursor.setCountAt(extracts.wholeEnd(), extracts.messagesBeforeWholeEnd());
- if (next == at) { cursor.beginBatch(handler); }
-}
+    private void deliverExtract(Handler handler, Upstream upstream, long nowNs) {
+        ExtractReceiver extracts = upstream.extracts();
+        Ring ring = sources.ring;
+        long at = chain.position();
+        long next = extracts.nextBatch(ring, at);
+        if (next > at) {
+            chain.startAt(next);
+            cursor.skipTo(next);
+        } else if (chain.extendWithExtract(ring.buffer(), ring.offset(at), extracts.wholeEnd() - at)
+                != Chain.Link.JOINED) {
+            upstream.distrust(at, nowNs);
+            return;
+        }
+        isUnjoined = false;
+        hasBegun = true;
+        cursor.setCountAt(extracts.wholeEnd(), extracts.messagesBeforeWholeEnd());
+        if (next == at) {
+            cursor.beginBatch(handler);
+        }
+    }
 
-private boolean mayGoOnFrom(long pollStart) {
+    private boolean mayGoOnFrom(long pollStart) {
         return !cursor.isClosed()
                 && chain.position() - pollStart < POLL_BYTES
                 && tick.nanoTime() - pollTickNs < POLL_NS;

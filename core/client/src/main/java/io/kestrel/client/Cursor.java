@@ -26,7 +26,9 @@ final class Cursor {
     private long position;
 
     private History history = History.ORIGINAL;
-    private long countedEnd; private long countedNumber; private boolean inBatch;
+    private long countedEnd;
+    private long countedNumber;
+    private boolean inBatch;
     /** The batch's current frame is a message that has been counted, and waits while the handler is told it is late. */
     private boolean heldBack;
 
@@ -78,13 +80,20 @@ final class Cursor {
         return isKept;
     }
 
-    long lastNumber() { return position >= countedEnd ? Math.max(message.number, countedNumber) : message.number; }
+    long lastNumber() {
+        return position >= countedEnd ? Math.max(message.number, countedNumber) : message.number;
+    }
 
-/** The source has vouched that nothing before that offset passes the filter. */
-void skipTo(long offset) { position = Math.max(position, offset); }
+    /** The source has vouched that nothing before that offset passes the filter. */
+    void skipTo(long offset) {
+        position = Math.max(position, offset);
+    }
 
-/** The source has said how many messages the stream has before that offset, including those that it has left out. */
-void setCountAt(long offset, long messages) { countedEnd = offset; countedNumber = messages + history.shiftAt(offset - 1); }
+    /** The source has said how many messages the stream has before that offset, including those that it has left out. */
+    void setCountAt(long offset, long messages) {
+        countedEnd = offset;
+        countedNumber = messages + history.shiftAt(offset - 1);
+    }
 
     /** Whether the handler broke off a batch, whose rest {@link #deliver} must hand over before the chain moves. */
     boolean isInBatch() {
@@ -136,7 +145,10 @@ void setCountAt(long offset, long messages) { countedEnd = offset; countedNumber
                     position = frames.frameEnd();
                     handler.onMessage(message);
                 }
-            } else if (frames.type() == Frame.SKIPPED) { message.number += frames.client(); message.isTimeUncertain |= frames.seq() != 0; } else {
+            } else if (frames.type() == Frame.SKIPPED) {
+                message.number += frames.client();
+                message.isTimeUncertain |= frames.seq() != 0;
+            } else {
                 requireReadable(frames);
                 message.isTimeUncertain |= frames.type() == Frame.UNCERTAIN_TIMESTAMP;
                 if (filter.passesEvents()

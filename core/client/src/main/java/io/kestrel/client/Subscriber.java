@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.kestrel.transport.Grant;
 import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.status.StatusClient;
@@ -15,6 +14,7 @@ import io.kestrel.log.Marker;
 import io.kestrel.log.Place;
 import io.kestrel.log.StreamId;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -91,18 +91,31 @@ public final class Subscriber implements AutoCloseable {
         }
 
         /** For a key that may read only a part of the stream, {@link Filter#ALL} means that part. Such a key never uses shared memory. */
-private Options within(Grant grant) {
- if (!grant.maySubscribe()) { throw new KestrelException("This key may not subscribe; make one that may with `kestrel key add`."); }
- if (grant.mayReadEverything()) { return this; }
- Filter readable = grant.readable();
- if (via == Via.SHM) { throw new KestrelException("This key may read only " + readable + ", so it cannot use shared memory; allow UDP."); }
- if (filter.passesAllMessages()) { return new Options(Via.UDP, feeds, needsFirstFeed, filter.passesEvents() ? readable.withEvents() : readable); }
- if (!readable.covers(filter)) { throw new KestrelException("This key may read only " + readable + "; ask for less, or use another key."); }
- return new Options(Via.UDP, feeds, needsFirstFeed, filter);
-}
+        private Options within(Grant grant) {
+            if (!grant.maySubscribe()) {
+                throw new KestrelException("This key may not subscribe; make one that may with `kestrel key add`.");
+            }
+            if (grant.mayReadEverything()) {
+                return this;
+            }
+            Filter readable = grant.readable();
+            if (via == Via.SHM) {
+                throw new KestrelException(
+                        "This key may read only " + readable + ", so it cannot use shared memory; allow UDP.");
+            }
+            if (filter.passesAllMessages()) {
+                return new Options(
+                        Via.UDP, feeds, needsFirstFeed, filter.passesEvents() ? readable.withEvents() : readable);
+            }
+            if (!readable.covers(filter)) {
+                throw new KestrelException(
+                        "This key may read only " + readable + "; ask for less, or use another key.");
+            }
+            return new Options(Via.UDP, feeds, needsFirstFeed, filter);
+        }
 
-/** Over UDP the source applies the filter, and sends nothing else. */
-public Options with(Filter newFilter) {
+        /** Over UDP the source applies the filter, and sends nothing else. */
+        public Options with(Filter newFilter) {
             return new Options(via, feeds, needsFirstFeed, newFilter);
         }
     }
@@ -125,7 +138,8 @@ public Options with(Filter newFilter) {
     private long returnedNs = NOT_RETURNING;
     private boolean polling;
 
-    public Subscriber(Host host, Network network, Cluster cluster, Key key, From from, Options asked) { Options options = asked.within(key.grant());
+    public Subscriber(Host host, Network network, Cluster cluster, Key key, From from, Options asked) {
+        Options options = asked.within(key.grant());
         this.clock = host.clock();
         NanoClock tick = host.ticks().get();
         this.from = from;
@@ -266,9 +280,11 @@ public Options with(Filter newFilter) {
         sources.trustRelay(address);
     }
 
-    History history() { return cursor.history(); }
+    History history() {
+        return cursor.history();
+    }
 
-StalenessTracker backlog() {
+    StalenessTracker backlog() {
         return backlog;
     }
 

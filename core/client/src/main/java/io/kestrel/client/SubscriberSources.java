@@ -1,12 +1,12 @@
 package io.kestrel.client;
 
-import io.kestrel.log.Filter;
 import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.SharedReplayReader;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.subscribe.FeedChoice;
 import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.log.Chain;
+import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
@@ -37,7 +37,8 @@ final class SubscriberSources implements AutoCloseable {
     /** A source that has supplied nothing for this long is left if it is not current. */
     final long standstillNs;
 
-    private final Via via; private final Filter filter;
+    private final Via via;
+    private final Filter filter;
     private final Supplier<Upstream> upstreams;
     private final Chain chain;
     private final Cursor cursor;
@@ -65,7 +66,8 @@ final class SubscriberSources implements AutoCloseable {
         FeedChoice feeds = FeedChoice.of(cluster, options.feeds(), host.random());
         Geometry geometry = cluster.settings().geometry();
         this.standstillNs = 4 * cluster.settings().backgroundTickNs();
-        this.via = options.via(); this.filter = options.filter();
+        this.via = options.via();
+        this.filter = options.filter();
         this.upstreams = () -> new Upstream(
                 host,
                 network,
@@ -166,7 +168,10 @@ final class SubscriberSources implements AutoCloseable {
             }
             upstream.keepTo(cursor.history().id());
             upstream.keepToStream(streamId);
-            upstream.showPass(pass); if (!filter.passesAllMessages()) { upstream.askOnlyFor(filter); }
+            upstream.showPass(pass);
+            if (!filter.passesAllMessages()) {
+                upstream.askOnlyFor(filter);
+            }
             upstream.trustRelay(trustedRelay);
         }
         return upstream;

@@ -1,9 +1,9 @@
 package io.kestrel.client;
 
-import io.kestrel.log.History;
 import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
+import io.kestrel.log.History;
 import io.kestrel.log.Marker;
 import io.kestrel.log.os.LentMemory;
 import io.kestrel.transport.Host;
@@ -54,7 +54,8 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     /** The subscriber's own verdict is not enough, since messages also wait in {@link #ready}. */
     private final StalenessTracker backlog;
 
-    private long lastNumber; private boolean live;
+    private long lastNumber;
+    private boolean live;
     private volatile boolean behind;
     private volatile boolean closed;
 
@@ -109,7 +110,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
             }
             judgeAge(subscriber.offsetOf(ready.peek().position()));
             lastNumber = ready.peek() instanceof Delivery message ? message.number() : lastNumber;
-return Optional.of(type.cast(ready.poll()));
+            return Optional.of(type.cast(ready.poll()));
         } finally {
             reading.unlock();
         }
@@ -167,21 +168,28 @@ return Optional.of(type.cast(ready.poll()));
     }
 
     /**
- * The {@link Delivery#number} of the last message that has been returned or that the filter has left out; 0 until something has been read. For the
- * thread that reads.
- */
-public long lastNumber() {
- reading.lock();
- try {
-  lastNumber = ready.isEmpty() ? subscriber.lastNumber() : lastNumber;
-  return lastNumber;
- } finally { reading.unlock(); }
-}
+     * The {@link Delivery#number} of the last message that has been returned or that the filter has left out; 0 until something has been read. For the
+     * thread that reads.
+     */
+    public long lastNumber() {
+        reading.lock();
+        try {
+            lastNumber = ready.isEmpty() ? subscriber.lastNumber() : lastNumber;
+            return lastNumber;
+        } finally {
+            reading.unlock();
+        }
+    }
 
-/** That message number, unless it is among those that an accepted loss has jumped over; then the first after the jump. For the thread that reads. */
-public long firstNumberFrom(long number) { History history = subscriber.history(); return history.countOf(number) == History.LOST ? history.jumpAfter(From.number(number)).firstNumber() : number; }
+    /** That message number, unless it is among those that an accepted loss has jumped over; then the first after the jump. For the thread that reads. */
+    public long firstNumberFrom(long number) {
+        History history = subscriber.history();
+        return history.countOf(number) == History.LOST
+                ? history.jumpAfter(From.number(number)).firstNumber()
+                : number;
+    }
 
-/** Any thread may close it, which ends the reader's wait. */
+    /** Any thread may close it, which ends the reader's wait. */
     @Override
     public void close() {
         closed = true;

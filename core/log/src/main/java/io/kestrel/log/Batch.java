@@ -1,7 +1,7 @@
 package io.kestrel.log;
 
-import org.agrona.MutableDirectBuffer;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 
 /**
  * A view of one batch, and a cursor over its frames. A batch names its own position, so that the valid old batches of

@@ -106,7 +106,8 @@ public final class Chain {
     /** Like {@link #extend}, for a filtered copy of a batch. That has no checksums, as its source has verified it, so only its form is checked. */
     public Link extendWithExtract(DirectBuffer buffer, int offset, long availableBytes) {
         int length = buffer.getInt(offset + Batch.LENGTH);
-        int count = length <= availableBytes && fits(buffer, offset, position, length) ? countMessages(buffer, offset) : -1;
+        int count =
+                length <= availableBytes && fits(buffer, offset, position, length) ? countMessages(buffer, offset) : -1;
         if (count < 0) {
             return Link.BROKEN;
         }

@@ -11,7 +11,6 @@ import java.util.StringJoiner;
  * }</pre>
  */
 public final class Filter {
-    
 
     /** Every message, and no events. */
     public static final Filter ALL = new Filter(true, Ranges.NONE, Ranges.NONE, false);
@@ -24,7 +23,7 @@ public final class Filter {
     private final boolean passesEvents;
 
     private Filter(boolean passesAllMessages, Ranges topics, Ranges clients, boolean passesEvents) {
-                this.passesAllMessages = passesAllMessages;
+        this.passesAllMessages = passesAllMessages;
         this.topics = topics;
         this.clients = clients;
         this.passesEvents = passesEvents;
@@ -84,7 +83,8 @@ public final class Filter {
 
     /** Whether it passes every message that the other does. */
     public boolean covers(Filter other) {
-        return passesAllMessages || (!other.passesAllMessages && topics.containsAll(other.topics) && clients.containsAll(other.clients));
+        return passesAllMessages
+                || (!other.passesAllMessages && topics.containsAll(other.topics) && clients.containsAll(other.clients));
     }
 
     @Override

@@ -63,7 +63,7 @@ public final class Frame {
      */
     public static final int SKIPPED = 255;
 
-private static final int CLIENT = 4;
+    private static final int CLIENT = 4;
     private static final int SEQ = 8;
     private static final int LENGTH_BITS = 24;
 
@@ -134,7 +134,8 @@ private static final int CLIENT = 4;
     }
 
     /** Writes the header of a {@link #SKIPPED} frame that takes that many bytes of the stream. */
-    public static void putSkipped(MutableDirectBuffer buffer, int offset, int bytes, int messages, boolean isTimeUncertain) {
+    public static void putSkipped(
+            MutableDirectBuffer buffer, int offset, int bytes, int messages, boolean isTimeUncertain) {
         buffer.putInt(offset, word(SKIPPED, bytes - HEADER_BYTES));
         buffer.putInt(offset + CLIENT, messages);
         buffer.putLong(offset + SEQ, isTimeUncertain ? 1 : 0);

@@ -90,7 +90,12 @@ public final class Acceptor {
     /** Takes the open datagram. Returns false if it is malformed or forged. */
     public boolean onHello(long from, long nowNs) {
         Grant grant = wire.read(hello)
-                ? Grant.decode(hello.keyId(), hello.role(), hello.firstClient(), hello.lastClient(), new ReadLimit(hello.firstTopic(), hello.endTopic(), hello.hasOwnClients() != 0))
+                ? Grant.decode(
+                        hello.keyId(),
+                        hello.role(),
+                        hello.firstClient(),
+                        hello.lastClient(),
+                        new ReadLimit(hello.firstTopic(), hello.endTopic(), hello.hasOwnClients() != 0))
                 : null;
         if (grant == null) {
             return false;

@@ -1,32 +1,44 @@
 package io.kestrel.transport;
 
 import io.kestrel.log.Filter;
+
 /**
  * What a key allows. It travels in the clear: the key's secrets are derived from it, so it cannot be altered.
  *
  * @param keyId names the key when it is revoked
  * @param firstClient with {@code lastClient}, the inclusive range of client IDs that it may publish as
  */
-public record Grant(long keyId, Role role, int firstClient, int lastClient, ReadLimit readLimit) { public static final int MAX_NARROW_CLIENTS = 256;
+public record Grant(long keyId, Role role, int firstClient, int lastClient, ReadLimit readLimit) {
+    public static final int MAX_NARROW_CLIENTS = 256;
 
-public Grant(long keyId, Role role, int firstClient, int lastClient) { this(keyId, role, firstClient, lastClient, ReadLimit.NONE); }
+    public Grant(long keyId, Role role, int firstClient, int lastClient) {
+        this(keyId, role, firstClient, lastClient, ReadLimit.NONE);
+    }
 
     /** The order is part of the wire format. */
     public enum Role {
         PUBLISH,
         SUBSCRIBE,
         RELAY,
-        ADMIN, NODE, PUBLISH_SUBSCRIBE }
+        ADMIN,
+        NODE,
+        PUBLISH_SUBSCRIBE
+    }
 
     /** From a datagram's fields; null if the role is unknown. */
     public static Grant decode(long keyId, int role, int firstClient, int lastClient, ReadLimit readLimit) {
         Role[] roles = Role.values();
-        return role < 0 || role >= roles.length ? null : new Grant(keyId, roles[role], firstClient, lastClient, readLimit);
+        return role < 0 || role >= roles.length
+                ? null
+                : new Grant(keyId, roles[role], firstClient, lastClient, readLimit);
     }
 
-    public boolean mayPublish() { return role == Role.PUBLISH || role == Role.PUBLISH_SUBSCRIBE || role == Role.ADMIN; }
+    public boolean mayPublish() {
+        return role == Role.PUBLISH || role == Role.PUBLISH_SUBSCRIBE || role == Role.ADMIN;
+    }
 
-public boolean mayPublishAs(int client) { return mayPublish() && client >= firstClient && client <= lastClient;
+    public boolean mayPublishAs(int client) {
+        return mayPublish() && client >= firstClient && client <= lastClient;
     }
 
     /** Whether it has too few client IDs to crowd others out of the cluster's table. */
@@ -57,6 +69,8 @@ public boolean mayPublishAs(int client) { return mayPublish() && client >= first
             return Filter.ALL;
         }
         Filter own = readLimit.hasOwnClients() ? Filter.NONE.orClients(firstClient, lastClient) : Filter.NONE;
-        return readLimit.endTopic() == readLimit.firstTopic() ? own : own.orTopics(readLimit.firstTopic(), readLimit.endTopic() - 1);
+        return readLimit.endTopic() == readLimit.firstTopic()
+                ? own
+                : own.orTopics(readLimit.firstTopic(), readLimit.endTopic() - 1);
     }
 }

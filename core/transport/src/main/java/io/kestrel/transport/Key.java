@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 public record Key(long clusterId, Grant grant, Secret write, Secret root) {
     private static final int TERMS_WITHOUT_LIMIT = 4;
 
-/** The key that the nodes of a new cluster share. */
+    /** The key that the nodes of a new cluster share. */
     public static Key found(long clusterId, RandomGenerator random) {
         return issue(clusterId, Secret.random(random), new Grant(0, Grant.Role.NODE, 0, 0));
     }
@@ -58,9 +58,17 @@ public record Key(long clusterId, Grant grant, Secret write, Secret root) {
 
     private static Secret derive(Secret parent, String purpose, Grant grant) {
         ReadLimit limit = grant.readLimit();
-long[] terms = {grant.keyId(), grant.role().ordinal(), grant.firstClient(), grant.lastClient(), limit.firstTopic(), limit.endTopic(), limit.hasOwnClients() ? 1 : 0};
-// A key without a limit keeps the secret that earlier releases gave it.
-return parent.derive(purpose, limit.equals(ReadLimit.NONE) ? Arrays.copyOf(terms, TERMS_WITHOUT_LIMIT) : terms);
+        long[] terms = {
+            grant.keyId(),
+            grant.role().ordinal(),
+            grant.firstClient(),
+            grant.lastClient(),
+            limit.firstTopic(),
+            limit.endTopic(),
+            limit.hasOwnClients() ? 1 : 0
+        };
+        // A key without a limit keeps the secret that earlier releases gave it.
+        return parent.derive(purpose, limit.equals(ReadLimit.NONE) ? Arrays.copyOf(terms, TERMS_WITHOUT_LIMIT) : terms);
     }
 
     private static Key issue(long clusterId, Secret root, Grant grant) {

@@ -71,7 +71,10 @@ public final class ReceiveWindow {
         }
         long from = Math.max(position, received);
         long to = Math.min(position + length, limit);
-        if (!accept(from, to, nowNs)) { return false; } ring.put(from, buffer, offset + (int) (from - position), (int) (to - from));
+        if (!accept(from, to, nowNs)) {
+            return false;
+        }
+        ring.put(from, buffer, offset + (int) (from - position), (int) (to - from));
         return true;
     }
 

@@ -1,37 +1,38 @@
 package io.kestrel.checks;
 
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.client.Failure;
-import io.kestrel.log.Filter;
-import java.util.ArrayList;
-import java.util.Map;
-import io.kestrel.sim.world.Machine;
-import org.agrona.concurrent.UnsafeBuffer;
+import io.kestrel.client.Message;
+import io.kestrel.client.Publisher;
+import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
+import io.kestrel.client.feed.Upstream;
+import io.kestrel.log.Filter;
+import io.kestrel.log.From;
+import io.kestrel.log.Ring;
+import io.kestrel.server.relay.Relay;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.ReadLimit;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Arrays;
-import io.kestrel.log.Ring;
-import io.kestrel.client.Message;
-import java.util.List;
-import io.kestrel.transport.Address;
-import io.kestrel.transport.Grant;
-import io.kestrel.client.feed.Upstream;
-import io.kestrel.log.From;
-import io.kestrel.transport.ReadLimit;
-import io.kestrel.client.Subscriber;
-import io.kestrel.server.relay.Relay;
-import java.nio.charset.StandardCharsets;
-import io.kestrel.transport.Network;
-import io.kestrel.sim.world.Program;
-import io.kestrel.transport.Key;
-import io.kestrel.client.Publisher;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.kestrel.sim.world.World.MS;
-import static io.kestrel.sim.world.World.SECOND;
 
 /** Topics, and what a source sends to a filtered reader or a limited key. Each payload repeats one byte, which names its topic. */
 class FilteredReadingTest {
@@ -42,7 +43,8 @@ class FilteredReadingTest {
     private final Rig rig = new Rig();
     private final Machine home = rig.fabric.addMachine();
     private final Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
-    private final Key limited = rig.nodeKey.issue(new Grant(77, Grant.Role.SUBSCRIBE, 2, 2, new ReadLimit(OWN, OWN + 1, true)));
+    private final Key limited =
+            rig.nodeKey.issue(new Grant(77, Grant.Role.SUBSCRIBE, 2, 2, new ReadLimit(OWN, OWN + 1, true)));
     private final List<byte[]> received = new ArrayList<>();
 
     FilteredReadingTest() {
@@ -75,17 +77,28 @@ class FilteredReadingTest {
         long relayAddress = rig.outside.address(8000);
         if (viaRelay) {
             Program program = rig.outside.start("relay");
-            new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), relayAddress, List.of()).workers().forEach(program::run);
+            new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), relayAddress, List.of())
+                    .workers()
+                    .forEach(program::run);
         }
         publish(1500);
         Map<Long, Long> read = new LinkedHashMap<>();
         Subscriber.Options options = new Subscriber.Options(Via.AUTO, viaRelay ? List.of(relayAddress) : List.of());
-        Rig.subscribe(home.start("reader"), rig.cluster, limited, From.START, options, message -> read.put(message.number(), message.position()));
+        Rig.subscribe(
+                home.start("reader"),
+                rig.cluster,
+                limited,
+                From.START,
+                options,
+                message -> read.put(message.number(), message.position()));
         rig.world.runFor(500 * MS);
         publish(1500);
         rig.await("it has all of its own", () -> read.size() == 3000 / TOPICS);
 
-        assertThat(List.copyOf(read.entrySet())).isEqualTo(sender.positions.entrySet().stream().filter(sent -> sent.getKey() % TOPICS == OWN).toList());
+        assertThat(List.copyOf(read.entrySet()))
+                .isEqualTo(sender.positions.entrySet().stream()
+                        .filter(sent -> sent.getKey() % TOPICS == OWN)
+                        .toList());
         assertThat(topicsOnTheWire()).containsExactly(OWN);
         assertThat(received.stream().mapToInt(bytes -> bytes.length).sum()).isLessThan(3000 * PAYLOAD_BYTES / 4);
     }
@@ -94,7 +107,13 @@ class FilteredReadingTest {
     void limitedKeyOnANodesHostUsesNoSharedMemory() {
         publish(TOPICS);
         List<Long> topics = new ArrayList<>();
-        Subscriber reader = Rig.subscribe(rig.hosts.get(rig.follower()).start("reader"), rig.cluster, limited, From.START, Subscriber.Options.DEFAULTS, message -> topics.add(message.topic()));
+        Subscriber reader = Rig.subscribe(
+                rig.hosts.get(rig.follower()).start("reader"),
+                rig.cluster,
+                limited,
+                From.START,
+                Subscriber.Options.DEFAULTS,
+                message -> topics.add(message.topic()));
         rig.world.runFor(SECOND);
 
         assertThat(topics).containsExactly((long) OWN);
@@ -123,15 +142,21 @@ class FilteredReadingTest {
     void limitedKeyLearnsOnlyOfItsOwnGateways() {
         new Sender(rig, rig.outside, 2).awaitOpen();
         List<Integer> clients = new ArrayList<>();
-        Rig.subscribe(home.start("reader"), rig.cluster, limited, From.START, Subscriber.Options.DEFAULTS.with(Filter.ALL.withEvents()), new Subscriber.Handler() {
-            @Override
-            public void onMessage(Message message) {}
+        Rig.subscribe(
+                home.start("reader"),
+                rig.cluster,
+                limited,
+                From.START,
+                Subscriber.Options.DEFAULTS.with(Filter.ALL.withEvents()),
+                new Subscriber.Handler() {
+                    @Override
+                    public void onMessage(Message message) {}
 
-            @Override
-            public void onEvent(io.kestrel.client.Event event) {
-                clients.add(event.client());
-            }
-        });
+                    @Override
+                    public void onEvent(io.kestrel.client.Event event) {
+                        clients.add(event.client());
+                    }
+                });
         rig.world.runFor(SECOND);
 
         assertThat(clients).containsExactly(2);
@@ -144,24 +169,40 @@ class FilteredReadingTest {
             filter = filter.orTopic(topic);
         }
         List<Long> topics = new ArrayList<>();
-        rig.subscribe(home.start("reader"), From.START, Subscriber.Options.DEFAULTS.with(filter), message -> topics.add(message.topic()));
+        rig.subscribe(
+                home.start("reader"),
+                From.START,
+                Subscriber.Options.DEFAULTS.with(filter),
+                message -> topics.add(message.topic()));
         for (int topic = 0; topic < 210; topic++) {
             sender.publisher.offer(topic + 1, topic, new UnsafeBuffer(new byte[1]), 0, 1);
         }
         rig.world.runFor(SECOND);
 
-        assertThat(topics).isEqualTo(LongStream.range(0, 100).map(half -> 2 * half).boxed().toList());
+        assertThat(topics)
+                .isEqualTo(
+                        LongStream.range(0, 100).map(half -> 2 * half).boxed().toList());
     }
 
     /** Reads below the {@link Subscriber}, which would refuse to ask. {@code filter} may be null. */
     private void pull(Key key, Filter filter, long from) {
         Program program = home.start("reader");
         Network network = program.host().networks().get();
-        Upstream upstream = new Upstream(program.host(), network, rig.cluster.settings(), key, List.of(rig.cluster.feedAddress(rig.follower())), false);
+        Upstream upstream = new Upstream(
+                program.host(),
+                network,
+                rig.cluster.settings(),
+                key,
+                List.of(rig.cluster.feedAddress(rig.follower())),
+                false);
         Ring ring = new Ring(new UnsafeBuffer(new byte[Rig.SEGMENT_BYTES]));
         upstream.askOnlyFor(filter);
         upstream.follow(ring, from, program.host().clock().nanoTime());
-        Rig.run(program, network, () -> upstream.poll(from + ring.capacity(), program.host().clock().nanoTime()));
+        Rig.run(
+                program,
+                network,
+                () -> upstream.poll(
+                        from + ring.capacity(), program.host().clock().nanoTime()));
     }
 
     private void publish(int count) {
@@ -170,13 +211,23 @@ class FilteredReadingTest {
         while (sender.publisher.nextSeq() <= last) {
             long seq = sender.publisher.nextSeq();
             Arrays.fill(payload, (byte) ('A' + seq % TOPICS));
-            rig.await("it is accepted", () -> sender.publisher.offer(seq, seq % TOPICS, new UnsafeBuffer(payload), 0, PAYLOAD_BYTES) == Publisher.Offer.ACCEPTED);
+            rig.await(
+                    "it is accepted",
+                    () -> sender.publisher.offer(seq, seq % TOPICS, new UnsafeBuffer(payload), 0, PAYLOAD_BYTES)
+                            == Publisher.Offer.ACCEPTED);
         }
         rig.await("all are sequenced", () -> sender.positions.size() == last);
     }
 
     private List<Integer> topicsOnTheWire() {
-        List<String> datagrams = received.stream().map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1)).toList();
-        return IntStream.range(0, TOPICS).filter(topic -> datagrams.stream().anyMatch(text -> text.contains(Character.toString('A' + topic).repeat(8)))).boxed().toList();
+        List<String> datagrams = received.stream()
+                .map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1))
+                .toList();
+        return IntStream.range(0, TOPICS)
+                .filter(topic -> datagrams.stream()
+                        .anyMatch(text ->
+                                text.contains(Character.toString('A' + topic).repeat(8))))
+                .boxed()
+                .toList();
     }
 }

@@ -1,6 +1,5 @@
 package io.kestrel.sim;
 
-import io.kestrel.transport.ReadLimit;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
@@ -14,6 +13,7 @@ import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.RandomStream;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.ReadLimit;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,11 +29,14 @@ final class Reader extends Actor {
         this.check = new Reading(world, venue.chronicle, from, options.filter(), program.toString());
         this.timeliness = new Timeliness(venue.commits, venue.plan.settings().behindAfterNs(), from, check);
         Key key = venue.key(Grant.Role.SUBSCRIBE, 0, 0);
-Filter filter = options.filter();
-if (!filter.passesEvents() && filter.topics().count() == 1 && filter.clients().count() == 0) {
- ReadLimit limit = new ReadLimit(filter.topics().first(0), filter.topics().last(0) + 1, false);
- key = venue.nodeKey.issue(new Grant(key.grant().keyId(), Grant.Role.SUBSCRIBE, 0, 0, limit));
-}
+        Filter filter = options.filter();
+        if (!filter.passesEvents()
+                && filter.topics().count() == 1
+                && filter.clients().count() == 0) {
+            ReadLimit limit =
+                    new ReadLimit(filter.topics().first(0), filter.topics().last(0) + 1, false);
+            key = venue.nodeKey.issue(new Grant(key.grant().keyId(), Grant.Role.SUBSCRIBE, 0, 0, limit));
+        }
         this.subscriber = new Subscriber(program.host(), network(), venue.cluster, key, from, options);
     }
 

@@ -1,11 +1,12 @@
 package io.kestrel.client.feed;
 
-import io.kestrel.transport.Extracts;
-import io.kestrel.transport.Wire;
-import io.kestrel.transport.ReceiveWindow;
-import io.kestrel.log.Ring;
 import io.kestrel.log.Frame;
+import io.kestrel.log.Ring;
+import io.kestrel.transport.Extracts;
+import io.kestrel.transport.ReceiveWindow;
+import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ExtractDecoder;
+
 /** Lays a filtered reader's {@link Extracts} out in its ring, and knows the last boundary between batches up to which the ring is whole. */
 public final class ExtractReceiver {
     final ExtractDecoder extract = new ExtractDecoder();
@@ -45,8 +46,14 @@ public final class ExtractReceiver {
         long position = extract.position();
         long from = Math.max(position, window.received());
         long to = position + extract.length();
-        boolean isInRing = position >= 0 && position < to && to <= limit && ring.offset(position) + (long) extract.length() <= ring.capacity();
-        if (!isInRing || extract.boundary() > to || extract.boundary() % Frame.ALIGNMENT != 0 || !window.accept(from, to, nowNs)) {
+        boolean isInRing = position >= 0
+                && position < to
+                && to <= limit
+                && ring.offset(position) + (long) extract.length() <= ring.capacity();
+        if (!isInRing
+                || extract.boundary() > to
+                || extract.boundary() % Frame.ALIGNMENT != 0
+                || !window.accept(from, to, nowNs)) {
             return false;
         }
         ring.buffer().setMemory(ring.offset(from), (int) (to - from), (byte) 0);

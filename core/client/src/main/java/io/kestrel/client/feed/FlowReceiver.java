@@ -1,10 +1,10 @@
 package io.kestrel.client.feed;
 
-import io.kestrel.transport.wire.ExtractDecoder;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.ExtractDecoder;
 import io.kestrel.transport.wire.LoanDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
 
@@ -18,7 +18,7 @@ final class FlowReceiver {
 
     final ExtractReceiver extracts = new ExtractReceiver();
 
-private final Wire wire;
+    private final Wire wire;
     private final SharedReplayReader replayReader;
     private final SupplyDecoder supply = new SupplyDecoder();
     private final LoanDecoder loan = new LoanDecoder();
@@ -40,7 +40,8 @@ private final Wire wire;
     void start(Ring into, long position) {
         ring = into;
         window.restartAt(position);
-        limit = position; extracts.restartAt(position);
+        limit = position;
+        extracts.restartAt(position);
         archiveEnd = 0;
     }
 
@@ -87,15 +88,15 @@ private final Wire wire;
     }
 
     void onExtract(FeedSource source, long nowNs) {
- ExtractDecoder extract = extracts.extract;
- if (isOn() && wire.read(extract) && extract.flow() == id && extracts.accept(wire, window, ring, limit, nowNs)) {
-  long end = extract.position() + extract.length();
-  recordCommit(source, end, extract.committedNs());
-  onSupplied(source, extract.fromArchive() != 0 ? end : 0, nowNs);
- }
-}
+        ExtractDecoder extract = extracts.extract;
+        if (isOn() && wire.read(extract) && extract.flow() == id && extracts.accept(wire, window, ring, limit, nowNs)) {
+            long end = extract.position() + extract.length();
+            recordCommit(source, end, extract.committedNs());
+            onSupplied(source, extract.fromArchive() != 0 ? end : 0, nowNs);
+        }
+    }
 
-/** Returns false if the loan could not be read, so that the flow must be renewed. */
+    /** Returns false if the loan could not be read, so that the flow must be renewed. */
     boolean onLoan(FeedSource source, long nowNs) {
         if (isOn() && replayReader != null && wire.read(loan) && loan.flow() == id) {
             long sound = window.received();

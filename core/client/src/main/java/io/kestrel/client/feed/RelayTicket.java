@@ -122,7 +122,10 @@ final class RelayTicket {
                 .clusterId(key.clusterId())
                 .keyId(grant.keyId())
                 .role(grant.role().ordinal())
-                .firstTopic(grant.readLimit().firstTopic()).endTopic(grant.readLimit().endTopic()).hasOwnClients(Wire.flag(grant.readLimit().hasOwnClients())).firstClient(grant.firstClient())
+                .firstTopic(grant.readLimit().firstTopic())
+                .endTopic(grant.readLimit().endTopic())
+                .hasOwnClients(Wire.flag(grant.readLimit().hasOwnClients()))
+                .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient());
         wire.send(socket, address, mac);
     }

@@ -1,7 +1,7 @@
 package io.kestrel.client.feed;
 
-import io.kestrel.transport.Extracts;
 import io.kestrel.log.Filter;
+import io.kestrel.transport.Extracts;
 import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -24,9 +24,8 @@ final class StatusSender {
 
     /** How far the reader has handled the stream, or negative if its source is not to be told. */
     long readPosition = -1;
-/** Null unless the sources are to filter the stream. */
-Filter readerFilter;
-
+    /** Null unless the sources are to filter the stream. */
+    Filter readerFilter;
 
     private long toldReceived;
     private long toldLimit;
@@ -81,10 +80,11 @@ Filter readerFilter;
     /** Asks for the stream up to that limit. */
     void send(FeedSource active, int flow, long limit, boolean wantsOffer, long nowNs) {
         if (readerFilter != null && (wantsOffer || toldLimit < 0)) {
- // Nothing acknowledges a filter, so it goes with each flow's first demand and each request for an offer.
- Extracts.sendFilter(readerFilter, active.session, wire, socket);
-}
-begin(active, flow, wantsOffer, nowNs).isFiltered(Wire.flag(readerFilter != null))
+            // Nothing acknowledges a filter, so it goes with each flow's first demand and each request for an offer.
+            Extracts.sendFilter(readerFilter, active.session, wire, socket);
+        }
+        begin(active, flow, wantsOffer, nowNs)
+                .isFiltered(Wire.flag(readerFilter != null))
                 .received(receiveWindow.received())
                 .reportsPosition(Wire.flag(readPosition >= 0))
                 .window((int) Math.max(0, limit - receiveWindow.received()))

@@ -1,11 +1,10 @@
 package io.kestrel.client.feed;
 
-import io.kestrel.log.Filter;
-import io.kestrel.transport.wire.ExtractDecoder;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
 import io.kestrel.log.Chain;
 import io.kestrel.log.CommitTimes;
+import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
@@ -22,6 +21,7 @@ import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.ExtractDecoder;
 import io.kestrel.transport.wire.FoundDecoder;
 import io.kestrel.transport.wire.LoanDecoder;
 import io.kestrel.transport.wire.OfferDecoder;
@@ -188,12 +188,16 @@ public final class Upstream implements AutoCloseable {
     }
 
     /** Before the first {@link #follow}: the sources send only what passes that filter, and the ring holds zeros in the place of the rest. */
-public void askOnlyFor(Filter wanted) { statusSender.readerFilter = wanted; }
+    public void askOnlyFor(Filter wanted) {
+        statusSender.readerFilter = wanted;
+    }
 
-/** Null unless it {@linkplain #askOnlyFor has a filter}. */
-public ExtractReceiver extracts() { return statusSender.readerFilter == null ? null : flow.extracts; }
+    /** Null unless it {@linkplain #askOnlyFor has a filter}. */
+    public ExtractReceiver extracts() {
+        return statusSender.readerFilter == null ? null : flow.extracts;
+    }
 
-/** Stops any flow and looks for a place, which {@link #place} then returns. */
+    /** Stops any flow and looks for a place, which {@link #place} then returns. */
     public void seek(From from, long atNs) {
         flow.stop();
         restart(atNs);
@@ -500,7 +504,7 @@ public ExtractReceiver extracts() { return statusSender.readerFilter == null ? n
                 case SupplyDecoder.TEMPLATE_ID -> onSupply(source);
                 case LoanDecoder.TEMPLATE_ID -> onLoan(source);
                 case ExtractDecoder.TEMPLATE_ID -> onExtract(source);
-case OfferDecoder.TEMPLATE_ID -> onOffer(source);
+                case OfferDecoder.TEMPLATE_ID -> onOffer(source);
                 case FoundDecoder.TEMPLATE_ID -> onFound(source);
                 default -> {}
             }
@@ -536,9 +540,13 @@ case OfferDecoder.TEMPLATE_ID -> onOffer(source);
         }
     }
 
-    private void onExtract(FeedSource source) { if (maySupply(source) && statusSender.readerFilter != null) { flow.onExtract(source, nowNs); } }
+    private void onExtract(FeedSource source) {
+        if (maySupply(source) && statusSender.readerFilter != null) {
+            flow.onExtract(source, nowNs);
+        }
+    }
 
-private void onLoan(FeedSource source) {
+    private void onLoan(FeedSource source) {
         if (maySupply(source) && !flow.onLoan(source, nowNs)) {
             newFlow();
         }

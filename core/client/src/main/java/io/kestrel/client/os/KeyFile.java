@@ -1,10 +1,10 @@
 package io.kestrel.client.os;
 
-import io.kestrel.transport.ReadLimit;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.KestrelException;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.ReadLimit;
 import io.kestrel.transport.Secret;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -22,12 +22,25 @@ public final class KeyFile {
 
     public static Key read(Path file) {
         return Toml.read(file, "name a key with --key, or have one made with `kestrel key add`", table -> {
-            Toml.allowOnly(table, "cluster", "id", "role", "first_client", "last_client", "first_topic", "last_topic", "reads_own_clients", "write", "read", "root");
+            Toml.allowOnly(
+                    table,
+                    "cluster",
+                    "id",
+                    "role",
+                    "first_client",
+                    "last_client",
+                    "first_topic",
+                    "last_topic",
+                    "reads_own_clients",
+                    "write",
+                    "read",
+                    "root");
             Grant grant = new Grant(
                     Toml.identifier(table, "id"),
                     role(table),
                     client(table, "first_client"),
-                    client(table, "last_client"), readLimit(table));
+                    client(table, "last_client"),
+                    readLimit(table));
             // Older files have a secret named read, and a relay's the root of all those. Neither opens anything now.
             Secret write = secret(table, "write");
             Secret root = grant.role() == Grant.Role.NODE ? secret(table, "root") : null;
@@ -63,20 +76,25 @@ public final class KeyFile {
     }
 
     private static String format(ReadLimit limit) {
- String topics = "first_topic = " + limit.firstTopic() + "\nlast_topic = " + (limit.endTopic() - 1) + "\n";
- return (limit.endTopic() == limit.firstTopic() ? "" : topics) + (limit.hasOwnClients() ? "reads_own_clients = true\n" : "");
-}
+        String topics = "first_topic = " + limit.firstTopic() + "\nlast_topic = " + (limit.endTopic() - 1) + "\n";
+        return (limit.endTopic() == limit.firstTopic() ? "" : topics)
+                + (limit.hasOwnClients() ? "reads_own_clients = true\n" : "");
+    }
 
-private static ReadLimit readLimit(JsonNode table) {
- boolean hasOwnClients = table.path("reads_own_clients").asBoolean();
- if (!table.has("first_topic") && !table.has("last_topic")) { return new ReadLimit(0, 0, hasOwnClients); }
- long first = table.path("first_topic").asLong(-1);
- long last = table.path("last_topic").asLong(-1);
- if (first < 0 || last < first) { throw damaged(first < 0 ? "first_topic" : "last_topic"); }
- return new ReadLimit(first, last + 1, hasOwnClients);
-}
+    private static ReadLimit readLimit(JsonNode table) {
+        boolean hasOwnClients = table.path("reads_own_clients").asBoolean();
+        if (!table.has("first_topic") && !table.has("last_topic")) {
+            return new ReadLimit(0, 0, hasOwnClients);
+        }
+        long first = table.path("first_topic").asLong(-1);
+        long last = table.path("last_topic").asLong(-1);
+        if (first < 0 || last < first) {
+            throw damaged(first < 0 ? "first_topic" : "last_topic");
+        }
+        return new ReadLimit(first, last + 1, hasOwnClients);
+    }
 
-private static Grant.Role role(JsonNode table) {
+    private static Grant.Role role(JsonNode table) {
         return Arrays.stream(Grant.Role.values())
                 .filter(role -> role.name().equalsIgnoreCase(table.path("role").asText()))
                 .findFirst()

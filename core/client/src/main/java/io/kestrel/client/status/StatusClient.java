@@ -69,7 +69,10 @@ public final class StatusClient implements AutoCloseable {
                     .stampNs(stampNs)
                     .keyId(grant.keyId())
                     .role(grant.role().ordinal())
-                    .firstTopic(grant.readLimit().firstTopic()).endTopic(grant.readLimit().endTopic()).hasOwnClients(Wire.flag(grant.readLimit().hasOwnClients())).firstClient(grant.firstClient())
+                    .firstTopic(grant.readLimit().firstTopic())
+                    .endTopic(grant.readLimit().endTopic())
+                    .hasOwnClients(Wire.flag(grant.readLimit().hasOwnClients()))
+                    .firstClient(grant.firstClient())
                     .lastClient(grant.lastClient());
             int answerBytes = StateDecoder.BLOCK_LENGTH + Counter.values().length * Long.BYTES;
             int padding = Math.clamp(answerBytes - InquiryEncoder.BLOCK_LENGTH, 0, wire.room());

@@ -1,17 +1,18 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.transport.Extracts;
-import java.util.concurrent.TimeUnit;
-import io.kestrel.transport.Wire;
-import io.kestrel.log.Topic;
-import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import io.kestrel.log.Batch;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Filter;
-import io.kestrel.transport.Session;
 import io.kestrel.log.Frame;
+import io.kestrel.log.Topic;
+import io.kestrel.transport.Extracts;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ExtractEncoder;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
 /**
  * Sends one filtered reader its {@link Extracts}. Of each batch that has something for the reader, it sends the header, the wanted frames, and a
  * {@link Frame#SKIPPED} header for each gap before one of those. That image is the same from every source, wherever the datagrams cut it.
@@ -133,7 +134,9 @@ final class ExtractSender {
         if (batch.isMessage()) {
             return filter.passes(batch.client(), batch.topic());
         }
-        return filter.passesEvents() && Frame.isEvent(batch.type()) && (batch.type() == Frame.TIME_EVENT || readable.passes(batch.client(), Topic.NONE));
+        return filter.passesEvents()
+                && Frame.isEvent(batch.type())
+                && (batch.type() == Frame.TIME_EVENT || readable.passes(batch.client(), Topic.NONE));
     }
 
     /** Adds whatever of that piece of the image lies in the wanted range. */
@@ -151,7 +154,10 @@ final class ExtractSender {
             }
             runEnd = Math.min(Math.min(end, wantedEnd), Math.min(sampleEnd, at + roomBytes()));
             wire.out().putBytes(extend((int) (runEnd - at)), from, offset + (int) (at - start), (int) (runEnd - at));
-            wire.out().putInt(runAt + Integer.BYTES, (int) (runEnd - sentEnd) - wire.out().getInt(runAt));
+            wire.out()
+                    .putInt(
+                            runAt + Integer.BYTES,
+                            (int) (runEnd - sentEnd) - wire.out().getInt(runAt));
             at = runEnd;
         }
     }
@@ -159,7 +165,12 @@ final class ExtractSender {
     /** A datagram has one commit time, which is that of its first bytes that are not zeros. */
     private void begin(long firstRun) {
         CommitTimes.Sample committed = feed.commitTimes.covering(firstRun);
-        wire.begin(extract).session(session.id()).position(sentEnd).committedNs(committed.timeNs).flow(flow).fromArchive(Wire.flag(isFromArchive));
+        wire.begin(extract)
+                .session(session.id())
+                .position(sentEnd)
+                .committedNs(committed.timeNs)
+                .flow(flow)
+                .fromArchive(Wire.flag(isFromArchive));
         sentBytes += ExtractEncoder.BLOCK_LENGTH;
         sampleEnd = committed.end;
         runEnd = -1;

@@ -1,6 +1,5 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.transport.wire.ReaderFilterDecoder;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.client.Settings;
@@ -34,6 +33,7 @@ import io.kestrel.transport.wire.DemandDecoder;
 import io.kestrel.transport.wire.HelloDecoder;
 import io.kestrel.transport.wire.LoanEncoder;
 import io.kestrel.transport.wire.OfferEncoder;
+import io.kestrel.transport.wire.ReaderFilterDecoder;
 import io.kestrel.transport.wire.ReceiptDecoder;
 import io.kestrel.transport.wire.SeekDecoder;
 import io.kestrel.transport.wire.SupplyEncoder;
@@ -85,7 +85,8 @@ public final class Feed implements Worker {
     final TermBuffers terms;
     final CommitTimeCache commitTimes;
     final StreamReader reader;
-    final StrideCache strides; final StrideIndexes indexes;
+    final StrideCache strides;
+    final StrideIndexes indexes;
     final LinkScheduler link;
     final TokenBucket repairs;
     final FeedGroup feedGroup;
@@ -152,7 +153,8 @@ public final class Feed implements Worker {
         this.supplyBytes = wire.room();
         this.reader = new StreamReader(terms, station.strideSource, settings.geometry());
         this.strides = new StrideCache(host, archive, network, terms, settings.geometry(), socket.address());
-        this.indexes = new StrideIndexes(host.memory(), settings.geometry(), terms); this.repairs = new TokenBucket(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
+        this.indexes = new StrideIndexes(host.memory(), settings.geometry(), terms);
+        this.repairs = new TokenBucket(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.feedGroup = station.feedGroup;
         this.link = station.link;
         this.revocationGuard = new RevocationGuard(SharedStream.leaseNs(settings));
@@ -289,8 +291,10 @@ public final class Feed implements Worker {
             }
             return true;
         }
-        if (type == ReaderFilterDecoder.TEMPLATE_ID) { return subscriberSession.onFilter(); }
-if (type == ByeDecoder.TEMPLATE_ID) {
+        if (type == ReaderFilterDecoder.TEMPLATE_ID) {
+            return subscriberSession.onFilter();
+        }
+        if (type == ByeDecoder.TEMPLATE_ID) {
             subscriberSessions.close(subscriberSession);
             return true;
         }

@@ -1,10 +1,10 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.transport.ReadLimit;
 import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.ReadLimit;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Wire;
@@ -126,7 +126,12 @@ final class NodeAuth implements ReaderAuth {
 
     private boolean onTicketRequest(long from, long nowNs) {
         Grant reader = wire.read(request)
-                ? Grant.decode(request.keyId(), request.role(), request.firstClient(), request.lastClient(), new ReadLimit(request.firstTopic(), request.endTopic(), request.hasOwnClients() != 0))
+                ? Grant.decode(
+                        request.keyId(),
+                        request.role(),
+                        request.firstClient(),
+                        request.lastClient(),
+                        new ReadLimit(request.firstTopic(), request.endTopic(), request.hasOwnClients() != 0))
                 : null;
         if (reader == null || reader.role() == Grant.Role.NODE) {
             return false;

@@ -1,16 +1,17 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.log.Topic;
-import io.kestrel.log.Ranges;
-import io.kestrel.log.Memory;
-import org.agrona.concurrent.UnsafeBuffer;
-import java.util.Arrays;
 import io.kestrel.log.Batch;
-import io.kestrel.log.Geometry;
-import io.kestrel.log.Filter;
 import io.kestrel.log.Chain;
+import io.kestrel.log.Filter;
 import io.kestrel.log.Frame;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import io.kestrel.log.Ranges;
+import io.kestrel.log.Topic;
+import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
+
 /**
  * A verified copy of a stride's committed part, with the topic and client ID of each message in plain arrays. A feed's filtered readers share it, so
  * the stream is copied, verified and parsed once, and each reader pays only for a scan of the arrays.
@@ -97,8 +98,10 @@ final class StrideIndex {
         for (; entry < entries; entry++) {
             long topic = topics[entry];
             long client = clients[entry];
-            // Negative unless one of the two is in its range. Four comparisons instead would be mispredicted half of the time.
-            long isOutside = ((topic - firstTopic) | (lastTopic - topic)) & ((client - firstClient) | (lastClient - client));
+            // Negative unless one of the two is in its range. Four comparisons instead would be mispredicted half of
+            // the time.
+            long isOutside =
+                    ((topic - firstTopic) | (lastTopic - topic)) & ((client - firstClient) | (lastClient - client));
             if (isOutside >= 0 || topic == EVENT) {
                 return stride + batchOffsets.getInt(lastAtMost(firstEntries, entry));
             }

@@ -1,11 +1,12 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import io.kestrel.log.TermBuffers;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
-import io.kestrel.log.Memory;
-import io.kestrel.log.Geometry;
-import io.kestrel.log.TermBuffers;
+
 /** A feed's least-recently-used cache of {@link StrideIndex}es. It takes no memory until a filtered reader comes. */
 final class StrideIndexes {
     private static final int CAPACITY = 8;
@@ -29,7 +30,8 @@ final class StrideIndexes {
         StrideIndex index = find(geometry.strideStart(position));
         long end = Math.min(terms.commit(), geometry.strideEnd(position));
         if (end > index.end()) {
-            if (!terms.copy(index.end(), index.bytes, (int) (index.end() - index.stride()), (int) (end - index.end()))) {
+            if (!terms.copy(
+                    index.end(), index.bytes, (int) (index.end() - index.stride()), (int) (end - index.end()))) {
                 return null;
             }
             index.extendTo(end);

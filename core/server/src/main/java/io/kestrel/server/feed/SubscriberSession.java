@@ -1,14 +1,14 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.transport.Extracts;
-import io.kestrel.log.Filter;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
+import io.kestrel.log.Filter;
 import io.kestrel.log.Marker;
 import io.kestrel.server.link.ReaderDelay;
 import io.kestrel.server.link.TrafficClass;
 import io.kestrel.server.replay.StrideCache;
 import io.kestrel.transport.Address;
+import io.kestrel.transport.Extracts;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.SendWindow;
@@ -59,14 +59,15 @@ final class SubscriberSession implements SendWindow.Source {
     private long readPosition = -1;
 
     private boolean flowing;
-    private boolean borrows; private boolean isFiltered;
-/** Null until the reader has sent a filter that its key allows. */
-private ExtractSender extracts;
+    private boolean borrows;
+    private boolean isFiltered;
+    /** Null until the reader has sent a filter that its key allows. */
+    private ExtractSender extracts;
 
-/** The present turn ends when {@link ExtractSender#sentBytes} reaches this. */
-private long turnEndBytes;
+    /** The present turn ends when {@link ExtractSender#sentBytes} reaches this. */
+    private long turnEndBytes;
 
-private long turnCommit;
+    private long turnCommit;
 
     private boolean stuck;
     private long missingUntilNs = Long.MIN_VALUE;
@@ -149,16 +150,16 @@ private long turnCommit;
     }
 
     /** Takes the open datagram, and returns false if it is malformed or asks for more than the key allows. A session keeps its first filter. */
-boolean onFilter() {
- if (extracts == null) {
-  Filter filter = Extracts.readFilter(feed.wire);
-  boolean isAllowed = filter != null && session.grant().readable().covers(filter);
-  extracts = isAllowed ? new ExtractSender(feed, session, filter) : null;
- }
- return extracts != null;
-}
+    boolean onFilter() {
+        if (extracts == null) {
+            Filter filter = Extracts.readFilter(feed.wire);
+            boolean isAllowed = filter != null && session.grant().readable().covers(filter);
+            extracts = isAllowed ? new ExtractSender(feed, session, filter) : null;
+        }
+        return extracts != null;
+    }
 
-/** The demand's gaps are next in the wire. */
+    /** The demand's gaps are next in the wire. */
     void onDemand(DemandDecoder demand, long atNs) {
         nowNs = atNs;
         if (demand.received() > MAX_POSITION) {
@@ -168,7 +169,8 @@ boolean onFilter() {
             flow = demand.flow();
             history = demand.history();
             isFiltered = demand.isFiltered() != 0;
-flowing = demand.received() >= 0 && (isFiltered ? extracts != null : session.grant().mayReadEverything());
+            flowing = demand.received() >= 0
+                    && (isFiltered ? extracts != null : session.grant().mayReadEverything());
             stuck = false;
             joinedNs = atNs + JOINING_NS;
             leaveQueues();
@@ -220,7 +222,7 @@ flowing = demand.received() >= 0 && (isFiltered ? extracts != null : session.gra
         }
         long position = sendWindow.sent();
         int turnBytes = Math.min(maxBytes - repaired, TURN_BYTES);
-int fresh = isFiltered ? advanceFiltered(commit, turnBytes) : sendWindow.advance(commit, turnBytes, this);
+        int fresh = isFiltered ? advanceFiltered(commit, turnBytes) : sendWindow.advance(commit, turnBytes, this);
         if (fresh > 0) {
             turnDueNs = atNs + gatherNs;
             freshBytes = Math.min(TURN_BYTES, freshBytes + fresh);
@@ -249,8 +251,10 @@ int fresh = isFiltered ? advanceFiltered(commit, turnBytes) : sendWindow.advance
         if (!isPeer && !feed.revocationGuard.isOver()) {
             return 0;
         }
-        if (isFiltered) { return sendFiltered(position, maxBytes); }
-CommitTimes.Sample committed = feed.commitTimes.covering(position);
+        if (isFiltered) {
+            return sendFiltered(position, maxBytes);
+        }
+        CommitTimes.Sample committed = feed.commitTimes.covering(position);
         Wire wire = beginSupply(position, false, committed.timeNs);
         // A datagram has one commit time, so old bytes and new ones do not share it.
         int bytes =
@@ -272,33 +276,41 @@ CommitTimes.Sample committed = feed.commitTimes.covering(position);
     }
 
     /** A filtered reader's turn is measured in what its datagrams hold, which this returns, and not in how much of the stream they cover. */
-private int advanceFiltered(long commit, int turnBytes) {
- long before = extracts.sentBytes(); turnCommit = commit;
- turnEndBytes = before + turnBytes;
- sendWindow.advance(commit, feed.reader.geometry().strideBytes(), this);
- return (int) (extracts.sentBytes() - before);
-}
+    private int advanceFiltered(long commit, int turnBytes) {
+        long before = extracts.sentBytes();
+        turnCommit = commit;
+        turnEndBytes = before + turnBytes;
+        sendWindow.advance(commit, feed.reader.geometry().strideBytes(), this);
+        return (int) (extracts.sentBytes() - before);
+    }
 
-private int sendFiltered(long position, int maxBytes) {
- // As for any reader, the revocation is looked up after the commit position was read, and the history after the copy.
- if (position + maxBytes > feed.terms.commit() || feed.subscriberSessions.isRevoked(session.grant())) { return 0; }
- StrideIndex index = position < feed.terms.floor() ? null : feed.indexes.fromMemory(position);
- if (history != feed.terms.historyId()) { return 0; }
- return index == null ? replay(position, maxBytes) : extract(index, position, maxBytes, false);
-}
+    private int sendFiltered(long position, int maxBytes) {
+        // As for any reader, the revocation is looked up after the commit position was read, and the history after the
+        // copy.
+        if (position + maxBytes > feed.terms.commit() || feed.subscriberSessions.isRevoked(session.grant())) {
+            return 0;
+        }
+        StrideIndex index = position < feed.terms.floor() ? null : feed.indexes.fromMemory(position);
+        if (history != feed.terms.historyId()) {
+            return 0;
+        }
+        return index == null ? replay(position, maxBytes) : extract(index, position, maxBytes, false);
+    }
 
-private int extract(StrideIndex index, long position, int maxBytes, boolean isFromArchive) {
- // The index ends before a batch that is damaged.
- stuck = index.end() <= position;
- boolean isRepair = position < sendWindow.sent();
- int budgetBytes = isRepair ? maxBytes : (int) (turnEndBytes - extracts.sentBytes());
- if (stuck || budgetBytes <= 0) { return 0; }
- long end = Math.min(position + maxBytes, index.end());
- extracts.label(flow, isFromArchive);
- return extracts.send(index, position, end, budgetBytes, !isRepair && end == turnCommit, nowNs);
-}
+    private int extract(StrideIndex index, long position, int maxBytes, boolean isFromArchive) {
+        // The index ends before a batch that is damaged.
+        stuck = index.end() <= position;
+        boolean isRepair = position < sendWindow.sent();
+        int budgetBytes = isRepair ? maxBytes : (int) (turnEndBytes - extracts.sentBytes());
+        if (stuck || budgetBytes <= 0) {
+            return 0;
+        }
+        long end = Math.min(position + maxBytes, index.end());
+        extracts.label(flow, isFromArchive);
+        return extracts.send(index, position, end, budgetBytes, !isRepair && end == turnCommit, nowNs);
+    }
 
-private int repair(int maxBytes) {
+    private int repair(int maxBytes) {
         int own = repairs.available(nowNs);
         if (own == 0 && !wasThrottled) {
             wasThrottled = true;
@@ -344,7 +356,10 @@ private int repair(int maxBytes) {
         }
         int offset = (int) (position - stride);
         int end = Math.min(offset + wanted, slot.bytes.capacity());
-        if (isFiltered) { end = offset + extract(feed.indexes.fromArchive(stride, slot.bytes), position, wanted, true); } else if (lends) { lend(slot, position, end - offset);
+        if (isFiltered) {
+            end = offset + extract(feed.indexes.fromArchive(stride, slot.bytes), position, wanted, true);
+        } else if (lends) {
+            lend(slot, position, end - offset);
         } else {
             supply(slot, stride, offset, end);
         }

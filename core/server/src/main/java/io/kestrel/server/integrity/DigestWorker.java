@@ -1,6 +1,5 @@
 package io.kestrel.server.integrity;
 
-import io.kestrel.transport.ReadLimit;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.SegmentDigester;
@@ -19,6 +18,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.ReadLimit;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
@@ -225,8 +225,9 @@ public final class DigestWorker implements Worker {
         boolean wellFormed = type == QueryDecoder.TEMPLATE_ID
                 && wire.read(query)
                 && query.clusterId() == node.cluster().id();
-        Grant grant =
-                wellFormed ? Grant.decode(query.keyId(), query.role(), query.firstClient(), query.lastClient(), ReadLimit.NONE) : null;
+        Grant grant = wellFormed
+                ? Grant.decode(query.keyId(), query.role(), query.firstClient(), query.lastClient(), ReadLimit.NONE)
+                : null;
         PacketMac mac = grant == null ? null : macOf(grant);
         if (mac == null || !wire.bears(mac)) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);

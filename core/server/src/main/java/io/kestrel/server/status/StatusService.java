@@ -1,6 +1,5 @@
 package io.kestrel.server.status;
 
-import io.kestrel.transport.ReadLimit;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.server.peer.PeerChannel;
@@ -8,6 +7,7 @@ import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.ReadLimit;
 import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.InquiryDecoder;
@@ -64,7 +64,12 @@ public final class StatusService {
     public boolean onInquiry(long from, long nowNs) {
         Grant grant = peers.wire.read(inquiry)
                         && inquiry.clusterId() == node.cluster().id()
-                ? Grant.decode(inquiry.keyId(), inquiry.role(), inquiry.firstClient(), inquiry.lastClient(), new ReadLimit(inquiry.firstTopic(), inquiry.endTopic(), inquiry.hasOwnClients() != 0))
+                ? Grant.decode(
+                        inquiry.keyId(),
+                        inquiry.role(),
+                        inquiry.firstClient(),
+                        inquiry.lastClient(),
+                        new ReadLimit(inquiry.firstTopic(), inquiry.endTopic(), inquiry.hasOwnClients() != 0))
                 : null;
         if (grant == null || replicatedState.isRevoked(grant.keyId())) {
             return false;
