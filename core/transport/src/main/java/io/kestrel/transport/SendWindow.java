@@ -41,6 +41,7 @@ public final class SendWindow {
     private final long[] repairFrom = new long[MAX_REPAIRS];
     private final long[] repairTo = new long[MAX_REPAIRS];
 
+    private final PathMtu pathMtu = new PathMtu();
     private final PathLoss pathLoss;
 
     private int leastRepairBytes = MIN_REPAIR_BYTES;
@@ -75,6 +76,7 @@ public final class SendWindow {
     }
 
     public void restartAt(long position) {
+        pathMtu.cancelProbe();
         repairCount = 0;
         firstGapAsks = 0;
         acknowledged = position;
@@ -88,6 +90,12 @@ public final class SendWindow {
     /** For a receiver that has other senders to go to: with jumbo frames too, a repair stays as long as a full datagram. */
     public void setDatagramBytes(int bytes) {
         leastRepairBytes = Math.max(MIN_REPAIR_BYTES, bytes);
+        probeUpTo(bytes);
+    }
+
+    /** Sets the size that {@link PathMtu} tries to return to. */
+    void probeUpTo(int bytes) {
+        pathMtu.setFullBytes(bytes);
     }
 
     public long sent() {
@@ -103,6 +111,7 @@ public final class SendWindow {
         limit = Math.max(limit, received + roomBytes);
         if (received > acknowledged) {
             acknowledged = received;
+            pathMtu.onAcknowledged(received);
             firstGapAsks = 0;
             sent = Math.max(sent, received);
             if (acknowledged >= roundEnd) {
@@ -136,7 +145,7 @@ public final class SendWindow {
                 System.arraycopy(repairTo, 1, repairTo, 0, repairCount);
                 continue;
             }
-            int bytes = source.send(from, (int) Math.min(to - from, budgetBytes));
+            int bytes = pathMtu.repair(source, from, (int) Math.min(to - from, budgetBytes));
             if (bytes == 0) {
                 break;
             }
@@ -159,7 +168,7 @@ public final class SendWindow {
         int wanted = Math.min(sendable(available), budgetBytes);
         int total = 0;
         while (total < wanted) {
-            int bytes = source.send(sent, wanted - total);
+            int bytes = pathMtu.send(source, sent, wanted - total);
             if (bytes == 0) {
                 break;
             }
@@ -175,8 +184,10 @@ public final class SendWindow {
         if (from >= to) {
             return;
         }
+        pathMtu.onGap(from, to);
         // A short queue drops a long burst whole, however often it is sent. So back off, as TCP does after a timeout.
         if (from == acknowledged && ++firstGapAsks > WHOLE_REPAIRS) {
+            pathMtu.onFirstGap(firstGapAsks, to - from);
             long bytes = (to - from) >> Math.min(firstGapAsks - WHOLE_REPAIRS, Integer.SIZE);
             to = Math.min(to, from + Math.max(leastRepairBytes, bytes));
         }

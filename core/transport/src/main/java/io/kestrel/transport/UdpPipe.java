@@ -45,6 +45,7 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
         this.direction = asks ? FROM_ASKER : 0;
         wire.begin(encoder);
         this.fullBytes = wire.roomWithin(session.datagramBytes());
+        sendWindow.probeUpTo(fullBytes);
         sendWindow.onStatus(0, out.capacity());
     }
 
