@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,6 +86,34 @@ class ClientIT {
 
             Via expected = via == Via.UDP ? Via.UDP : Via.SHM;
             assertThat(List.of(connection.via(), subscriber.via())).containsOnly(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SHM", "UDP"})
+    void closingFromAnotherThreadDoesNotDisturbTheThreadThatPolls(Via via) {
+        Host host = Hosts.of(cluster.cluster);
+        Connection.Options options = new Connection.Options(via, Run.PATIENCE.toNanos(), 1 << 20);
+        Subscriber.Options sources = new Subscriber.Options(via, List.of());
+        for (int round = 0; round < 100; round++) {
+            try (Network network = host.networks().get()) {
+                Connection connection = new Connection(host, network, cluster.cluster, cluster.key(), options);
+                Subscriber subscriber = new Subscriber(host, network, cluster.cluster, cluster.key(), From.LIVE, sources);
+                CompletableFuture<Void> connected = new CompletableFuture<>();
+                CompletableFuture<Void> closed = connected.thenRunAsync(() -> {
+                    subscriber.close();
+                    connection.close();
+                }).orTimeout(Run.PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+                while (!closed.isDone()) {
+                    connection.poll();
+                    subscriber.poll(_ -> {});
+                    if (subscriber.lagNs() >= 0 && subscriber.isLocated() && connection.via() == via) {
+                        connected.complete(null);
+                    }
+                }
+                closed.join();
+                assertThat(connection.poll() + subscriber.poll(_ -> {})).isZero();
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.transport.CloseGuard;
 import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.LivenessProber;
 import io.kestrel.client.publish.NodeSession;
@@ -52,6 +53,8 @@ public final class Connection implements AutoCloseable {
         public static final Options DEFAULTS = new Options(Via.AUTO, TimeUnit.SECONDS.toNanos(5), 4 << 20);
     }
 
+    final CloseGuard guard;
+
     private final NanoClock clock;
     private final Socket socket;
     private final Wire wire;
@@ -85,6 +88,7 @@ public final class Connection implements AutoCloseable {
     private boolean closed;
 
     public Connection(Host host, Network network, Cluster cluster, Key key, Options options) {
+        this.guard = network.closeGuard(this::release);
         this.clock = host.clock();
         this.socket = network.open(0);
         this.wire = new Wire(cluster.settings().datagramBytes());
@@ -137,6 +141,15 @@ public final class Connection implements AutoCloseable {
 
     /** For a thread that polls many connections and has just read the host's clock. */
     public int poll(long atNs) {
+        CloseGuard.Entry entry = guard.enter();
+        try {
+            return entry == CloseGuard.Entry.REFUSED ? 0 : pollGuarded(atNs);
+        } finally {
+            guard.exit(entry);
+        }
+    }
+
+    private int pollGuarded(long atNs) {
         if (polling) {
             throw new IllegalStateException("A listener may offer, but not poll; return from it first.");
         }
@@ -222,9 +235,16 @@ public final class Connection implements AutoCloseable {
         return maxPayloadBytes;
     }
 
-    /** Whatever is unanswered is reported as unknown. If a listener throws, so does this, once all has been reported. */
+    /**
+     * Whatever is unanswered is reported as unknown. If a listener throws, so does this, once all has been reported. Any thread may
+     * call this, as a shutdown hook does. It waits up to a second for a poll or offer on another thread, which finishes the closing.
+     */
     @Override
     public void close() {
+        guard.close();
+    }
+
+    private void release() {
         if (!closed) {
             closed = true;
             try {

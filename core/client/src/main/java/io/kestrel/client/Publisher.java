@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.transport.CloseGuard;
 import io.kestrel.client.publish.Credit;
 import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.OfferedNumbers;
@@ -161,6 +162,15 @@ public final class Publisher {
      * another topic is a {@link Failure#CONFLICT}.
      */
     public Offer offer(long seq, long topic, DirectBuffer buffer, int offset, int length) {
+        CloseGuard.Entry entry = connection.guard.enter();
+        try {
+            return entry == CloseGuard.Entry.REFUSED ? Offer.ENDED : offerGuarded(seq, topic, buffer, offset, length);
+        } finally {
+            connection.guard.exit(entry);
+        }
+    }
+
+    private Offer offerGuarded(long seq, long topic, DirectBuffer buffer, int offset, int length) {
         if (seq < 1) {
             throw new IllegalArgumentException("Sequence numbers start at 1.");
         }

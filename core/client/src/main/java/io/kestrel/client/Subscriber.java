@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.transport.CloseGuard;
 import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.status.StatusClient;
@@ -120,6 +121,7 @@ public final class Subscriber implements AutoCloseable {
         }
     }
 
+    private final CloseGuard guard;
     private final NanoClock clock;
     private final long createdNs;
     private final From from;
@@ -140,6 +142,7 @@ public final class Subscriber implements AutoCloseable {
 
     public Subscriber(Host host, Network network, Cluster cluster, Key key, From from, Options asked) {
         Options options = asked.within(key.grant());
+        this.guard = network.closeGuard(this::release);
         this.clock = host.clock();
         NanoClock tick = host.ticks().get();
         this.from = from;
@@ -164,6 +167,15 @@ public final class Subscriber implements AutoCloseable {
      *     if the cluster serves another stream than the one that this has read
      */
     public int poll(Handler handler) {
+        CloseGuard.Entry entry = guard.enter();
+        try {
+            return entry == CloseGuard.Entry.REFUSED ? 0 : pollGuarded(handler);
+        } finally {
+            guard.exit(entry);
+        }
+    }
+
+    private int pollGuarded(Handler handler) {
         if (polling) {
             throw new IllegalStateException("A handler may not poll its own subscriber; return from it first.");
         }
@@ -246,7 +258,12 @@ public final class Subscriber implements AutoCloseable {
      * last poll, and may be too low just after a pause. For the thread that polls, which may ask from its handler.
      */
     public long lagBytes() {
-        return mayHaveMessageWaiting() ? backlog.bytes(cursor.offset()) : 0;
+        CloseGuard.Entry entry = guard.enter();
+        try {
+            return entry == CloseGuard.Entry.REFUSED || !mayHaveMessageWaiting() ? 0 : backlog.bytes(cursor.offset());
+        } finally {
+            guard.exit(entry);
+        }
     }
 
     /**
@@ -256,7 +273,12 @@ public final class Subscriber implements AutoCloseable {
      * handler; it takes up to a microsecond.
      */
     public long lagNs() {
-        return mayHaveMessageWaiting() ? backlog.ageNs(cursor.offset()) : 0;
+        CloseGuard.Entry entry = guard.enter();
+        try {
+            return entry == CloseGuard.Entry.REFUSED || !mayHaveMessageWaiting() ? 0 : backlog.ageNs(cursor.offset());
+        } finally {
+            guard.exit(entry);
+        }
     }
 
     /** A marker follows the last commit, and a reader that has every message does not lag for want of that. */
@@ -342,8 +364,13 @@ public final class Subscriber implements AutoCloseable {
         return dueNs <= nowNs ? 0 : Math.min(dueNs, nowNs + MAX_SLEEP_NS) - nowNs;
     }
 
+    /** Any thread may call this, as a shutdown hook does. It waits up to a second for a poll on another thread, which finishes the closing. */
     @Override
     public void close() {
+        guard.close();
+    }
+
+    private void release() {
         if (!cursor.isClosed()) {
             cursor.close();
             backlog.leaveSource(cursor.offset());

@@ -29,6 +29,11 @@ public interface Network extends AutoCloseable {
      */
     default void giveWay() {}
 
+    /** A guard for a client of this network. The default suits only a network with no other threads, such as a simulated one. */
+    default CloseGuard closeGuard(Runnable release) {
+        return release::run;
+    }
+
     /** Cheap unless the owner is asleep. */
     void wake();
 

@@ -1,5 +1,6 @@
 package io.kestrel.transport.os;
 
+import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import java.util.function.LongFunction;
@@ -35,6 +36,11 @@ public record ForwardingNetwork(Network network, LongFunction<Socket> opener) im
     @Override
     public void giveWay() {
         network.giveWay();
+    }
+
+    @Override
+    public CloseGuard closeGuard(Runnable release) {
+        return network.closeGuard(release);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.kestrel.transport.os;
 
+import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
@@ -71,6 +72,11 @@ public final class ImpairedNetwork implements Network {
     @Override
     public void giveWay() {
         network.giveWay();
+    }
+
+    @Override
+    public CloseGuard closeGuard(Runnable release) {
+        return network.closeGuard(release);
     }
 
     @Override

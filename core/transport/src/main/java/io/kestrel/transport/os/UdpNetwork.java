@@ -1,5 +1,9 @@
 package io.kestrel.transport.os;
 
+import io.kestrel.log.os.Descriptors;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import java.util.ArrayList;
@@ -15,6 +19,7 @@ public final class UdpNetwork implements Network {
     private static final long VIRTUAL_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final List<UdpSocket> sockets = new ArrayList<>();
+    private final Queue<UdpSocket> abandoned = new ConcurrentLinkedQueue<>();
     private final Doorbell doorbell = new Doorbell();
     private ReceiveBatch receiveBatch;
     private SendBatch sendBatch;
@@ -27,7 +32,7 @@ public final class UdpNetwork implements Network {
 
     @Override
     public Socket open(long address) {
-        requireOpen();
+        beginCall();
         UdpSocket socket = new UdpSocket(this, address);
         if (sendBatch == null) {
             sendBatch = new SendBatch(socket.canSegment());
@@ -44,7 +49,7 @@ public final class UdpNetwork implements Network {
 
     @Override
     public void select() {
-        requireOpen();
+        beginCall();
         if (epoll == null) {
             epoll = new Epoll();
             sockets.forEach(epoll::add);
@@ -55,7 +60,7 @@ public final class UdpNetwork implements Network {
 
     @Override
     public void await(long timeoutNs) {
-        requireOpen();
+        beginCall();
         flush();
         long beganNs = System.nanoTime();
         boolean isVirtual = Thread.currentThread().isVirtual();
@@ -87,6 +92,11 @@ public final class UdpNetwork implements Network {
     }
 
     @Override
+    public CloseGuard closeGuard(Runnable release) {
+        return new BiasedCloseGuard(release);
+    }
+
+    @Override
     public void wake() {
         doorbell.ring();
     }
@@ -97,9 +107,8 @@ public final class UdpNetwork implements Network {
             return;
         }
         closed = true;
-        while (!sockets.isEmpty()) {
-            sockets.getLast().close();
-        }
+        List.copyOf(sockets).forEach(UdpSocket::close);
+        forgetAbandoned();
         if (epoll != null) {
             epoll.close();
         }
@@ -128,7 +137,23 @@ public final class UdpNetwork implements Network {
         }
     }
 
-    void forget(UdpSocket socket) {
+    /** The batches and the list of sockets are the owner's, so a socket that another thread closes waits for the owner's next call. */
+    void release(UdpSocket socket) {
+        if (BiasedCloseGuard.ON_OTHER_THREAD.isBound()) {
+            abandoned.add(socket);
+            wake();
+        } else {
+            forget(socket);
+        }
+    }
+
+    private void forgetAbandoned() {
+        for (UdpSocket socket = abandoned.poll(); socket != null; socket = abandoned.poll()) {
+            forget(socket);
+        }
+    }
+
+    private void forget(UdpSocket socket) {
         flush();
         sockets.remove(socket);
         if (epoll != null) {
@@ -136,15 +161,17 @@ public final class UdpNetwork implements Network {
         } else {
             watchSockets();
         }
+        Descriptors.close(socket.descriptor());
     }
 
     private void watchSockets() {
         doorbell.watch(sockets.stream().mapToInt(UdpSocket::descriptor).toArray());
     }
 
-    private void requireOpen() {
+    private void beginCall() {
         if (closed) {
             throw new IllegalStateException("this network is closed");
         }
+        forgetAbandoned();
     }
 }

@@ -77,8 +77,7 @@ final class UdpSocket implements Socket {
     public void close() {
         if (!closed) {
             closed = true;
-            network.forget(this);
-            Descriptors.close(descriptor);
+            network.release(this);
         }
     }
 
