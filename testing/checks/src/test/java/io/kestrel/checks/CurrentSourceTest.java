@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import java.util.Collections;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -203,6 +204,20 @@ class CurrentSourceTest implements Subscriber.Handler {
         rig.world.runFor(500 * MS);
 
         assertThat(rig.world.runUntil(relay::isCurrent, 5 * SECOND)).isFalse();
+    }
+
+    @Test
+    void relayBehindANarrowPathGetsEveryByteAndIsCurrent() {
+        Machine host = rig.fabric.addMachine();
+        Relay relay = startRelay(host);
+        rig.await("it is current", relay::isCurrent);
+        rig.hosts.forEach(node -> dropDatagramsFrom(600, node, host));
+
+        long last = Collections.max(sender.publish(3).positions.values());
+        rig.world.runFor(500 * MS);
+
+        assertThat(rig.world.runUntil(relay::isCurrent, 5 * SECOND)).isTrue();
+        assertThat(relay.commit()).isGreaterThan(last);
     }
 
     @Test
@@ -699,9 +714,14 @@ class CurrentSourceTest implements Subscriber.Handler {
     }
 
     private void dropLargeDatagrams(Machine from, Machine to) {
+        // Too narrow even for a sender that has fallen back to the least MTU.
+        dropDatagramsFrom(400, from, to);
+    }
+
+    private void dropDatagramsFrom(int bytes, Machine from, Machine to) {
         rig.fabric.cut(from, to);
         rig.tap(datagram -> {
-            if (isOn(from, datagram.from()) && isOn(to, datagram.to()) && datagram.bytes().length < 600) {
+            if (isOn(from, datagram.from()) && isOn(to, datagram.to()) && datagram.bytes().length < bytes) {
                 rig.fabric.deliver(datagram, 50_000);
             }
         });
