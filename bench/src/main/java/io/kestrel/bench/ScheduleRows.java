@@ -1,5 +1,8 @@
 package io.kestrel.bench;
 
+import com.fasterxml.jackson.core.JacksonException;
+import java.nio.charset.StandardCharsets;
+import java.io.InputStreamReader;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -28,8 +31,8 @@ import java.util.concurrent.TimeUnit;
 final class ScheduleRows {
     static final long NONE = -1;
 
-    private static final String HEADER = "at_us,gateway,count,bytes,over_us";
-    private static final double MAX_US = TimeUnit.DAYS.toMicros(1);
+    private static final List<String> COLUMNS = List.of("at_us", "gateway", "count", "bytes", "over_us");
+    private static final long MAX_US = TimeUnit.DAYS.toMicros(1);
     private static final int AT = 0;
     private static final int OVER = 8;
     private static final int COUNT = 16;
@@ -57,7 +60,7 @@ final class ScheduleRows {
 
     static ScheduleRows read(Path file) {
         ScheduleRows read = new ScheduleRows();
-        try (BufferedReader lines = Files.newBufferedReader(file);
+        try (BufferedReader lines = new BufferedReader(new InputStreamReader(Files.newInputStream(file), StandardCharsets.UTF_8));
                 FileChannel copy = FileChannel.open(
                         Files.createTempFile("kestrel-schedule", null),
                         StandardOpenOption.READ,
@@ -69,6 +72,8 @@ final class ScheduleRows {
             }
             read.link(copy.map(FileChannel.MapMode.READ_WRITE, 0, copy.size(), Arena.ofAuto()));
             return read;
+        } catch (JacksonException e) {
+            throw new KestrelException(file + " is not valid CSV (" + e.getOriginalMessage() + "); correct its quotes.", e);
         } catch (IOException e) {
             throw new KestrelException("Cannot read " + file + "; check its name, and the temporary folder's room.", e);
         }
@@ -108,18 +113,10 @@ final class ScheduleRows {
     }
 
     private void copy(Path file, BufferedReader lines, FileChannel to) throws IOException {
-        String header = lines.readLine();
-        if (header == null || !header.replaceAll("[\\s\\uFEFF]", "").equals(HEADER)) {
-            throw new KestrelException(file + " is not a schedule; start it with the line " + HEADER + ".");
-        }
+        CsvTable table = CsvTable.open(file, lines, COLUMNS);
         ByteBuffer pending = ByteBuffer.allocate(4096 * ROW_BYTES).order(ByteOrder.nativeOrder());
-        long number = 1;
-        for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-            number++;
-            if (!line.isBlank() && !add(line.split(","), pending)) {
-                throw new KestrelException("Line " + number + " of " + file + " is not a row; write " + HEADER
-                        + " as numbers, with 1 to " + Geometry.MAX_PAYLOAD_BYTES + " bytes, sorted by at_us.");
-            }
+        while (table.next()) {
+            add(table, pending);
             if (!pending.hasRemaining()) {
                 flush(pending, to);
             }
@@ -127,27 +124,19 @@ final class ScheduleRows {
         flush(pending, to);
     }
 
-    private boolean add(String[] fields, ByteBuffer to) {
-        if (fields.length != 5) {
-            return false;
+    private void add(CsvTable row, ByteBuffer to) {
+        long atNs = nanoseconds(row, "at_us");
+        long gateway = row.whole("gateway", Long.MIN_VALUE, Long.MAX_VALUE);
+        int count = (int) row.whole("count", 0, Integer.MAX_VALUE);
+        int bytes = (int) row.whole("bytes", 1, Geometry.MAX_PAYLOAD_BYTES);
+        long overNs = nanoseconds(row, "over_us");
+        if (atNs < lastAtNs) {
+            throw row.complaint("at_us", "sort the rows by at_us");
         }
-        try {
-            long atNs = nanoseconds(fields[0]);
-            long gateway = Long.parseLong(fields[1].strip());
-            int count = Integer.parseInt(fields[2].strip());
-            int bytes = Integer.parseInt(fields[3].strip());
-            long overNs = nanoseconds(fields[4]);
-            if (atNs < lastAtNs || overNs < 0 || count < 0 || bytes < 1 || bytes > Geometry.MAX_PAYLOAD_BYTES) {
-                return false;
-            }
-            lastAtNs = atNs;
-            endNs = Math.max(endNs, atNs + Math.max(1, overNs));
-            if (count > 0) {
-                to.putLong(atNs).putLong(overNs).putInt(count).putInt(bytes).putLong(charge(gateway, count, bytes));
-            }
-            return true;
-        } catch (NumberFormatException e) {
-            return false;
+        lastAtNs = atNs;
+        endNs = Math.max(endNs, atNs + Math.max(1, overNs));
+        if (count > 0) {
+            to.putLong(atNs).putLong(overNs).putInt(count).putInt(bytes).putLong(charge(gateway, count, bytes));
         }
     }
 
@@ -174,10 +163,8 @@ final class ScheduleRows {
         rows.force();
     }
 
-    /** Negative if it is out of range. */
-    private static long nanoseconds(String microseconds) {
-        double value = Double.parseDouble(microseconds);
-        return value >= 0 && value <= MAX_US ? Math.round(value * 1000) : -1;
+    private static long nanoseconds(CsvTable row, String column) {
+        return Math.round(row.number(column, 0, MAX_US).doubleValue() * 1000);
     }
 
     private static void flush(ByteBuffer pending, FileChannel to) throws IOException {
