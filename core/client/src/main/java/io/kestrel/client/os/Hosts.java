@@ -37,6 +37,7 @@ public final class Hosts {
     }
 
     static Host of(Cluster cluster, List<Long> others, HostNames names) {
+        JvmFlags.require();
         SecureRandom random = new SecureRandom();
         NanoClock clock = System::nanoTime;
         Impairment impairment = cluster.settings().impairment();

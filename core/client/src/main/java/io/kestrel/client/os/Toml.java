@@ -1,5 +1,6 @@
 package io.kestrel.client.os;
 
+import java.util.regex.Pattern;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -29,11 +30,16 @@ import java.util.stream.Collectors;
 final class Toml {
     private static final TomlFactory FORMAT = new TomlFactory();
 
+    /** Group 1 is a comment or a string, which stays as it is. The rest is a byte-order mark, or a space from a web page. */
+    private static final Pattern ODD_SPACE =
+            Pattern.compile("(#.*|\"(?:[^\"\\\\\\n]++|\\\\.)*+\"|'[^'\\n]*')|[\\p{Zs}\\u200B\\uFEFF&&[^ ]]");
+
     private Toml() {}
 
     /** Reads a file, with or without a byte-order mark, and interprets it. Every complaint names the file. */
     static <T> T read(Path file, String ifMissing, Function<JsonNode, T> interpret) {
-        try (JsonParser parser = FORMAT.createParser(Files.readString(file).replaceFirst("^\uFEFF", ""))) {
+        JvmFlags.require();
+        try (JsonParser parser = FORMAT.createParser(withPlainSpaces(Files.readString(file)))) {
             return interpret.apply(tree(parser.nextToken(), parser));
         } catch (NoSuchFileException e) {
             throw new KestrelException("There is no " + file + "; " + ifMissing + ".", e);
@@ -137,5 +143,9 @@ final class Toml {
             case VALUE_NUMBER_FLOAT -> nodes.pojoNode(parser.getText());
             default -> nodes.textNode(parser.getText());
         };
+    }
+
+    private static String withPlainSpaces(String text) {
+        return ODD_SPACE.matcher(text).replaceAll(found -> found.group(1) == null ? " " : "$1");
     }
 }

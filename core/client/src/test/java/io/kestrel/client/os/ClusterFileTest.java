@@ -120,4 +120,16 @@ class ClusterFileTest {
     void aMissingFileSaysHowToMakeOne() {
         assertThatThrownBy(() -> ClusterFile.read(file())).hasMessageContaining("kestrel init");
     }
+
+    @Test
+    void noBreakSpacesCountAsSpacesExceptInsideStrings(@TempDir Path pasted) throws IOException {
+        Path saved = pasted.resolve(ClusterFile.NAME);
+        ClusterFile.write(saved, 1, List.of("127.0.0.1:7000", "127.0.0.1:7020", "127.0.0.1:7040"), List.of(), Map.of("shared_memory", "/a\u00A0b"));
+        Cluster clean = ClusterFile.read(saved);
+
+        Files.writeString(saved, Files.readString(saved).replace(' ', '\u00A0'));
+
+        assertThat(ClusterFile.read(saved)).isEqualTo(clean);
+        assertThat(clean.settings().sharedMemory()).isEqualTo("/a\u00A0b");
+    }
 }
