@@ -156,6 +156,7 @@ final class NodeCommand implements Runnable {
         StartMode mode = skipColdCheck ? mode().skippingColdCheck() : mode();
         mode = isFromBackup ? mode.fromBackup() : wasMoved ? mode.moved() : mode;
         Cluster cluster = ClusterFile.forNode(options.cluster(), options.node("--id", id));
+        AddressCheck.onThisHost(cluster.nodes()).ofNode(id).require();
         mode = mode.acceptsLoss() ? withOperatorsRecords(mode, cluster) : mode;
         HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         Key key = options.nodeKey(keyFile);

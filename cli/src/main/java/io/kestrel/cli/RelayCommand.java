@@ -73,6 +73,7 @@ final class RelayCommand implements Runnable {
         Cluster cluster = options.cluster();
         HeapNeed.RELAY.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         long address = listen.resolve();
+        AddressCheck.onThisHost(cluster.nodes()).ofRelay(listen, address).require();
         List<Long> feeds = options.feeds(upstreams);
         CompletableFuture<Void> stop = Termination.interceptInServer();
         try (Relay relay = new Relay(Hosts.of(cluster, feeds), cluster, key(), address, feeds);

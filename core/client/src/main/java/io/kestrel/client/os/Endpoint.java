@@ -33,7 +33,7 @@ public record Endpoint(String host, int port) {
     }
 
     /** Whether the host is written as an address, which needs no look-up. */
-    boolean isLiteral() {
+    public boolean isLiteral() {
         return LITERAL.matcher(host).matches();
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.transport.os;
 
+import java.io.UncheckedIOException;
 import io.kestrel.log.os.Descriptors;
 import io.kestrel.log.os.LibcFunction;
 import io.kestrel.log.os.Shortage;
@@ -18,6 +19,7 @@ final class UdpSocket implements Socket {
     private static final int SO_RCVBUF = 8;
     private static final int SO_SNDBUFFORCE = 32;
     private static final int SO_RCVBUFFORCE = 33;
+    private static final int EADDRNOTAVAIL = 99;
     private static final int BUFFER_BYTES = 4 << 20;
     private static final LibcFunction SOCKET = LibcFunction.named("socket");
     private static final LibcFunction BIND = LibcFunction.named("bind");
@@ -109,7 +111,10 @@ final class UdpSocket implements Socket {
             int bound = BIND.attempt(descriptor, name, Structs.SOCKADDR_BYTES);
             if (bound < 0) {
                 Descriptors.close(descriptor);
-                throw LibcFunction.failure("listen on " + Address.toString(wanted), -bound);
+                UncheckedIOException failure = LibcFunction.failure("listen on " + Address.toString(wanted), -bound);
+                throw bound == -EADDRNOTAVAIL
+                        ? new UncheckedIOException(failure.getMessage() + "; run this on the host that has that address, or correct the address or --id", failure.getCause())
+                        : failure;
             }
             long nameLength = arena.allocateFrom(ValueLayout.JAVA_INT, Structs.SOCKADDR_BYTES)
                     .address();
