@@ -17,7 +17,9 @@ final class DirectFile implements Disk.File {
     private static final LibcFunction PREAD = LibcFunction.named("pread");
     private static final LibcFunction PWRITE = LibcFunction.named("pwrite");
     private static final LibcFunction FDATASYNC = LibcFunction.named("fdatasync");
-    private static final LibcFunction STATX = LibcFunction.named("statx");
+    // statx is called by its number, because glibc before 2.28 and musl before 1.2.5 have no function for it.
+    private static final LibcFunction SYSCALL = LibcFunction.named("syscall");
+    private static final int SYS_STATX = LibcFunction.AARCH64 ? 291 : 332;
     private static final LibcFunction IOCTL = LibcFunction.named("ioctl");
     private static final long FS_IOC_GETVERSION = 0x8008_7601L;
     private static final int AT_FDCWD = -100;
@@ -95,7 +97,7 @@ final class DirectFile implements Disk.File {
             identify(0);
         }
         long path = lookup.addressOffset() + STATX_BYTES;
-        return STATX.call(AT_FDCWD, path, 0, STATX_INO, lookup.addressOffset(), 0) == 0
+        return SYSCALL.call(SYS_STATX, AT_FDCWD, path, 0, STATX_INO, lookup.addressOffset()) == 0
                 && lookup.getLong(INODE) == inode
                 && lookup.getLong(DEVICE) == device;
     }
@@ -135,13 +137,12 @@ final class DirectFile implements Disk.File {
         lookup = new UnsafeBuffer(ByteBuffer.allocateDirect(STATX_BYTES + path.length + 1));
         lookup.putBytes(STATX_BYTES, path);
         long emptyPath = lookup.addressOffset() + STATX_BYTES + path.length;
-        if (STATX.call(
+        if (SYSCALL.call(SYS_STATX, 
                         descriptor,
                         emptyPath,
                         AT_EMPTY_PATH,
                         STATX_INO | STATX_BTIME | moreFields,
-                        lookup.addressOffset(),
-                        0)
+                        lookup.addressOffset())
                 < 0) {
             throw failure("examine");
         }

@@ -1,5 +1,6 @@
 package io.kestrel.log.os;
 
+import org.agrona.BitUtil;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
@@ -61,7 +62,9 @@ public final class Pages {
 
     /** Frees the pages of a shared file that are mapped there. It does nothing if the file system cannot. */
     static void punchHole(long address, long bytes) {
-        MADVISE.call(address, bytes, MADV_REMOVE);
+        // The kernel refuses a start inside a page, and its pages may have 16 or 64 KiB.
+        long start = BitUtil.align(address, (long) LibcFunction.named("getpagesize").call(0));
+        MADVISE.call(start, Math.max(0, address + bytes - start), MADV_REMOVE);
     }
 
     static void unmap(long address, long bytes) {
