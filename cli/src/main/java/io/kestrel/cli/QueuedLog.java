@@ -28,6 +28,9 @@ final class QueuedLog extends OutputStream {
             Thread.ofPlatform().name("log").daemon().factory(),
             (_, _) -> dropped.incrementAndGet());
 
+    /** How many dropped lines the log has told of. Only the writer's thread uses it. */
+    private long reported;
+
     QueuedLog(PrintStream target) {
         this.target = target;
         writer.prestartCoreThread();
@@ -43,12 +46,18 @@ final class QueuedLog extends OutputStream {
         byte[] line = Arrays.copyOfRange(bytes, offset, offset + length);
         writer.execute(() -> {
             target.writeBytes(line);
-            if (writer.getQueue().isEmpty() && dropped.get() > 0) {
-                target.println(Errors.PREFIX + dropped.getAndSet(0)
+            if (writer.getQueue().isEmpty() && dropped.get() > reported) {
+                long unreported = dropped.get() - reported;
+                reported += unreported;
+                target.println(Errors.PREFIX + unreported
                         + " lines were dropped, as this log was not being read; check what reads stderr.");
             }
             target.flush();
         });
+    }
+
+    long droppedLines() {
+        return dropped.get();
     }
 
     /** Gives the queued lines a moment to be written. */

@@ -32,6 +32,10 @@ final class Termination {
         return intercept();
     }
 
+    static long droppedLogLines() {
+        return log == null ? 0 : log.droppedLines();
+    }
+
     /** Ends the process without its shutdown hooks, once the log has been written or has been given up on. */
     static void halt(int code) {
         try {

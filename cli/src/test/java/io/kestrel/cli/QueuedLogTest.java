@@ -20,7 +20,8 @@ class QueuedLogTest {
         Pipe pipe = Pipe.open();
         try (PrintStream target = new PrintStream(Channels.newOutputStream(pipe.sink()), true, UTF_8);
                 BufferedReader reader = new BufferedReader(Channels.newReader(pipe.source(), UTF_8))) {
-            try (PrintStream log = new PrintStream(new QueuedLog(target), true, UTF_8)) {
+            QueuedLog queue = new QueuedLog(target);
+            try (PrintStream log = new PrintStream(queue, true, UTF_8)) {
                 for (int i = 0; i < lines; i++) {
                     log.println(text);
                 }
@@ -34,7 +35,7 @@ class QueuedLogTest {
                 dropped += line.equals(text) ? 0 : Integer.parseInt(line.replaceAll("\\D", ""));
             }
             assertThat(written).isGreaterThanOrEqualTo(QueuedLog.MAX_LINES);
-            assertThat(dropped).isPositive().isEqualTo(lines - written);
+            assertThat(dropped).isPositive().isEqualTo(lines - written).isEqualTo(queue.droppedLines());
         }
     }
 }
