@@ -46,12 +46,16 @@ final class CsvTable {
             }
             for (char separator : SEPARATORS) {
                 CsvTable header = new CsvTable(file, List.of(), 0, new StringReader(names), separator);
-                if (header.next() && header.cells.containsAll(columns) && header.cells.stream().filter(columns::contains).count() == columns.size()) {
+                if (header.next()
+                        && header.cells.containsAll(columns)
+                        && header.cells.stream().filter(columns::contains).count() == columns.size()) {
                     return new CsvTable(file, header.cells, number, lines, separator);
                 }
             }
         }
-        throw new KestrelException(file + " has no header that names each column once; save it in UTF-8, starting with the line " + String.join(",", columns) + ".");
+        throw new KestrelException(
+                file + " has no header that names each column once; save it in UTF-8, starting with the line "
+                        + String.join(",", columns) + ".");
     }
 
     /** Moves to the next row that is not empty, and returns false if there is none. */
@@ -82,11 +86,14 @@ final class CsvTable {
 
     BigDecimal number(String column, long least, long most) {
         if (cells.size() > header.size()) {
-            throw new KestrelException("Line " + line + " of " + file + " has more cells than the header; name every column, and write numbers without commas.");
+            throw new KestrelException("Line " + line + " of " + file
+                    + " has more cells than the header; name every column, and write numbers without commas.");
         }
         // Where cells are parted by semicolons, a point usually groups thousands.
         if (parser.getSchema().getColumnSeparator() == ';' && cell(column).matches("[1-9]\\d{0,2}\\.\\d{3}")) {
-            throw complaint(column, "that could be thousands or a fraction, so write it without grouping, or with four decimals");
+            throw complaint(
+                    column,
+                    "that could be thousands or a fraction, so write it without grouping, or with four decimals");
         }
         BigDecimal value;
         try {
@@ -101,7 +108,8 @@ final class CsvTable {
     }
 
     KestrelException complaint(String column, String remedy) {
-        return new KestrelException("Line " + line + " of " + file + " has '" + cell(column) + "' as " + column + "; " + remedy + ".");
+        return new KestrelException(
+                "Line " + line + " of " + file + " has '" + cell(column) + "' as " + column + "; " + remedy + ".");
     }
 
     private String cell(String column) {

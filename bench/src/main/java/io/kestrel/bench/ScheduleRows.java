@@ -1,20 +1,20 @@
 package io.kestrel.bench;
 
-import com.fasterxml.jackson.core.JacksonException;
-import java.nio.charset.StandardCharsets;
-import java.io.InputStreamReader;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.fasterxml.jackson.core.JacksonException;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.Geometry;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -60,7 +60,8 @@ final class ScheduleRows {
 
     static ScheduleRows read(Path file) {
         ScheduleRows read = new ScheduleRows();
-        try (BufferedReader lines = new BufferedReader(new InputStreamReader(Files.newInputStream(file), StandardCharsets.UTF_8));
+        try (BufferedReader lines =
+                        new BufferedReader(new InputStreamReader(Files.newInputStream(file), StandardCharsets.UTF_8));
                 FileChannel copy = FileChannel.open(
                         Files.createTempFile("kestrel-schedule", null),
                         StandardOpenOption.READ,
@@ -73,7 +74,8 @@ final class ScheduleRows {
             read.link(copy.map(FileChannel.MapMode.READ_WRITE, 0, copy.size(), Arena.ofAuto()));
             return read;
         } catch (JacksonException e) {
-            throw new KestrelException(file + " is not valid CSV (" + e.getOriginalMessage() + "); correct its quotes.", e);
+            throw new KestrelException(
+                    file + " is not valid CSV (" + e.getOriginalMessage() + "); correct its quotes.", e);
         } catch (IOException e) {
             throw new KestrelException("Cannot read " + file + "; check its name, and the temporary folder's room.", e);
         }

@@ -34,25 +34,33 @@ record AddressCheck(List<Long> nodes, LongPredicate isOwn) {
         long own = nodes.stream().filter(isOwn::test).count();
         return own > 0
                 ? Diagnosis.ok(CHECK, "this host has " + own + " of the " + nodes.size() + " nodes' addresses")
-                : Diagnosis.warn(CHECK, "this host has no node's address", "to run a node here, bring its address up or correct the cluster file");
+                : Diagnosis.warn(
+                        CHECK,
+                        "this host has no node's address",
+                        "to run a node here, bring its address up or correct the cluster file");
     }
 
     Diagnosis ofNode(int id) {
         return Address.isResolved(nodes.get(id))
                 ? of("node " + id, nodes.get(id))
-                : Diagnosis.warn(CHECK, "the name of node " + id + " has no IPv4 address", "add it to DNS or /etc/hosts");
+                : Diagnosis.warn(
+                        CHECK, "the name of node " + id + " has no IPv4 address", "add it to DNS or /etc/hosts");
     }
 
     /** A relay for its own host alone may listen on loopback, if it asks for that in so many words. */
     Diagnosis ofRelay(Endpoint listen, long address) {
-        boolean meansLoopback = isLoopback(address) && (listen.isLiteral() || listen.host().equals("localhost"));
+        boolean meansLoopback =
+                isLoopback(address) && (listen.isLiteral() || listen.host().equals("localhost"));
         return meansLoopback ? Diagnosis.ok(CHECK, "the relay serves this host") : of("the relay " + listen, address);
     }
 
     private Diagnosis of(String server, long address) {
         String seen = server + " is at " + Address.host(address);
         if (Address.ip(address) >>> 24 >= FIRST_MULTICAST) {
-            return Diagnosis.fail(CHECK, seen + ", which is not the address of one host", "write the address at which others reach its host");
+            return Diagnosis.fail(
+                    CHECK,
+                    seen + ", which is not the address of one host",
+                    "write the address at which others reach its host");
         }
         if (isLoopback(address) && nodes.stream().anyMatch(this::isOnAnotherHost)) {
             return Diagnosis.fail(

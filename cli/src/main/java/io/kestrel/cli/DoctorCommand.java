@@ -62,7 +62,8 @@ final class DoctorCommand implements Runnable {
         if (settings.cold().exists()) {
             diagnoses.add(Checkup.compression());
         }
-        cluster.ifPresent(known -> diagnoses.add(AddressCheck.onThisHost(known.nodes()).ofAllNodes()));
+        cluster.ifPresent(
+                known -> diagnoses.add(AddressCheck.onThisHost(known.nodes()).ofAllNodes()));
         diagnoses.addAll(HostAssumptions.ofThisHost().diagnoses());
         print(diagnoses);
         if (diagnoses.stream().anyMatch(diagnosis -> diagnosis.level() == Diagnosis.Level.FAIL)) {

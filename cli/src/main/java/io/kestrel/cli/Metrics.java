@@ -111,7 +111,10 @@ final class Metrics {
                         "stuck_threads",
                         "Threads on the messages' path that have been stuck for 2 s.",
                         watchdog.stuckThreads()))
-.metricSnapshot(gauge("log_lines_dropped", "Lines of the log dropped since the start, because stderr was not being read.", Termination.droppedLogLines()))
+                .metricSnapshot(gauge(
+                        "log_lines_dropped",
+                        "Lines of the log dropped since the start, because stderr was not being read.",
+                        Termination.droppedLogLines()))
                 .metricSnapshot(gauge(
                         "uptime_seconds",
                         "Time since this process started.",

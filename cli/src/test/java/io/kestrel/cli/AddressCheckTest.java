@@ -25,7 +25,8 @@ class AddressCheckTest {
         AddressCheck check = check(OWN, "10.0.0.2", "10.0.0.3");
 
         assertThat(Stream.of("127.0.0.1", "localhost", "rack7"))
-                .map(host -> check.ofRelay(new Endpoint(host, 7400), address("127.0.0.1")).level())
+                .map(host -> check.ofRelay(new Endpoint(host, 7400), address("127.0.0.1"))
+                        .level())
                 .containsExactly(Level.OK, Level.OK, Level.FAIL);
     }
 

@@ -1,6 +1,5 @@
 package io.kestrel.cli;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,12 +98,15 @@ class ClientIT {
         for (int round = 0; round < 100; round++) {
             try (Network network = host.networks().get()) {
                 Connection connection = new Connection(host, network, cluster.cluster, cluster.key(), options);
-                Subscriber subscriber = new Subscriber(host, network, cluster.cluster, cluster.key(), From.LIVE, sources);
+                Subscriber subscriber =
+                        new Subscriber(host, network, cluster.cluster, cluster.key(), From.LIVE, sources);
                 CompletableFuture<Void> connected = new CompletableFuture<>();
-                CompletableFuture<Void> closed = connected.thenRunAsync(() -> {
-                    subscriber.close();
-                    connection.close();
-                }).orTimeout(Run.PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+                CompletableFuture<Void> closed = connected
+                        .thenRunAsync(() -> {
+                            subscriber.close();
+                            connection.close();
+                        })
+                        .orTimeout(Run.PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
                 while (!closed.isDone()) {
                     connection.poll();
                     subscriber.poll(_ -> {});

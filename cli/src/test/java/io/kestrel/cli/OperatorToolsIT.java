@@ -61,6 +61,7 @@ class OperatorToolsIT {
                     .containsOnlyKeys(
                             "sync time",
                             "socket buffers",
+                            "addresses",
                             "cores",
                             "shared memory",
                             "free space",

@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.kestrel.transport.CloseGuard;
 import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.LivenessProber;
 import io.kestrel.client.publish.NodeSession;
@@ -8,6 +7,7 @@ import io.kestrel.client.publish.Outbox;
 import io.kestrel.client.publish.UplinkLimit;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Answer;
+import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;

@@ -1,11 +1,11 @@
 package io.kestrel.client;
 
-import io.kestrel.transport.CloseGuard;
 import io.kestrel.client.publish.Credit;
 import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.OfferedNumbers;
 import io.kestrel.client.publish.Outbox;
 import io.kestrel.log.Topic;
+import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Request;
 import java.util.Optional;

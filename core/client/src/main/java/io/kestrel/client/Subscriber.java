@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.kestrel.transport.CloseGuard;
 import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.status.StatusClient;
@@ -16,6 +15,7 @@ import io.kestrel.log.Place;
 import io.kestrel.log.StreamId;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;

@@ -137,7 +137,8 @@ final class DirectFile implements Disk.File {
         lookup = new UnsafeBuffer(ByteBuffer.allocateDirect(STATX_BYTES + path.length + 1));
         lookup.putBytes(STATX_BYTES, path);
         long emptyPath = lookup.addressOffset() + STATX_BYTES + path.length;
-        if (SYSCALL.call(SYS_STATX, 
+        if (SYSCALL.call(
+                        SYS_STATX,
                         descriptor,
                         emptyPath,
                         AT_EMPTY_PATH,

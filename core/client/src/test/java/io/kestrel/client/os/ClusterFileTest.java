@@ -124,7 +124,12 @@ class ClusterFileTest {
     @Test
     void noBreakSpacesCountAsSpacesExceptInsideStrings(@TempDir Path pasted) throws IOException {
         Path saved = pasted.resolve(ClusterFile.NAME);
-        ClusterFile.write(saved, 1, List.of("127.0.0.1:7000", "127.0.0.1:7020", "127.0.0.1:7040"), List.of(), Map.of("shared_memory", "/a\u00A0b"));
+        ClusterFile.write(
+                saved,
+                1,
+                List.of("127.0.0.1:7000", "127.0.0.1:7020", "127.0.0.1:7040"),
+                List.of(),
+                Map.of("shared_memory", "/a\u00A0b"));
         Cluster clean = ClusterFile.read(saved);
 
         Files.writeString(saved, Files.readString(saved).replace(' ', '\u00A0'));

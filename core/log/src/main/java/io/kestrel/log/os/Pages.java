@@ -1,11 +1,11 @@
 package io.kestrel.log.os;
 
-import org.agrona.BitUtil;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Memory mapped by hand: closing a shared {@link Arena} would stop every thread of the process for a handshake. */
@@ -63,7 +63,8 @@ public final class Pages {
     /** Frees the pages of a shared file that are mapped there. It does nothing if the file system cannot. */
     static void punchHole(long address, long bytes) {
         // The kernel refuses a start inside a page, and its pages may have 16 or 64 KiB.
-        long start = BitUtil.align(address, (long) LibcFunction.named("getpagesize").call(0));
+        long start =
+                BitUtil.align(address, (long) LibcFunction.named("getpagesize").call(0));
         MADVISE.call(start, Math.max(0, address + bytes - start), MADV_REMOVE);
     }
 

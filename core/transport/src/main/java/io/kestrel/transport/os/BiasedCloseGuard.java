@@ -39,7 +39,8 @@ final class BiasedCloseGuard implements CloseGuard {
         if (isInCall.getPlain()) {
             return Entry.NESTED;
         }
-        // HotSpot's compilers keep an opaque store ahead of the read. The processor may not, which close() makes up for.
+        // HotSpot's compilers keep an opaque store ahead of the read. The processor may not, which close() makes up
+        // for.
         isInCall.setOpaque(true);
         if (isClosing) {
             exit(Entry.OUTERMOST);

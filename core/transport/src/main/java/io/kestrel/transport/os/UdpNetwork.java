@@ -1,13 +1,13 @@
 package io.kestrel.transport.os;
 
 import io.kestrel.log.os.Descriptors;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 

@@ -1,11 +1,11 @@
 package io.kestrel.transport.os;
 
-import java.io.UncheckedIOException;
 import io.kestrel.log.os.Descriptors;
 import io.kestrel.log.os.LibcFunction;
 import io.kestrel.log.os.Shortage;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Socket;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import org.agrona.DirectBuffer;
@@ -113,7 +113,10 @@ final class UdpSocket implements Socket {
                 Descriptors.close(descriptor);
                 UncheckedIOException failure = LibcFunction.failure("listen on " + Address.toString(wanted), -bound);
                 throw bound == -EADDRNOTAVAIL
-                        ? new UncheckedIOException(failure.getMessage() + "; run this on the host that has that address, or correct the address or --id", failure.getCause())
+                        ? new UncheckedIOException(
+                                failure.getMessage()
+                                        + "; run this on the host that has that address, or correct the address or --id",
+                                failure.getCause())
                         : failure;
             }
             long nameLength = arena.allocateFrom(ValueLayout.JAVA_INT, Structs.SOCKADDR_BYTES)
