@@ -114,7 +114,7 @@ final class Metrics {
                 .metricSnapshot(gauge(
                         "log_lines_dropped",
                         "Lines of the log dropped since the start, because stderr was not being read.",
-                        Termination.droppedLogLines()))
+                        (double) Termination.droppedLogLines()))
                 .metricSnapshot(gauge(
                         "uptime_seconds",
                         "Time since this process started.",
