@@ -33,6 +33,7 @@ One test failed as a result. It modelled a source that supplies nothing by dropp
 It now drops from 400 bytes, and a new test holds that a relay behind the 600-byte path gets everything.
 
 Not done: no counter or log line shows that a path was narrowed. Datagrams outside the three flows, such as a status inquiry, keep their size.
+A reader of topics has not been tried on a narrow path. Probes are measured in bytes of the stream, so its sparse datagrams may lift the limit too soon.
 
 ## Addresses
 
