@@ -15,6 +15,7 @@
     <module>core/archive</module>
     <module>core/consensus</module>
     <module>core/client</module>
+    <module>core/service</module>
     <module>core/server</module>
     <module>adapters/s3</module>
     <module>testing/sim</module>

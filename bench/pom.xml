@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-service</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
       <artifactId>kestrel-harness</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-client</artifactId>
+      <artifactId>kestrel-service</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

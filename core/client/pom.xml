@@ -55,7 +55,9 @@
               </sourceFileExcludes>
               <sourceFileIncludes>
                 <include>io/kestrel/client/**/*.java</include>
+                <include>io/kestrel/log/Filter.java</include>
                 <include>io/kestrel/log/From.java</include>
+                <include>io/kestrel/log/Topic.java</include>
                 <include>io/kestrel/transport/Host.java</include>
                 <include>io/kestrel/transport/Key.java</include>
                 <include>io/kestrel/transport/Network.java</include>

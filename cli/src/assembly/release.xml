@@ -29,6 +29,10 @@
       <source>../core/client/pom.xml</source>
       <destName>maven/io/kestrel/kestrel-client/${project.version}/kestrel-client-${project.version}.pom</destName>
     </file>
+    <file>
+      <source>../core/service/pom.xml</source>
+      <destName>maven/io/kestrel/kestrel-service/${project.version}/kestrel-service-${project.version}.pom</destName>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -68,6 +72,11 @@
     <fileSet>
       <directory>../core/client/target</directory>
       <outputDirectory>maven/io/kestrel/kestrel-client/${project.version}</outputDirectory>
+      <includes><include>*-${project.version}*.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>../core/service/target</directory>
+      <outputDirectory>maven/io/kestrel/kestrel-service/${project.version}</outputDirectory>
       <includes><include>*-${project.version}*.jar</include></includes>
     </fileSet>
   </fileSets>

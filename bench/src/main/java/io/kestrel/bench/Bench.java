@@ -66,7 +66,10 @@ public final class Bench {
 
     private Result run() throws IOException, InterruptedException {
         Census census = awaitCluster();
-        try (Subscribers subscribers = new Subscribers(rig, census.leader().orElseThrow())) {
+        try (Subscribers subscribers = new Subscribers(rig, census.leader().orElseThrow());
+                ServiceCopies services = rig.plan().services().copies() == 0
+                        ? null
+                        : new ServiceCopies(rig, local.clusterFile().resolveSibling("snapshots"))) {
             await("The subscribers did not find the stream", () -> subscribers.slowestPosition() >= 0);
             try (Publishers publishers = new Publishers(rig, subscribers.threads())) {
                 await("The gateways were not given their client IDs", publishers::areOpen);
@@ -77,19 +80,20 @@ public final class Bench {
                                         publishers.threads(),
                                         subscribers.threads(),
                                         Quantities.formatDuration(rig.traffic().warmupNs())));
-                return drive(census, publishers, subscribers);
+                return drive(census, publishers, subscribers, services);
             }
         }
     }
 
-    private Result drive(Census census, Publishers publishers, Subscribers subscribers)
+    /** {@code services} is null unless the plan has a service. */
+    private Result drive(Census census, Publishers publishers, Subscribers subscribers, ServiceCopies services)
             throws IOException, InterruptedException {
         // A first reading loads classes in the node, which must not happen under load.
         Meters.readPages(rig);
         // Setting up left garbage. The run makes next to none, so no collection should follow.
         System.gc();
         rig.clock().start(rig.traffic().warmupNs() + 2 * GLANCE.toNanos());
-        try (Saboteur saboteur = new Saboteur(rig, local, subscribers, progress)) {
+        try (Saboteur saboteur = new Saboteur(rig, local, subscribers, services, progress)) {
             Meters meters = new Meters(rig, local, census);
             watch(publishers, meters);
             meters.stop();
@@ -103,12 +107,19 @@ public final class Bench {
                     .orElseThrow();
             drain(() -> subscribers.slowestPosition() > last, subscribers::slowestPosition);
             subscribers.close();
+            Latencies results = services == null ? null : awaitResults(publishers, services);
             casualties().forEach(rig.mishaps()::add);
             Thread.sleep(TRACE_DELAY);
             StageBreakdown stages =
                     new StageBreakdown(tally.sampled.measured(), local == null ? List.of() : local.traces(rig.clock()));
-            return new Result(rig, tally, publishers, subscribers, strikes, meters, stages);
+            return new Result(rig, tally, publishers, subscribers, strikes, meters, stages, results);
         }
+    }
+
+    private Latencies awaitResults(Publishers publishers, ServiceCopies services) throws InterruptedException {
+        long orders = publishers.ledgers().stream().mapToLong(Ledger::sequenced).sum();
+        drain(() -> services.results() >= orders, services::results);
+        return services.finish(orders);
     }
 
     private Census awaitCluster() throws InterruptedException {

@@ -25,6 +25,7 @@ public record Fault(long atNs, Kind kind, long forNs) {
         WIPE_FOLLOWER,
         SLOW_FOLLOWER_DISK,
         KILL_RELAY,
+        KILL_SERVICE,
         STALL_SUBSCRIBER,
         SLOW_SUBSCRIBER,
         DROP_FOR_ALL_SUBSCRIBERS,

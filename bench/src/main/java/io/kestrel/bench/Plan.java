@@ -5,6 +5,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Via;
 import io.kestrel.transport.Key;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,17 @@ import java.util.Map;
  *
  * @param faults in any order; their times count from the end of the warm-up
  */
-public record Plan(Target target, Load load, Audience audience, List<Fault> faults) {
+public record Plan(Target target, Load load, Audience audience, List<Fault> faults, Services services) {
+    public Plan(Target target, Load load, Audience audience, List<Fault> faults) {
+        this(target, load, audience, faults, new Services(0, null));
+    }
+
+    /**
+     * @param copies how many copies of a service answer the messages; 0 for no service
+     * @param snapshotGap how often one more copy takes a snapshot; null for never
+     */
+    public record Services(int copies, Duration snapshotGap) {}
+
     /** The cluster under test. */
     public sealed interface Target {}
 
@@ -72,6 +83,8 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
                 require(
                         target instanceof Own own && own.relays() > 0,
                         fault + " needs a relay that bench has started; add --relays 1.");
+            } else if (fault.kind() == Fault.Kind.KILL_SERVICE) {
+                require(services.copies() > 0, fault + " needs a service; add --service-copies 2.");
             } else if (fault.kind() != Fault.Kind.STEP_DOWN) {
                 require(audience.subscribers() > 0, fault + " needs a subscriber; raise --subscribers.");
             }
@@ -79,6 +92,12 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
                     fault.kind() != Fault.Kind.DROP_FOR_ALL_SUBSCRIBERS || audience.via() == Via.UDP,
                     fault + " needs datagrams to drop; use --via udp.");
         }
+        require(
+                services.copies() == 0 || (services.copies() > 0 && target instanceof Own),
+                "Give --service-copies 1 or more, and leave out --cluster.");
+        require(
+                services.copies() > 0 || services.snapshotGap() == null,
+                "--snapshot-every needs a service; add --service-copies 2.");
         int relays = switch (target) {
             case Own own -> own.relays();
             case Existing existing -> existing.cluster().relays().size();

@@ -28,7 +28,8 @@ public final class Result {
             Subscribers subscribers,
             List<Saboteur.Strike> strikes,
             Meters meters,
-            StageBreakdown stages) {
+            StageBreakdown stages,
+            Latencies results) {
         this.tally = tally;
         this.deliveries = subscribers.latencies();
         this.strikes = strikes;
@@ -41,6 +42,9 @@ public final class Result {
         json.put("violations", rig.violations().count());
         putPercentiles(json.putObject("ack_us"), acks);
         putPercentiles(json.putObject("delivery_us"), deliveries.measured());
+        if (results != null) {
+            putResults(results);
+        }
         json.put("longest_gap_ms", rounded(tally.silences.longestNs() / 1e6, 2));
         putFaults();
         subscribers.writeTo(json);
@@ -84,6 +88,15 @@ public final class Result {
     private static void putPercentiles(ObjectNode to, Histogram histogram) {
         to.put("p50", microseconds(histogram, 50)).put("p99", microseconds(histogram, 99));
         to.put("p999", microseconds(histogram, 99.9)).put("max", microseconds(histogram, 100));
+    }
+
+    private void putResults(Latencies results) {
+        ObjectNode figures = json.putObject("result_us");
+        putPercentiles(figures, results.measured());
+        if (!strikes.isEmpty()) {
+            figures.put("p99_before_fault", microseconds(results.beforeFault(), 99))
+                    .put("p99_after_fault", microseconds(results.afterFault(), 99));
+        }
     }
 
     private void putFaults() {

@@ -51,16 +51,20 @@ final class Saboteur implements AutoCloseable {
     private final Rig rig;
     private final LocalCluster local;
     private final Subscribers subscribers;
+    /** Null unless the plan has a service. */
+    private final ServiceCopies services;
+
     private final Consumer<String> progress;
     private final Queue<Strike> strikes = new ConcurrentLinkedQueue<>();
     private final Set<Integer> victims = new ConcurrentSkipListSet<>();
     private final List<Thread> threads;
 
     /** The clock must have started. {@code local} is null if the nodes are not the run's own. */
-    Saboteur(Rig rig, LocalCluster local, Subscribers subscribers, Consumer<String> progress) {
+    Saboteur(Rig rig, LocalCluster local, Subscribers subscribers, ServiceCopies services, Consumer<String> progress) {
         this.rig = rig;
         this.local = local;
         this.subscribers = subscribers;
+        this.services = services;
         this.progress = progress;
         this.threads = rig.plan().faults().stream()
                 .map(fault -> Thread.ofPlatform().name(fault.toString()).start(() -> inject(fault)))
@@ -168,6 +172,14 @@ final class Saboteur implements AutoCloseable {
     private Sequel strikeFanOut(Fault fault, long atNs) throws InterruptedException {
         long undoneNs = undoneNs(fault, atNs);
         switch (fault.kind()) {
+            case KILL_SERVICE -> {
+                services.killPublisher();
+                if (fault.forNs() != Fault.UNSAID) {
+                    rig.clock().sleepUntil(undoneNs);
+                    services.startPublisher();
+                }
+                return Sequel.NONE;
+            }
             case KILL_RELAY -> {
                 local.relays().getFirst().kill().awaitEnd();
                 if (fault.forNs() != Fault.UNSAID) {

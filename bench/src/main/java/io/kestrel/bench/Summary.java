@@ -18,6 +18,7 @@ final class Summary {
             "of which held|p50 {offer_us/p50} us, p99 {offer_us/p99} us before the client library took the message",
             "generator|late by p50 {generator_late_us/p50} us, p99 {generator_late_us/p99} us, max {generator_late_us/max} us, back-pressure aside",
             "delivered|p50 {delivery_us/p50} us, p99 {delivery_us/p99} us, p99.9 {delivery_us/p999} us, max {delivery_us/max} us",
+            "results|p50 {result_us/p50} us, p99 {result_us/p99} us, p99.9 {result_us/p999} us, max {result_us/max} us from an order to the service's result",
             "longest gap|{longest_gap_ms} ms",
             "elections|{elections}",
             "first fault|p99 {around_fault_p99_us/before} us in the second before, {around_fault_p99_us/after} us in the second after",

@@ -108,6 +108,19 @@ final class BenchCommand implements Callable<Integer> {
             description = "any (the default), or all on one leader, follower or relay.")
     Plan.Sources sources;
 
+    @Option(
+            names = "--service-copies",
+            paramLabel = "N",
+            description =
+                    "Answer each message through that many copies of a service, and time the results. Default: 0.")
+    int serviceCopies;
+
+    @Option(
+            names = "--snapshot-every",
+            paramLabel = "TIME",
+            description = "One more copy saves the service's 64 MiB that often.")
+    Duration snapshotGap;
+
     @Option(names = "--loss", paramLabel = "SHARE", description = "Lost on every link, such as 0.001 or 0.1%%.")
     String loss;
 
@@ -122,7 +135,7 @@ final class BenchCommand implements Callable<Integer> {
             paramLabel = "AT:WHAT[:FOR]",
             description =
                     "kill-leader, pause-leader, isolate-leader, step-down, kill-follower, pause-follower, wipe-follower,"
-                            + " slow-follower-disk, kill-relay, stall-subscriber, slow-subscriber, drop-for-all-subscribers or nak-without-end. Repeatable.")
+                            + " slow-follower-disk, kill-relay, kill-service, stall-subscriber, slow-subscriber, drop-for-all-subscribers or nak-without-end. Repeatable.")
     List<String> faults = new ArrayList<>();
 
     @Option(names = "--report", paramLabel = "FILE.html", description = "Write charts of latency and rate.")
@@ -207,7 +220,8 @@ final class BenchCommand implements Callable<Integer> {
                     existing == null ? ownCluster() : existing,
                     offered,
                     new Plan.Audience(subscribers, via != null ? via : drops ? Via.UDP : Via.SHM, sources),
-                    parsed);
+                    parsed,
+                    new Plan.Services(serviceCopies, snapshotGap));
         } catch (KestrelException e) {
             throw new UsageException(e.getMessage());
         }

@@ -4,13 +4,14 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscription;
 import io.kestrel.log.From;
+import io.kestrel.service.ServiceRunner;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -21,7 +22,12 @@ import java.util.function.BooleanSupplier;
 
 /** Runs the venue, breaks it piece by piece while it trades, and then checks it against a replay. */
 public final class Demo {
-    private static final int TRADERS = 3;
+    /** The last of the traders' client IDs. It has a connection of its own, and a drop copy. */
+    private static final int BROKER = 3;
+
+    private static final int OPERATOR = 4;
+    private static final int FAR_BELOW_THE_MARKET = 9000;
+    private static final int AUCTION_MS = 1000;
     private static final int ACTS = 6;
     private static final long FRAME_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long STALL_NS = TimeUnit.SECONDS.toNanos(60);
@@ -35,9 +41,11 @@ public final class Demo {
     private final BooleanSupplier cancelled;
     private final AtomicLong orders = new AtomicLong();
     private final Market market = new Market();
+    private final Market dropCopy = new Market();
     private final Screen screen;
     private final List<Future<?>> traders = new ArrayList<>();
     private volatile boolean open = true;
+    private volatile boolean isBrokerConnected = true;
 
     private Demo(Venue venue, Processes processes, Duration length, PrintStream out, BooleanSupplier cancelled) {
         this.venue = venue;
@@ -62,25 +70,38 @@ public final class Demo {
 
     private Report run(int port) throws IOException {
         screen.tell("Starting two clusters of three nodes: one for orders, one for results.");
-        processes.startClusters(port, TRADERS);
+        processes.startClusters(port, OPERATOR, BROKER);
         processes.startEngine("A");
         processes.startEngine("B");
         try (ExecutorService threads = Executors.newCachedThreadPool();
-                Kestrel gateways = venue.orders().writer();
-                Kestrel marketData = venue.results().reader()) {
+                Kestrel gateways = venue.orders().connect("gateways");
+                Kestrel marketData = venue.results().connect("market");
+                Kestrel backOffice = venue.results().connect("drop-copy")) {
             Subscription live = marketData.subscribe(From.START);
+            Subscription brokers = backOffice.subscribe(From.START);
             threads.execute(() -> market.follow(live));
-            for (int client = 1; client <= TRADERS; client++) {
+            threads.execute(() -> dropCopy.follow(brokers));
+            for (int client = 1; client < BROKER; client++) {
                 Trader trader = new Trader(gateways.gateway(client), orders);
                 traders.add(threads.submit(() -> trader.tradeWhile(() -> open)));
             }
-            screen.tell(TRADERS + " gateways send orders; engines A and B both publish results, as client 1.");
+            traders.add(threads.submit(this::tradeAsBroker));
+            screen.tell(BROKER + " gateways send orders; engines A and B both publish results, as client "
+                    + Engine.CLIENT + ".");
             long resumedAt = breakThings();
-            open = false;
-            watchUntil("the gateways", () -> traders.stream().allMatch(Future::isDone));
-            return check(marketData, resumedAt);
+            disconnectBroker();
+            Trader operator = new Trader(gateways.gateway(OPERATOR), orders);
+            return check(closeWithAuction(operator), resumedAt);
         } finally {
             open = false;
+        }
+    }
+
+    private void tradeAsBroker() {
+        try (Kestrel own = venue.orders().connect("gateways")) {
+            Trader broker = new Trader(own.gateway(BROKER), orders);
+            broker.send(new Order.Limit(Side.BUY, FAR_BELOW_THE_MARKET, 10));
+            broker.tradeWhile(() -> open && isBrokerConnected);
         }
     }
 
@@ -88,31 +109,55 @@ public final class Demo {
         watchTrading();
         screen.tell("Killed node " + processes.killLeader(venue.orders()) + ", the leader of the orders.");
         watchTrading();
-        watchUntil("a snapshot", () -> Files.exists(processes.snapshot("A")));
+        watchUntil("a snapshot", processes::hasSnapshot);
         processes.killEngine("A");
-        long resumedAt = Snapshot.read(processes.snapshot("A")).position();
         screen.tell("Killed engine A. Its twin carries on.");
         watchTrading();
-        screen.tell("Restarted engine A. Its snapshot " + processes.startEngine("A") + ".");
+        String start = processes.startEngine("A");
+        screen.tell("Restarted engine A. Its snapshot " + start + ".");
         watchTrading();
         screen.tell("Killed node " + processes.killLeader(venue.results()) + ", the leader of the results.");
         watchTrading();
         processes.killEngine("B");
         screen.tell("Killed engine B. All further results come from the restarted engine.");
         watchTrading();
-        return resumedAt;
+        return Long.parseLong(start.replaceAll("\\D", ""));
     }
 
-    private Report check(Kestrel marketData, long resumedAt) {
-        try (Kestrel reader = venue.orders().reader()) {
-            Replay replay = Replay.of(reader, orders.get());
-            int results = replay.results().size();
-            watchUntil("the last results", () -> market.results() >= results);
-            boolean same =
-                    market.results() == results && market.trades().equals(replay.trades()) && replay.isIn(marketData);
+    private void disconnectBroker() {
+        watchUntil("the broker's orders", () -> !dropCopy.isEmpty());
+        isBrokerConnected = false;
+        watchUntil("cancel-on-disconnect", dropCopy::isEmpty);
+        screen.tell(
+                "Gateway " + BROKER
+                        + " disconnected. Its drop copy, which can read no other client's results, shows all its orders cancelled.");
+    }
+
+    /** Trading ends halfway through the call, so only the timer can end the auction. Returns the position of a last order, which has no result. */
+    private long closeWithAuction(Trader operator) {
+        long position = operator.send(new Order.Auction(AUCTION_MS));
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(AUCTION_MS) / 2);
+        open = false;
+        watchUntil("the gateways", () -> traders.stream().allMatch(Future::isDone));
+        watchUntil("the auction", () -> market.auction().isPresent());
+        screen.tell("A timer ended the closing auction, which traded "
+                + market.auction().orElseThrow() + ".");
+        return operator.send(new Order.Cancel(position));
+    }
+
+    /** A new engine without a snapshot compares each of its results with the stream's. */
+    private Report check(long lastOrder, long resumedAt) {
+        try (ServiceRunner replay = venue.engine(venue.folder().resolve("no-snapshots"))
+                        .compareOnly()
+                        .start(Engine::new);
+                Kestrel results = venue.results().connect("engine")) {
+            CompletableFuture<Void> stopped = CompletableFuture.runAsync(replay::join);
+            watchUntil("the replay", () -> stopped.isDone() || replay.agreedPosition() > lastOrder);
+            boolean same = !stopped.isDone() && replay.matchedOutputs() == results.messageCount();
             screen.tell("Replayed all " + orders + " orders in a new engine: "
-                    + (same ? "the same " + replay.trades().size() + " trades, each once." : "THE RESULTS DIFFER."));
-            return new Report(orders.get(), results, replay.trades().size(), resumedAt, same);
+                    + (same ? "the same " + replay.matchedOutputs() + " results, each once." : "THE RESULTS DIFFER."));
+            return new Report(
+                    orders.get(), replay.matchedOutputs(), market.trades().size(), resumedAt, same);
         }
     }
 

@@ -1,92 +1,83 @@
 package io.kestrel.examples.venue;
 
-import io.kestrel.client.Delivery;
-import io.kestrel.client.Gateway;
-import io.kestrel.client.Kestrel;
-import io.kestrel.client.Subscription;
-import io.kestrel.log.From;
+import io.kestrel.client.Event;
+import io.kestrel.client.Message;
+import io.kestrel.service.Context;
+import io.kestrel.service.Service;
+import io.kestrel.service.ServiceRunner;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /**
- * One copy of the matching engine. Every copy numbers its results 1, 2, 3 and publishes them as twins of one client ID,
- * so the cluster keeps whichever copy of each comes first. No copy is the primary, and none needs to know of another.
- * A copy whose result differs from the one in the stream is shut out, and exits.
+ * The matching engine, with cancel-on-disconnect and timed auctions. Each result goes to the market's topic, and again to the topic of the
+ * client whose order it concerns, for that client's drop copy. {@link ServiceRunner} does the rest: standbys, numbering, timers and snapshots.
  */
-public final class Engine {
-    static final int CLIENT = 1;
-    private static final int ORDERS_PER_SNAPSHOT = 200;
+public final class Engine implements Service {
+    static final int CLIENT = 900;
+    /** Beyond every client ID, as those are topics too. */
+    static final long MARKET_TOPIC = 1L << 32;
 
-    private final Path snapshotFile;
-    /** Results are settled in order, on a thread of their own, as the next order may be long in coming. */
-    private final Executor settler =
-            Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+    private static final long UNCROSS = 1;
 
-    private CompletableFuture<Void> settled = CompletableFuture.completedFuture(null);
+    private final Book book = new Book();
 
-    private Engine(Path snapshotFile) {
-        this.snapshotFile = snapshotFile;
+    /** The arguments are the demo's folder and the folder of snapshots. It runs until its stdin ends. */
+    public static void main(String[] args) {
+        ServiceRunner runner = new Venue(Path.of(args[0]))
+                .engine(Path.of(args[1]))
+                .snapshotEvery(Duration.ofSeconds(1))
+                .start(Engine::new);
+        System.out.println("resumes at position " + runner.startPosition() + ", with its book and timers");
+        Thread.ofPlatform().daemon().start(() -> {
+            var _ = IO.readln();
+            runner.close();
+        });
+        runner.join();
     }
 
-    /** The arguments are the demo's folder and this copy's snapshot file. It runs until its stdin ends. */
-    public static void main(String[] args) throws IOException {
-        Venue venue = new Venue(Path.of(args[0]));
-        Thread.ofPlatform().daemon().start(Engine::exitAtEndOfInput);
-        try (Kestrel orders = venue.orders().reader();
-                Kestrel results = venue.results().writer()) {
-            new Engine(Path.of(args[1])).run(orders, results.twin(CLIENT));
-        }
-    }
-
-    private void run(Kestrel orders, Gateway results) throws IOException {
-        Snapshot snapshot = Snapshot.read(snapshotFile);
-        Book book = new Book(snapshot.resting());
-        long seq = snapshot.results();
-        long handled = 0;
-        // Not From.START, the oldest order that is kept: an empty book is right only before the very first.
-        From from = snapshot.position() == 0 ? From.number(1) : From.position(snapshot.position());
-        Subscription subscription = orders.subscribe(from);
-        System.out.println("resumes at position " + snapshot.position() + ", result " + (seq + 1));
-        for (Delivery order : subscription) {
-            List<Result> made = Order.parse(order.bytes())
-                    .map(parsed -> book.apply(order.position(), parsed))
-                    .orElse(List.of());
-            for (Result result : made) {
-                Pending pending = Pending.publish(results, ++seq, result.bytes());
-                settled = CompletableFuture.runAsync(() -> settleOrExit(pending), settler);
+    @Override
+    public void onMessage(Message message, Context context) {
+        Order.parse(message.bytes()).ifPresent(order -> {
+            if (order instanceof Order.Auction(int millis)) {
+                context.schedule(UNCROSS, context.timeNs() + TimeUnit.MILLISECONDS.toNanos(millis));
             }
-            if (++handled % ORDERS_PER_SNAPSHOT == 0) {
-                save(new Snapshot(order.nextPosition(), seq, book.resting()));
+            publish(book.apply(message.position(), message.client(), order), context);
+        });
+    }
+
+    @Override
+    public void onEvent(Event event, Context context) {
+        publish(book.cancelAllOf(event.client()), context);
+    }
+
+    @Override
+    public void onTimer(long id, Context context) {
+        publish(book.uncross(), context);
+    }
+
+    @Override
+    public void save(DataOutputStream out) throws IOException {
+        book.save(out);
+    }
+
+    @Override
+    public void load(DataInputStream in, int version) throws IOException {
+        book.load(in);
+    }
+
+    private static void publish(List<Book.Entry> changes, Context context) {
+        for (Book.Entry change : changes) {
+            if (change.result().kind() != Result.Kind.TOOK) {
+                context.emit(MARKET_TOPIC, change.result().bytes());
+            }
+            if (change.client() != Book.NOBODY) {
+                context.emit(change.client(), change.result().bytes());
             }
         }
-    }
-
-    /** A restart never makes the earlier results again, so they must be in the stream first. */
-    private void save(Snapshot snapshot) throws IOException {
-        settled.join();
-        snapshot.write(snapshotFile);
-    }
-
-    private static void settleOrExit(Pending result) {
-        try {
-            result.settle();
-        } catch (RuntimeException e) {
-            System.err.println(e.getMessage());
-            System.exit(1);
-        }
-    }
-
-    private static void exitAtEndOfInput() {
-        try {
-            System.in.transferTo(OutputStream.nullOutputStream());
-        } catch (IOException e) {
-            System.err.println("stdin failed: " + e.getMessage());
-        }
-        System.exit(0);
     }
 }

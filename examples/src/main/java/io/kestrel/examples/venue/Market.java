@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** What a subscriber of the results knows: the depth of the book, and the trades. It never sees an order. */
@@ -15,10 +16,11 @@ final class Market {
             Map.of(Side.BUY, new TreeMap<>(Side.BUY.bestFirst()), Side.SELL, new TreeMap<>(Side.SELL.bestFirst()));
     private final List<Result> trades = new ArrayList<>();
     private long results;
+    private Result auction;
 
     /** Until the subscription is closed. */
     void follow(Subscription subscription) {
-        subscription.forEach(message -> apply(Result.parse(message.bytes())));
+        subscription.forEach(message -> apply(Result.of(message)));
     }
 
     synchronized long results() {
@@ -27,6 +29,15 @@ final class Market {
 
     synchronized List<Result> trades() {
         return List.copyOf(trades);
+    }
+
+    synchronized boolean isEmpty() {
+        return depth.values().stream().allMatch(Map::isEmpty);
+    }
+
+    /** The last auction's volume and price, if there has been one. */
+    synchronized Optional<String> auction() {
+        return Optional.ofNullable(auction).map(last -> last.quantity() + " at " + price(last.price()));
     }
 
     synchronized String summary() {
@@ -51,12 +62,16 @@ final class Market {
     }
 
     private synchronized void apply(Result result) {
+        results++;
+        if (result.kind() == Result.Kind.AUCTION || result.kind() == Result.Kind.TOOK) {
+            auction = result.kind() == Result.Kind.AUCTION ? result : auction;
+            return;
+        }
         int change = result.kind() == Result.Kind.RESTED ? result.quantity() : -result.quantity();
         depth.get(result.side()).merge(result.price(), change, (size, more) -> size + more == 0 ? null : size + more);
         if (result.isTrade()) {
             trades.add(result);
         }
-        results++;
     }
 
     private static String describe(Result trade) {

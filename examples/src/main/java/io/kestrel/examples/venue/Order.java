@@ -13,15 +13,20 @@ sealed interface Order {
 
     record Cancel(long order) implements Order {}
 
+    /** Stops matching, and holds an auction after that time. A real venue would take this only from its operator's client ID. */
+    record Auction(int millis) implements Order {}
+
     /** Empty if the bytes are no order. They stay in the stream, so an engine that failed on them would at every start. */
     static Optional<Order> parse(byte[] bytes) {
         String[] words = new String(bytes, StandardCharsets.US_ASCII).split(" ");
         try {
             return Optional.of(
-                    words[0].equals("CANCEL")
-                            ? new Cancel(Long.parseLong(words[1]))
-                            : new Limit(
-                                    Side.valueOf(words[0]), Integer.parseInt(words[1]), Integer.parseInt(words[2])));
+                    switch (words[0]) {
+                        case "CANCEL" -> new Cancel(Long.parseLong(words[1]));
+                        case "AUCTION" -> new Auction(Integer.parseInt(words[1]));
+                        default ->
+                            new Limit(Side.valueOf(words[0]), Integer.parseInt(words[1]), Integer.parseInt(words[2]));
+                    });
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
             return Optional.empty();
         }
@@ -31,6 +36,7 @@ sealed interface Order {
         String text = switch (this) {
             case Limit(Side side, int price, int quantity) -> side + " " + price + " " + quantity;
             case Cancel(long order) -> "CANCEL " + order;
+            case Auction(int millis) -> "AUCTION " + millis;
         };
         return text.getBytes(StandardCharsets.US_ASCII);
     }

@@ -29,17 +29,18 @@ final class Processes implements AutoCloseable {
         this.venue = venue;
     }
 
-    /** Each cluster takes 60 ports. Its publishers' key is good for client IDs from 1 to {@code clients}. */
-    void startClusters(int port, int clients) throws IOException {
+    /** Each cluster takes 60 ports. Its publishers' key is good for client IDs from 1 to {@code clients}, and the drop copy is {@code broker}'s. */
+    void startClusters(int port, int clients, int broker) throws IOException {
         Process orders = verb("dev", "--dir", venue.orders().folder(), "--port", port);
         Process results = verb("dev", "--dir", venue.results().folder(), "--port", port + 60);
         clusters.put(venue.orders(), answer(orders));
         clusters.put(venue.results(), answer(results));
         for (Process adding : List.of(
-                addKey(venue.orders(), "publish", "--client=1-" + clients),
-                addKey(venue.orders(), "subscribe"),
-                addKey(venue.results(), "publish", "--client=" + Engine.CLIENT),
-                addKey(venue.results(), "subscribe"))) {
+                addKey(venue.orders(), "gateways", "--role=publish", "--client=1-" + clients),
+                addKey(venue.orders(), "engine", "--role=publish-subscribe", "--client=" + Engine.CLIENT),
+                addKey(venue.results(), "engine", "--role=publish-subscribe", "--client=" + Engine.CLIENT),
+                addKey(venue.results(), "market", "--role=subscribe", "--topic=" + Engine.MARKET_TOPIC),
+                addKey(venue.results(), "drop-copy", "--role=subscribe", "--topic=" + broker))) {
             answer(adding);
         }
     }
@@ -55,13 +56,18 @@ final class Processes implements AutoCloseable {
                 "--class-path=" + System.getProperty("java.class.path"),
                 Engine.class.getName(),
                 venue.folder(),
-                snapshot(name)));
+                snapshots()));
         engines.put(name, engine);
         return firstLine(engine);
     }
 
-    Path snapshot(String engine) {
-        return venue.folder().resolve("engine-" + engine + ".snapshot");
+    Path snapshots() {
+        return venue.folder().resolve("snapshots");
+    }
+
+    boolean hasSnapshot() {
+        String[] names = snapshots().toFile().list((_, name) -> name.endsWith(".snapshot"));
+        return names != null && names.length > 0;
     }
 
     void killEngine(String name) {
@@ -98,9 +104,8 @@ final class Processes implements AutoCloseable {
         }
     }
 
-    private Process addKey(Venue.Site site, String role, Object... more) throws IOException {
-        Stream<Object> add =
-                Stream.of("key", "add", "--cluster", site.clusterFile(), "--role", role, "--out", site.key(role));
+    private Process addKey(Venue.Site site, String user, Object... more) throws IOException {
+        Stream<Object> add = Stream.of("key", "add", "--cluster", site.clusterFile(), "--out", site.key(user));
         return verb(Stream.concat(add, Stream.of(more)).toArray());
     }
 

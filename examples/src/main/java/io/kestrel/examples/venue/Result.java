@@ -1,5 +1,7 @@
 package io.kestrel.examples.venue;
 
+import io.kestrel.client.Delivery;
+import io.kestrel.service.Output;
 import java.nio.charset.StandardCharsets;
 
 /** One change to the book. {@code order} and {@code side} are those of the resting order. */
@@ -7,11 +9,17 @@ record Result(Kind kind, long order, Side side, int price, int quantity) {
     enum Kind {
         RESTED,
         TRADED,
-        CANCELLED
+        CANCELLED,
+        /** The incoming order's half of a trade. Only its own client is sent this. */
+        TOOK,
+        /** Filled in an auction, at the price of the {@link #AUCTION} that follows. */
+        CROSSED,
+        /** An auction's price and volume. */
+        AUCTION
     }
 
-    static Result parse(byte[] bytes) {
-        return parse(new String(bytes, StandardCharsets.US_ASCII));
+    static Result of(Delivery message) {
+        return parse(new String(Output.of(message).bytes(), StandardCharsets.US_ASCII));
     }
 
     static Result parse(String text) {

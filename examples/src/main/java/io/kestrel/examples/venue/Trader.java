@@ -1,6 +1,8 @@
 package io.kestrel.examples.venue;
 
 import io.kestrel.client.Gateway;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Outcome;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -13,13 +15,13 @@ import java.util.random.RandomGenerator;
 /** A gateway that sends random orders around a drifting price, and cancels each that it has left too long. */
 final class Trader {
     private static final int MAX_OPEN_ORDERS = 40;
+    private static final int MAX_RETRIES = 10;
     private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(3);
 
     private final Gateway gateway;
     private final RandomGenerator random = new SplittableRandom();
     private final Queue<Long> open = new ArrayDeque<>();
     private final AtomicLong acknowledged;
-    private long seq;
 
     Trader(Gateway gateway, AtomicLong acknowledged) {
         this.gateway = gateway;
@@ -27,7 +29,6 @@ final class Trader {
     }
 
     void tradeWhile(BooleanSupplier marketIsOpen) {
-        seq = gateway.lastSequenced();
         while (marketIsOpen.getAsBoolean()) {
             open.add(send(nextOrder()));
             if (open.size() > MAX_OPEN_ORDERS) {
@@ -44,9 +45,17 @@ final class Trader {
         return new Order.Limit(side, side == Side.BUY ? fair - margin : fair + margin, 10 * random.nextInt(1, 11));
     }
 
-    private long send(Order order) {
-        long position = Pending.publish(gateway, ++seq, order.bytes()).position();
+    /** Returns the order's position. Sending the same bytes under the same number again is always safe. */
+    long send(Order order) {
+        long seq = gateway.lastSequenced() + 1;
+        Outcome outcome = gateway.publish(seq, order.bytes());
+        for (int retries = 0; outcome instanceof Outcome.Unknown && retries < MAX_RETRIES; retries++) {
+            outcome = gateway.publish(seq, order.bytes());
+        }
+        if (!(outcome instanceof Outcome.Sequenced done)) {
+            throw new KestrelException("Client " + gateway.client() + " cannot go on after " + outcome + ".");
+        }
         acknowledged.incrementAndGet();
-        return position;
+        return done.position();
     }
 }

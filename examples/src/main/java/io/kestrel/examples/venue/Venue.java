@@ -1,27 +1,29 @@
 package io.kestrel.examples.venue;
 
 import io.kestrel.client.Kestrel;
+import io.kestrel.service.ServiceRunner;
 import java.nio.file.Path;
 
 /** Where the demo's two clusters are. There are two so that readers of market data never see orders. */
 record Venue(Path folder) {
-    /** One cluster's folder, which holds a key that may only publish and one that may only subscribe. */
+    /** One cluster's folder, which holds a key for each of its users. */
     record Site(Path folder) {
         Path clusterFile() {
             return folder.resolve("cluster.toml");
         }
 
-        Path key(String role) {
-            return folder.resolve(role + ".key");
+        Path key(String user) {
+            return folder.resolve(user + ".key");
         }
 
-        Kestrel writer() {
-            return Kestrel.connect(clusterFile(), key("publish"));
+        Kestrel connect(String user) {
+            return Kestrel.connect(clusterFile(), key(user));
         }
+    }
 
-        Kestrel reader() {
-            return Kestrel.connect(clusterFile(), key("subscribe"));
-        }
+    ServiceRunner.Builder engine(Path snapshots) {
+        return ServiceRunner.builder(orders().clusterFile(), orders().key("engine"), Engine.CLIENT, snapshots)
+                .outputsTo(results().clusterFile(), results().key("engine"));
     }
 
     Site orders() {

@@ -2,15 +2,17 @@ package io.kestrel.examples.venue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class BookTest {
-    private final Book book = new Book(List.of());
+    private final Book book = new Book();
 
     @Test
     void theBestPriceTradesFirstAndThenTheEarliestOrder() {
@@ -34,24 +36,49 @@ class BookTest {
     }
 
     @Test
-    void aPartlyFilledOrderKeepsItsTurnAcrossASnapshot(@TempDir Path folder) throws IOException {
+    void aPartlyFilledOrderKeepsItsTurnAcrossASnapshot() throws IOException {
         apply(book, 1, "BUY 100 10");
         apply(book, 2, "BUY 100 10");
         apply(book, 3, "SELL 100 4");
-        Path file = folder.resolve("snapshot");
-        new Snapshot(4, 3, book.resting()).write(file);
+        ByteArrayOutputStream saved = new ByteArrayOutputStream();
+        book.save(new DataOutputStream(saved));
 
-        Book restored = new Book(Snapshot.read(file).resting());
+        Book restored = new Book();
+        restored.load(new DataInputStream(new ByteArrayInputStream(saved.toByteArray())));
 
         assertThat(apply(restored, 4, "SELL 100 8")).containsExactly("TRADED 1 BUY 100 6", "TRADED 2 BUY 100 2");
     }
 
+    @Test
+    void auctionTradesAllThatCrossesAtOnePriceAndThenMatchingResumes() {
+        apply(book, 1, "AUCTION 1000");
+        apply(book, 2, "SELL 98 10");
+        apply(book, 3, "SELL 100 10");
+        assertThat(apply(book, 4, "BUY 102 15")).containsExactly("RESTED 4 BUY 102 15");
+
+        assertThat(texts(book.uncross())).hasSize(5).endsWith("CROSSED 3 SELL 100 5", "AUCTION 0 BUY 101 15");
+        assertThat(apply(book, 5, "BUY 100 5")).containsExactly("TRADED 3 SELL 100 5");
+    }
+
+    @Test
+    void clientCancelsOnlyItsOwnOrders() {
+        book.apply(1, 7, new Order.Limit(Side.BUY, 100, 10));
+        book.apply(2, 8, new Order.Limit(Side.BUY, 99, 10));
+
+        assertThat(book.apply(3, 8, new Order.Cancel(1))).isEmpty();
+        assertThat(texts(book.cancelAllOf(8))).containsExactly("CANCELLED 2 BUY 99 10");
+    }
+
     private static List<String> apply(Book book, long id, String order) {
-        return book
-                .apply(
-                        id,
-                        Order.parse(order.getBytes(StandardCharsets.US_ASCII)).orElseThrow())
-                .stream()
+        return texts(book.apply(
+                id, 1, Order.parse(order.getBytes(StandardCharsets.US_ASCII)).orElseThrow()));
+    }
+
+    /** What the market is shown. */
+    private static List<String> texts(List<Book.Entry> changes) {
+        return changes.stream()
+                .map(Book.Entry::result)
+                .filter(result -> result.kind() != Result.Kind.TOOK)
                 .map(Result::text)
                 .toList();
     }

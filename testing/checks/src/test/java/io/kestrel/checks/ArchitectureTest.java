@@ -25,12 +25,20 @@ import org.junit.jupiter.api.Test;
 /** The rules that let the simulator run the real code, and a reader take the modules one at a time. */
 class ArchitectureTest {
     private static final Map<String, List<String>> MAY_USE = Map.of(
-            "log", List.of(),
-            "transport", List.of("log"),
-            "archive", List.of("log"),
-            "consensus", List.of("log"),
-            "client", List.of("log", "transport"),
-            "server", List.of("log", "transport", "archive", "consensus", "client"));
+            "log",
+            List.of(),
+            "transport",
+            List.of("log"),
+            "archive",
+            List.of("log"),
+            "consensus",
+            List.of("log"),
+            "client",
+            List.of("log", "transport"),
+            "service",
+            List.of("log", "transport", "client"),
+            "server",
+            List.of("log", "transport", "archive", "consensus", "client"));
 
     private static final JavaClasses ALL = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -45,8 +53,10 @@ class ArchitectureTest {
     private static final DescribedPredicate<JavaClass> CLIENT_VALUES = belongToAnyOf(
             Cluster.class, Settings.class, Setting.class, SettingsBuilder.class, KestrelException.class, Via.class);
 
-    private static final DescribedPredicate<JavaClass> PROTOCOL = resideInAnyPackage(
-                    MAY_USE.keySet().stream().map(ArchitectureTest::packageOf).toArray(String[]::new))
+    private static final DescribedPredicate<JavaClass> PROTOCOL = resideInAnyPackage(MAY_USE.keySet().stream()
+                    .filter(module -> !module.equals("service"))
+                    .map(ArchitectureTest::packageOf)
+                    .toArray(String[]::new))
             .and(DescribedPredicate.not(resideInAPackage("..os..")))
             .and(DescribedPredicate.not(PLAIN_CLIENT));
 

@@ -1,0 +1,111 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Message;
+import io.kestrel.client.Subscription;
+import io.kestrel.client.Via;
+import io.kestrel.client.os.KeyFile;
+import io.kestrel.log.Filter;
+import io.kestrel.log.From;
+import io.kestrel.service.Context;
+import io.kestrel.service.DivergenceException;
+import io.kestrel.service.Service;
+import io.kestrel.service.ServiceRunner;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+/** A service's runners against a cluster of real processes. */
+class ServiceIT {
+    private static final int SERVICE = 900;
+
+    /** Answers each message with the sum of the lengths so far, times a factor. */
+    private static final class Summing implements Service {
+        private final int factor;
+        private long sum;
+
+        Summing(int factor) {
+            this.factor = factor;
+        }
+
+        @Override
+        public void onMessage(Message message, Context context) {
+            sum += message.length();
+            context.emit(message.client(), Long.toString(sum * factor).getBytes(StandardCharsets.UTF_8));
+        }
+
+        @Override
+        public void save(DataOutputStream out) throws IOException {
+            out.writeLong(sum);
+        }
+
+        @Override
+        public void load(DataInputStream in, int version) throws IOException {
+            sum = in.readLong();
+        }
+    }
+
+    @Test
+    void newVersionStartsFromASnapshotComparesAndTakesOverWhileAWrongOneStops() {
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                Kestrel reader = cluster.connect(Via.UDP);
+                Subscription answers = reader.subscribe(From.START, Filter.topic(1))) {
+            try (ServiceRunner _ =
+                    builder(cluster).snapshotEvery(Duration.ofMillis(100)).start(() -> new Summing(1))) {
+                long first = cluster.publish(1, "a\nbb\n");
+                assertThat(List.of(next(answers), next(answers))).containsExactly("1", "3");
+                Run.until("a snapshot has them", () -> {
+                    try (ServiceRunner probe = builder(cluster).compareOnly().start(() -> new Summing(1))) {
+                        return probe.startPosition() > first && probe.matchedOutputs() == 2;
+                    }
+                });
+            }
+            ServiceRunner wrong = builder(cluster).compareOnly().start(() -> new Summing(2));
+            try (wrong;
+                    ServiceRunner right = builder(cluster).compareOnly().start(() -> new Summing(1))) {
+                long input = cluster.publish(1, "ccc\n");
+                Run.until("both have handled it", () -> right.position() > input && wrong.position() > input);
+                assertThat(right.agreedPosition()).isLessThanOrEqualTo(input);
+
+                right.promote();
+                assertThat(next(answers)).isEqualTo("6");
+                assertThatThrownBy(wrong::join)
+                        .isInstanceOf(DivergenceException.class)
+                        .hasMessageContaining("input at position " + input);
+            }
+        }
+    }
+
+    @Test
+    void runnerAlertsWhenTheSnapshotsAreAQuarterOfTheRetentionBehind() {
+        List<String> alerts = new CopyOnWriteArrayList<>();
+        try (ProcessCluster cluster = ProcessCluster.started(3, "retention=8s");
+                ServiceRunner _ = builder(cluster)
+                        .snapshotEvery(Duration.ZERO)
+                        .onAlert(alerts::add)
+                        .start(() -> new Summing(1))) {
+            Run.until("an alert", () -> !alerts.isEmpty());
+            assertThat(alerts.getFirst()).contains("has no snapshot of the last", "retention of 8s");
+        }
+    }
+
+    private static ServiceRunner.Builder builder(ProcessCluster cluster) {
+        return ServiceRunner.builder(
+                cluster.file, cluster.folder.resolve(KeyFile.OPERATOR), SERVICE, cluster.folder.resolve("snapshots"));
+    }
+
+    private static String next(Subscription answers) {
+        return new String(
+                io.kestrel.service.Output.of(answers.next(Run.PATIENCE).orElseThrow())
+                        .bytes(),
+                StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,130 @@
+package io.kestrel.service;
+
+import io.kestrel.client.Event;
+import io.kestrel.client.Message;
+import io.kestrel.client.Subscriber;
+import io.kestrel.log.Topic;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Calls a service's handlers for each input, fires its timers, and queues its outputs. All of this depends on the stream alone. */
+final class InputDispatcher implements Subscriber.Handler, Context {
+    final Timers timers = new Timers();
+
+    private final Service service;
+    private final int client;
+    private final OutputQueue outputs;
+    private final int maxPayloadBytes;
+    private final UnsafeBuffer view = new UnsafeBuffer();
+    /** For an input with several outputs: the latest of each topic. */
+    private final Long2LongHashMap latestByTopic = new Long2LongHashMap(Long.MIN_VALUE);
+
+    private long position;
+    private long timeNs;
+    private long firstOutput;
+
+    InputDispatcher(Service service, int client, OutputQueue outputs, int maxPayloadBytes) {
+        this.service = service;
+        this.client = client;
+        this.outputs = outputs;
+        this.maxPayloadBytes = maxPayloadBytes;
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        if (message.client() != client) {
+            beginInput(message.position(), message.timeNs());
+            service.onMessage(message, this);
+            endInput();
+        }
+    }
+
+    @Override
+    public void onEvent(Event event) {
+        beginInput(event.position(), event.timeNs());
+        if (event.kind() != Event.Kind.TIME && event.client() != client) {
+            service.onEvent(event, this);
+        }
+        endInput();
+    }
+
+    @Override
+    public long position() {
+        return position;
+    }
+
+    @Override
+    public long timeNs() {
+        return timeNs;
+    }
+
+    @Override
+    public void emit(long topic, byte[] bytes) {
+        view.wrap(bytes);
+        emit(topic, view, 0, bytes.length);
+    }
+
+    @Override
+    public void emit(long topic, DirectBuffer buffer, int offset, int length) {
+        int maxBytes = maxPayloadBytes - Topic.bytes(Topic.requireValid(topic)) - Output.TRAILER_BYTES;
+        if (length > maxBytes) {
+            throw new IllegalArgumentException("An output has at most " + maxBytes + " bytes, not " + length + ".");
+        }
+        buffer.boundsCheck(offset, length);
+        long entry = outputs.add(topic, position, length + Output.TRAILER_BYTES);
+        buffer.getBytes(offset, outputs.buffer.byteArray(), outputs.offset(entry), length);
+        outputs.setTrailer(entry, position);
+    }
+
+    @Override
+    public void schedule(long id, long atNs) {
+        // Otherwise a timer that sets itself again could fire for ever on one input.
+        timers.schedule(id, Math.max(atNs, timeNs + 1));
+    }
+
+    @Override
+    public void cancel(long id) {
+        timers.cancel(id);
+    }
+
+    void save(DataOutputStream out) throws IOException {
+        timers.save(out);
+        service.save(out);
+    }
+
+    void load(DataInputStream in, int version) throws IOException {
+        timers.load(in);
+        service.load(in, version);
+    }
+
+    private void beginInput(long inputPosition, long inputTimeNs) {
+        position = inputPosition;
+        timeNs = inputTimeNs;
+        firstOutput = outputs.tail();
+        while (timers.firstNs() <= timeNs) {
+            service.onTimer(timers.removeFirst(), this);
+        }
+    }
+
+    /** Marks each of the input's outputs that is not its last, or not its last with that topic. */
+    private void endInput() {
+        if (firstOutput == outputs.tail() || outputs.next(firstOutput) == outputs.tail()) {
+            return;
+        }
+        for (long entry = firstOutput; entry < outputs.tail(); entry = outputs.next(entry)) {
+            outputs.setTrailer(entry, outputs.next(entry) < outputs.tail() ? position | Output.MORE : position);
+            long earlier = latestByTopic.put(outputs.topic(entry), entry);
+            if (earlier != latestByTopic.missingValue()) {
+                outputs.setTrailer(earlier, position | Output.MORE | Output.MORE_OF_TOPIC);
+            }
+        }
+        // Clearing the map would cost as much as the largest input ever did.
+        for (long entry = firstOutput; entry < outputs.tail(); entry = outputs.next(entry)) {
+            latestByTopic.remove(outputs.topic(entry));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.kestrel.service;
+
+import io.kestrel.client.Message;
+import io.kestrel.client.Publisher;
+import io.kestrel.client.Subscriber;
+
+/**
+ * Compares the outputs that a copy works out with those that the stream has, and offers the ones that the stream still lacks.
+ *
+ * <p>An output is offered only if every earlier one has been compared here, or has been offered too, in which case the leader compares it. So nothing
+ * that follows a wrong output gets in, and a copy that replays the past asks nothing of the leader.
+ */
+final class OutputMatcher implements Subscriber.Handler {
+    /** Worked out by this copy, and not yet seen in the stream. */
+    final OutputQueue computed = new OutputQueue();
+    /** Seen in the stream, and not yet worked out by this copy. */
+    final OutputQueue observed = new OutputQueue();
+
+    private final int client;
+    private long matched;
+    private long nextOffer;
+    private long nextOfferSeq;
+
+    OutputMatcher(int client) {
+        this.client = client;
+    }
+
+    void startAfter(long outputs) {
+        matched = outputs;
+    }
+
+    /** How many outputs are known to be in the stream, with the bytes that this copy worked out. */
+    long matched() {
+        return matched;
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        long entry = observed.add(message.topic(), message.position(), message.length());
+        message.buffer()
+                .getBytes(message.offset(), observed.buffer.byteArray(), observed.offset(entry), message.length());
+    }
+
+    /**
+     * @param handledEnd every input before this position has been handled
+     * @throws DivergenceException if the two differ
+     */
+    void match(long handledEnd) {
+        while (!computed.isEmpty() && !observed.isEmpty() && computed.startsLike(observed)) {
+            computed.removeFirst();
+            observed.removeFirst();
+            matched++;
+        }
+        if (observed.isEmpty()) {
+            return;
+        }
+        long input = Output.inputPositionIn(observed.trailer(observed.head()));
+        if (!computed.isEmpty() || input < handledEnd) {
+            long first = computed.isEmpty() ? input : Math.min(input, computed.position(computed.head()));
+            throw new DivergenceException(client, matched + 1, first, observed.position(observed.head()));
+        }
+    }
+
+    /** Returns how many outputs the twin accepted. */
+    int offer(Publisher twin) {
+        if (nextOfferSeq <= matched) {
+            nextOfferSeq = matched + 1;
+            nextOffer = computed.head();
+        }
+        int count = 0;
+        while (nextOffer < computed.tail()
+                && nextOfferSeq > twin.lastSequenced()
+                && twin.offer(
+                                nextOfferSeq,
+                                computed.topic(nextOffer),
+                                computed.buffer,
+                                computed.offset(nextOffer),
+                                computed.length(nextOffer))
+                        == Publisher.Offer.ACCEPTED) {
+            nextOffer = computed.next(nextOffer);
+            nextOfferSeq++;
+            count++;
+        }
+        return count;
+    }
+}

@@ -1,0 +1,104 @@
+package io.kestrel.service;
+
+import java.util.Arrays;
+import org.agrona.BitUtil;
+import org.agrona.ExpandableArrayBuffer;
+
+/** A queue of outputs in one growing array, so that it allocates nothing in the steady state. An entry is named by an address that never changes. */
+final class OutputQueue {
+    private static final int LENGTH = 0;
+    private static final int TOPIC = 8;
+    private static final int POSITION = 16;
+    private static final int HEADER_BYTES = 24;
+
+    final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+
+    /** The address of the buffer's first byte. */
+    private long base;
+
+    private long head;
+    private long tail;
+
+    boolean isEmpty() {
+        return head == tail;
+    }
+
+    long bytes() {
+        return tail - head;
+    }
+
+    long head() {
+        return head;
+    }
+
+    /** The address that the next entry will have. */
+    long tail() {
+        return tail;
+    }
+
+    /** Returns the new entry, whose bytes the caller then writes at its {@link #offset}. */
+    long add(long topic, long position, int length) {
+        if (head - base > tail - head) {
+            System.arraycopy(buffer.byteArray(), index(head), buffer.byteArray(), 0, (int) bytes());
+            base = head;
+        }
+        long entry = tail;
+        buffer.checkLimit(offset(entry) + BitUtil.align(length, Long.BYTES));
+        buffer.putInt(index(entry) + LENGTH, length);
+        buffer.putLong(index(entry) + TOPIC, topic);
+        buffer.putLong(index(entry) + POSITION, position);
+        tail = next(entry);
+        return entry;
+    }
+
+    void removeFirst() {
+        head = next(head);
+    }
+
+    long next(long entry) {
+        return entry + HEADER_BYTES + BitUtil.align(length(entry), Long.BYTES);
+    }
+
+    long topic(long entry) {
+        return buffer.getLong(index(entry) + TOPIC);
+    }
+
+    long position(long entry) {
+        return buffer.getLong(index(entry) + POSITION);
+    }
+
+    int offset(long entry) {
+        return index(entry) + HEADER_BYTES;
+    }
+
+    /** With the trailer. */
+    int length(long entry) {
+        return buffer.getInt(index(entry) + LENGTH);
+    }
+
+    long trailer(long entry) {
+        return buffer.getLong(offset(entry) + length(entry) - Output.TRAILER_BYTES);
+    }
+
+    void setTrailer(long entry, long trailer) {
+        buffer.putLong(offset(entry) + length(entry) - Output.TRAILER_BYTES, trailer);
+    }
+
+    /** Whether both queues' first entries have the same topic and bytes. */
+    boolean startsLike(OutputQueue other) {
+        int from = offset(head);
+        int otherFrom = other.offset(other.head);
+        return topic(head) == other.topic(other.head)
+                && Arrays.equals(
+                        buffer.byteArray(),
+                        from,
+                        from + length(head),
+                        other.buffer.byteArray(),
+                        otherFrom,
+                        otherFrom + other.length(other.head));
+    }
+
+    private int index(long entry) {
+        return (int) (entry - base);
+    }
+}

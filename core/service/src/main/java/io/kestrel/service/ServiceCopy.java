@@ -1,0 +1,285 @@
+package io.kestrel.service;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Publisher;
+import io.kestrel.client.Subscriber;
+import io.kestrel.log.Filter;
+import io.kestrel.log.From;
+import io.kestrel.log.StreamId;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Rejection;
+import io.kestrel.transport.Worker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.agrona.CloseHelper;
+import org.agrona.IoUtil;
+
+/**
+ * One copy of a {@link Service}, for a caller that has a thread of its own to poll it. Most programs use {@link ServiceRunner} instead.
+ *
+ * <p>A copy reads the inputs and the service's outputs with a subscriber each, and compares every output with its own. Two subscribers keep its memory bounded, even
+ * where the outputs were written hours after their inputs. Once {@linkplain #promote promoted}, it also publishes what is missing, as one of the client ID's twins.
+ */
+public final class ServiceCopy implements Worker, AutoCloseable {
+    /** A subscriber is not polled while its queue of outputs is this long. */
+    private static final long MAX_QUEUE_BYTES = 4 << 20;
+    /** With more of the output stream unread, this copy's outputs are probably in it already. */
+    private static final long MAX_UNREAD_BYTES = 1 << 20;
+
+    private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** A cluster, and the means to reach it. */
+    public record Access(Host host, Cluster cluster, Key key) {}
+
+    /**
+     * What all copies of a service have in common.
+     *
+     * @param outputs the same object as {@code inputs}, unless the outputs go to another cluster
+     * @param client the service's client ID, which nothing else may use in either cluster
+     * @param firstPosition where the service's first input is
+     */
+    public record Setup(Access inputs, Access outputs, int client, long firstPosition, Path snapshots) {}
+
+    private final Setup setup;
+    private final int version;
+    private final Consumer<String> alerts;
+    private final SnapshotFolder snapshots;
+    private final OutputMatcher matcher;
+    private final InputDispatcher dispatcher;
+    private final Network network;
+    private final Subscriber inputs;
+    private final Subscriber outputs;
+
+    private volatile boolean isPromoted;
+    private final AtomicLong matchedOutputs = new AtomicLong();
+    private final AtomicLong position = new AtomicLong();
+    private final AtomicLong agreedPosition = new AtomicLong();
+    private volatile long startTimeNs;
+
+    /** Null until promoted. The two are the same unless the outputs go to another cluster. */
+    private Twin publisher;
+
+    private Twin timeRequester;
+
+    private long snapshotGapNs = Long.MAX_VALUE;
+    private long snapshotNs;
+    /** A saved state that waits for its outputs to be matched, or null. No input is handled meanwhile. */
+    private Path draft;
+
+    /**
+     * Loads the newest snapshot into the service, which must be new. The copy only compares until it is promoted.
+     *
+     * @param alerts takes a sentence for the operator about each snapshot that cannot be read or written
+     */
+    public ServiceCopy(Setup setup, Service service, Consumer<String> alerts) {
+        this.setup = setup;
+        this.version = service.version();
+        this.alerts = alerts;
+        this.snapshots = new SnapshotFolder(setup.snapshots, setup.client);
+        this.matcher = new OutputMatcher(setup.client);
+        this.dispatcher = new InputDispatcher(
+                service,
+                setup.client,
+                matcher.computed,
+                setup.outputs.cluster.settings().geometry().maxPayloadBytes());
+        if (!setup.inputs.key.grant().mayReadEverything()) {
+            throw new KestrelException(
+                    "A service's key must read the whole stream; make one with `kestrel key add --role publish-subscribe`, without --topic.");
+        }
+        SnapshotFolder.Mark start = load();
+        matcher.startAfter(start.outputs());
+        matchedOutputs.set(start.outputs());
+        position.set(start.input().position());
+        this.startTimeNs = start.timeNs();
+        this.network = setup.inputs.host.networks().get();
+        try {
+            this.inputs =
+                    subscribe(setup.inputs, start.input(), service.inputs().withEvents());
+            this.outputs = subscribe(setup.outputs, start.output(), Filter.client(setup.client));
+        } catch (RuntimeException e) {
+            network.close();
+            throw e;
+        }
+    }
+
+    /** Any thread: from now on the copy publishes too. */
+    public void promote() {
+        isPromoted = true;
+    }
+
+    /** Before the first poll. The copy stands still while it saves, so ask this of one that nobody waits for. */
+    public void snapshotEvery(Duration gap) {
+        snapshotGapNs = TimeUnit.NANOSECONDS.convert(gap);
+        snapshotNs = setup.inputs.host.clock().nanoTime();
+    }
+
+    /** Any thread: every input before this position has been handled. */
+    public long position() {
+        return position.get();
+    }
+
+    /** Any thread: for every input before this position, the stream has all the outputs that this copy worked out. */
+    public long agreedPosition() {
+        return agreedPosition.get();
+    }
+
+    /** Any thread: how many of the service's outputs are in the stream and agree with this copy, counting those before its snapshot. */
+    public long matchedOutputs() {
+        return matchedOutputs.get();
+    }
+
+    @Override
+    public String name() {
+        return "service-" + setup.client;
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    /**
+     * After an exception, the copy can only be closed.
+     *
+     * @throws DivergenceException if this copy differs from the stream
+     * @throws KestrelException if it cannot go on reading or publishing
+     */
+    @Override
+    public int doWork() {
+        // Offering comes before reading the outputs, which would only delay a new one.
+        int work = wantsInputs() ? poll(inputs, dispatcher) : 0;
+        long handledEnd = inputs.isLocated() ? inputs.position() : position.getPlain();
+        matcher.match(handledEnd);
+        work += isPromoted ? publish() : 0;
+        work += wantsOutputs() ? poll(outputs, matcher) : 0;
+        matcher.match(handledEnd);
+        if (startTimeNs == 0 && dispatcher.timeNs() != 0) {
+            startTimeNs = dispatcher.timeNs();
+        }
+        position.setRelease(handledEnd);
+        matchedOutputs.setRelease(matcher.matched());
+        agreedPosition.setRelease(
+                matcher.computed.isEmpty() ? handledEnd : matcher.computed.position(matcher.computed.head()));
+        if (snapshotGapNs != Long.MAX_VALUE && inputs.isLocated() && outputs.isLocated()) {
+            snapshotIfDue();
+        }
+        return work;
+    }
+
+    @Override
+    public long patienceNs() {
+        long patienceNs = Math.min(
+                wantsInputs() ? inputs.patienceNs() : MAX_SLEEP_NS,
+                wantsOutputs() ? outputs.patienceNs() : MAX_SLEEP_NS);
+        return publisher == null
+                ? patienceNs
+                : Math.min(patienceNs, Math.min(publisher.patienceNs(), timeRequester.patienceNs()));
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.closeAll(publisher, timeRequester, inputs, outputs, network);
+        if (draft != null) {
+            IoUtil.delete(draft.toFile(), true);
+        }
+    }
+
+    /** Any thread: the time of the snapshot or the input with which this copy started, or 0 if it has had neither. */
+    long startTimeNs() {
+        return startTimeNs;
+    }
+
+    private boolean wantsInputs() {
+        return draft == null && matcher.computed.bytes() < MAX_QUEUE_BYTES;
+    }
+
+    private boolean wantsOutputs() {
+        return matcher.observed.bytes() < MAX_QUEUE_BYTES;
+    }
+
+    private int publish() {
+        if (publisher == null) {
+            publisher = new Twin(setup.outputs, network, setup.client);
+            timeRequester =
+                    setup.inputs.equals(setup.outputs) ? publisher : new Twin(setup.inputs, network, setup.client);
+        }
+        long timerNs = dispatcher.timers.firstNs();
+        // A copy that replays the past would otherwise ask for times that the stream has long had.
+        boolean wantsTime = timerNs != Timers.NONE && inputs.isLocated() && inputs.lagBytes() < MAX_UNREAD_BYTES;
+        timeRequester.publisher.requestTime(wantsTime ? timerNs : Publisher.NO_TIME);
+        int work =
+                outputs.isLocated() && outputs.lagBytes() < MAX_UNREAD_BYTES ? matcher.offer(publisher.publisher) : 0;
+        return work + publisher.poll() + (timeRequester == publisher ? 0 : timeRequester.poll());
+    }
+
+    /** A snapshot counts only once its outputs are in the stream, because a copy that starts from it never makes them again. */
+    private void snapshotIfDue() {
+        long nowNs = setup.inputs.host.clock().nanoTime();
+        try {
+            if (draft == null && nowNs - snapshotNs >= snapshotGapNs) {
+                snapshotNs = nowNs;
+                draft = snapshots.writeDraft(dispatcher);
+            }
+            if (draft != null && matcher.computed.isEmpty()) {
+                Path whole = draft;
+                draft = null;
+                snapshots.complete(whole, mark());
+                snapshotNs = setup.inputs.host.clock().nanoTime();
+            }
+        } catch (IOException e) {
+            alerts.accept("Service " + setup.client + " cannot write a snapshot in " + snapshots + " (" + e
+                    + "); check that folder.");
+        }
+    }
+
+    private SnapshotFolder.Mark mark() {
+        OutputQueue later = matcher.observed;
+        boolean isLevel = inputs.hasSource() && inputs.lagBytes() == 0;
+        return new SnapshotFolder.Mark(
+                version,
+                new SnapshotFolder.Place(inputs.streamId(), inputs.position()),
+                new SnapshotFolder.Place(
+                        outputs.streamId(), later.isEmpty() ? outputs.position() : later.position(later.head())),
+                matcher.matched(),
+                isLevel ? setup.inputs.host.wallClock().nanoTime() : Math.max(startTimeNs, dispatcher.timeNs()));
+    }
+
+    private SnapshotFolder.Mark load() {
+        SnapshotFolder.Place first = new SnapshotFolder.Place(StreamId.UNKNOWN, setup.firstPosition);
+        SnapshotFolder.Place firstOutput = setup.inputs.equals(setup.outputs) ? first : null;
+        try {
+            return snapshots
+                    .loadNewest(dispatcher, version, alerts)
+                    .orElse(new SnapshotFolder.Mark(version, first, firstOutput, 0, 0));
+        } catch (IOException e) {
+            throw new KestrelException(
+                    "Cannot load a snapshot from " + snapshots + " (" + e
+                            + "); check that folder, and that load reads what save writes.",
+                    e);
+        }
+    }
+
+    /** With no place, it starts at the oldest message that is kept. */
+    private Subscriber subscribe(Access access, SnapshotFolder.Place place, Filter filter) {
+        From from = place == null ? From.START : From.position(place.position());
+        Subscriber subscriber = new Subscriber(
+                access.host, network, access.cluster, access.key, from, Subscriber.Options.DEFAULTS.with(filter));
+        subscriber.keepToStream(place == null ? StreamId.UNKNOWN : place.streamId());
+        return subscriber;
+    }
+
+    private static int poll(Subscriber subscriber, Subscriber.Handler handler) {
+        int work = subscriber.poll(handler);
+        if (work == 0 && !subscriber.hasSource() && subscriber.rejection().orElse(null) == Rejection.REVOKED) {
+            throw new KestrelException("A node turned this service away, as " + Rejection.REVOKED.advice() + ".");
+        }
+        return work;
+    }
+}

@@ -1,0 +1,263 @@
+package io.kestrel.service;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.os.ClusterFile;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.client.os.KeyFile;
+import io.kestrel.client.os.Quantities;
+import io.kestrel.log.Filter;
+import io.kestrel.log.From;
+import io.kestrel.transport.os.WorkerThread;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.CloseHelper;
+
+/**
+ * Runs one copy of a {@link Service} on a thread of its own. For a standby, run the same program on another host: no copy is the primary.
+ *
+ * <pre>{@code
+ * ServiceRunner.builder(Path.of("cluster.toml"), Path.of("engine.key"), 900, Path.of("snapshots"))
+ *         .start(Engine::new)
+ *         .join();
+ * }</pre>
+ *
+ * <p>Snapshots are taken by a second instance of the service, on a second thread, so that no output waits for one.
+ */
+public final class ServiceRunner implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(ServiceRunner.class.getName());
+    /** The alert comes when the newest snapshot has used up one part in this many of the retention. */
+    private static final int ALERT_DIVISOR = 4;
+
+    private static final long MAX_AGE_CHECK_GAP_NS = TimeUnit.MINUTES.toNanos(10);
+
+    /** The choices for a {@link ServiceRunner}. */
+    public static final class Builder {
+        private final ServiceCopy.Access inputs;
+        private final int client;
+        private final Path snapshots;
+        private ServiceCopy.Access outputs;
+        private long firstPosition;
+        private boolean onlyCompares;
+        private Duration snapshotGap = Duration.ofMinutes(1);
+        private Consumer<String> alerts = alert -> LOG.log(System.Logger.Level.WARNING, alert);
+
+        private Builder(ServiceCopy.Access inputs, int client, Path snapshots) {
+            this.inputs = inputs;
+            this.outputs = inputs;
+            this.client = client;
+            this.snapshots = snapshots;
+        }
+
+        /** Publishes into a second cluster. The key for the first must still publish as the service, to ask for its timers' times. */
+        public Builder outputsTo(Path clusterFile, Path keyFile) {
+            outputs = access(clusterFile, keyFile);
+            return this;
+        }
+
+        /** Where the first input is, for a new service on an old stream. Give every copy the same. The default is the stream's very start. */
+        public Builder firstPosition(long position) {
+            firstPosition = position;
+            return this;
+        }
+
+        /** The copy publishes nothing and takes no snapshots until it is {@linkplain ServiceRunner#promote promoted}. Use this to try a new version beside the old. */
+        public Builder compareOnly() {
+            onlyCompares = true;
+            return this;
+        }
+
+        /** The default is a minute. With zero, this runner takes no snapshots and has no second instance, so another must take them. */
+        public Builder snapshotEvery(Duration gap) {
+            snapshotGap = gap;
+            return this;
+        }
+
+        /** Takes a sentence for the operator, on any thread, whenever snapshots fail or grow old. By default it is logged as a warning. */
+        public Builder onAlert(Consumer<String> listener) {
+            alerts = listener;
+            return this;
+        }
+
+        /**
+         * Loads the newest snapshot, and starts.
+         *
+         * @param services must return a new instance each time, which shares no state with another
+         * @throws KestrelException if a cluster does not answer within 5 s, or turns the key away
+         */
+        public ServiceRunner start(Supplier<? extends Service> services) {
+            for (ServiceCopy.Access access : new LinkedHashSet<>(List.of(inputs, outputs))) {
+                try (Kestrel probe = Kestrel.connect(access.cluster(), access.key(), Kestrel.Options.DEFAULTS)) {
+                    probe.subscribe(From.START, Filter.NONE).close();
+                }
+            }
+            return new ServiceRunner(this, services);
+        }
+    }
+
+    private final ServiceCopy.Setup setup;
+    private final Supplier<? extends Service> services;
+    private final Consumer<String> alerts;
+    private final Duration snapshotGap;
+    private final Service service;
+    private final int version;
+    private final ServiceCopy copy;
+    private final long startPosition;
+    /** The last to be opened comes first. */
+    private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+
+    private final CompletableFuture<Void> end = new CompletableFuture<>();
+    private boolean isPromoted;
+
+    private ServiceRunner(Builder builder, Supplier<? extends Service> services) {
+        this.setup = new ServiceCopy.Setup(
+                builder.inputs, builder.outputs, builder.client, builder.firstPosition, builder.snapshots);
+        this.services = services;
+        this.alerts = builder.alerts;
+        this.snapshotGap = builder.snapshotGap;
+        this.service = services.get();
+        this.version = service.version();
+        this.copy = new ServiceCopy(setup, service, alerts);
+        this.startPosition = copy.position();
+        run(copy, setup.inputs().cluster().settings().spinNs(), end::completeExceptionally);
+        try {
+            if (!builder.onlyCompares) {
+                promote();
+            }
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /**
+     * @param keyFile a key that may read everything, and publish as the client ID
+     * @param client the service's client ID, which nothing else may use
+     * @param snapshots a folder, best one that all the copies' hosts share
+     */
+    public static Builder builder(Path clusterFile, Path keyFile, int client, Path snapshots) {
+        return new Builder(access(clusterFile, keyFile), client, snapshots);
+    }
+
+    /** Makes a copy that only compares publish, and take snapshots. */
+    public synchronized void promote() {
+        if (isPromoted || end.isDone()) {
+            return;
+        }
+        isPromoted = true;
+        copy.promote();
+        if (snapshotGap.isPositive()) {
+            startSnapshots();
+        }
+        long gapNs = Math.min(MAX_AGE_CHECK_GAP_NS, retentionNs() / ALERT_DIVISOR / ALERT_DIVISOR);
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("snapshot-age").daemon().factory());
+        var _ = timer.scheduleWithFixedDelay(this::checkSnapshotAge, gapNs, gapNs, TimeUnit.NANOSECONDS);
+        opened.push(timer::shutdown);
+    }
+
+    /** The position of the snapshot from which this copy started, or the first position if it had none. */
+    public long startPosition() {
+        return startPosition;
+    }
+
+    /** As {@link ServiceCopy#position}. */
+    public long position() {
+        return copy.position();
+    }
+
+    /** As {@link ServiceCopy#agreedPosition}. */
+    public long agreedPosition() {
+        return copy.agreedPosition();
+    }
+
+    /** As {@link ServiceCopy#matchedOutputs}. */
+    public long matchedOutputs() {
+        return copy.matchedOutputs();
+    }
+
+    /**
+     * Waits until the runner is closed, or the copy stops.
+     *
+     * @throws DivergenceException if the copy has stopped because it differs from the stream
+     * @throws RuntimeException whatever else has stopped it, such as an exception from a handler
+     */
+    public void join() {
+        try {
+            end.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        } finally {
+            close();
+        }
+    }
+
+    /** Not from a handler. */
+    @Override
+    public synchronized void close() {
+        end.complete(null);
+        CloseHelper.closeAll(opened);
+        opened.clear();
+    }
+
+    private void startSnapshots() {
+        Service second = services.get();
+        if (second == service) {
+            throw new IllegalArgumentException("The supplier must return a new service each time.");
+        }
+        ServiceCopy saver = new ServiceCopy(setup, second, alerts);
+        saver.snapshotEvery(snapshotGap);
+        run(
+                saver,
+                0,
+                failure -> alerts.accept("Service " + setup.client() + " takes no more snapshots here (" + failure
+                        + "); mend that, and restart this copy."));
+    }
+
+    private void run(ServiceCopy worker, long spinNs, Consumer<Throwable> onFailure) {
+        opened.push(worker);
+        opened.push(WorkerThread.start(worker, spinNs, onFailure));
+    }
+
+    private long retentionNs() {
+        return Math.min(
+                setup.inputs().cluster().settings().retentionNs(),
+                setup.outputs().cluster().settings().retentionNs());
+    }
+
+    private void checkSnapshotAge() {
+        try {
+            long neededFromNs = new SnapshotFolder(setup.snapshots(), setup.client())
+                    .newestMark(version)
+                    .map(SnapshotFolder.Mark::timeNs)
+                    .orElse(copy.startTimeNs());
+            long ageNs = setup.inputs().host().wallClock().nanoTime() - neededFromNs;
+            if (neededFromNs != 0 && ageNs > retentionNs() / ALERT_DIVISOR) {
+                alerts.accept("Service " + setup.client() + " has no snapshot of the last "
+                        + TimeUnit.NANOSECONDS.toSeconds(ageNs) + " s in " + setup.snapshots()
+                        + ", and cannot restart once that exceeds the retention of "
+                        + Quantities.formatDuration(retentionNs()) + "; run a copy that takes snapshots.");
+            }
+        } catch (IOException e) {
+            alerts.accept("Service " + setup.client() + " cannot read " + setup.snapshots() + " (" + e
+                    + "); check that folder.");
+        }
+    }
+
+    private static ServiceCopy.Access access(Path clusterFile, Path keyFile) {
+        Cluster cluster = ClusterFile.read(clusterFile);
+        return new ServiceCopy.Access(Hosts.of(cluster), cluster, KeyFile.read(keyFile));
+    }
+}

@@ -1,0 +1,194 @@
+package io.kestrel.service;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/**
+ * One service's snapshots, as files in a folder that copies on several hosts may share. A file has the state, then a {@link Mark}, and then the CRC32C of
+ * both. It gets its name only once it is whole and synced.
+ */
+final class SnapshotFolder {
+    private static final int MAGIC = 0x4B53_4E31;
+    private static final int MARK_BYTES = 3 * Integer.BYTES + 6 * Long.BYTES;
+    private static final int KEPT_OF_EACH_VERSION = 3;
+    private static final int BUFFER_BYTES = 64 << 10;
+    /** A draft that has not been written to for this long was left by a copy that died. */
+    private static final Duration ABANDONED = Duration.ofHours(1);
+
+    /** A position, and the ID of the stream that it belongs to. */
+    record Place(long streamId, long position) {}
+
+    /**
+     * Where a copy that has loaded the state goes on.
+     *
+     * @param outputs how many outputs precede the state. All of them are in the stream.
+     * @param timeNs no input after the state is stamped before about this time
+     */
+    record Mark(int version, Place input, Place output, long outputs, long timeNs) {}
+
+    private final Path folder;
+    private final int client;
+    private final String prefix;
+
+    SnapshotFolder(Path folder, int client) {
+        this.folder = folder;
+        this.client = client;
+        this.prefix = "service-" + client + "-";
+    }
+
+    /** Writes the state to a file that no copy will load, and returns that. */
+    Path writeDraft(InputDispatcher state) throws IOException {
+        Path draft = Files.createTempFile(Files.createDirectories(folder), prefix, ".draft");
+        try (DataOutputStream out =
+                new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(draft), BUFFER_BYTES))) {
+            state.save(out);
+        } catch (IOException | RuntimeException e) {
+            Files.deleteIfExists(draft);
+            throw e;
+        }
+        return draft;
+    }
+
+    /** Makes a snapshot of the draft, and deletes the oldest of the same version. The draft is gone afterwards, even if this fails. */
+    void complete(Path draft, Mark mark) throws IOException {
+        String suffix = "-v" + mark.version + ".snapshot";
+        try {
+            ByteBuffer bytes =
+                    ByteBuffer.allocate(MARK_BYTES).putInt(MAGIC).putInt(client).putInt(mark.version);
+            bytes.putLong(mark.input.streamId).putLong(mark.input.position);
+            bytes.putLong(mark.output.streamId).putLong(mark.output.position);
+            Files.write(draft, bytes.putLong(mark.outputs).putLong(mark.timeNs).array(), StandardOpenOption.APPEND);
+            try (FileChannel file = FileChannel.open(draft, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                file.write(ByteBuffer.allocate(Integer.BYTES).putInt(0, checksum(file, file.size())), file.size());
+                file.force(true);
+            }
+            String position = String.format(Locale.ROOT, "%019d", mark.input.position);
+            Files.move(draft, folder.resolve(prefix + position + suffix), StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+        // The new name must be on disk before any older snapshot goes.
+        try (FileChannel names = FileChannel.open(folder)) {
+            names.force(true);
+        }
+        prune(suffix);
+    }
+
+    /** Loads the newest sound snapshot that this version can read, if there is one. Each damaged one that is passed over is reported. */
+    Optional<Mark> loadNewest(InputDispatcher state, int version, Consumer<String> alerts) throws IOException {
+        for (Path path : newestFirst(".snapshot")) {
+            try (FileChannel file = FileChannel.open(path)) {
+                Mark mark = readMark(file);
+                long end = file.size() - Integer.BYTES;
+                if (mark == null || read(file, end, Integer.BYTES).getInt() != checksum(file, end)) {
+                    alerts.accept("The snapshot " + path + " is damaged, and was passed over; delete it.");
+                } else if (mark.version <= version) {
+                    state.load(
+                            new DataInputStream(
+                                    new BufferedInputStream(Channels.newInputStream(file.position(0)), BUFFER_BYTES)),
+                            mark.version);
+                    return Optional.of(mark);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Of the newest snapshot that this version can read. Its checksum is not verified. */
+    Optional<Mark> newestMark(int version) throws IOException {
+        for (Path path : newestFirst(".snapshot")) {
+            try (FileChannel file = FileChannel.open(path)) {
+                Mark mark = readMark(file);
+                if (mark != null && mark.version <= version) {
+                    return Optional.of(mark);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    @Override
+    public String toString() {
+        return folder.toString();
+    }
+
+    private void prune(String suffix) throws IOException {
+        for (Path old : newestFirst(suffix).stream().skip(KEPT_OF_EACH_VERSION).toList()) {
+            Files.deleteIfExists(old);
+        }
+        for (Path draft : newestFirst(".draft")) {
+            if (draft.toFile().lastModified() < Instant.now().minus(ABANDONED).toEpochMilli()) {
+                Files.deleteIfExists(draft);
+            }
+        }
+    }
+
+    private List<Path> newestFirst(String suffix) throws IOException {
+        if (Files.notExists(folder)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.getFileName().toString().startsWith(prefix)
+                            && file.toString().endsWith(suffix))
+                    .sorted(Comparator.reverseOrder())
+                    .toList();
+        }
+    }
+
+    /** Null if the file does not end in a mark of this service. */
+    private Mark readMark(FileChannel file) throws IOException {
+        long start = file.size() - Integer.BYTES - MARK_BYTES;
+        ByteBuffer bytes = start < 0 ? null : read(file, start, MARK_BYTES);
+        if (bytes == null || bytes.getInt() != MAGIC || bytes.getInt() != client) {
+            return null;
+        }
+        return new Mark(
+                bytes.getInt(),
+                new Place(bytes.getLong(), bytes.getLong()),
+                new Place(bytes.getLong(), bytes.getLong()),
+                bytes.getLong(),
+                bytes.getLong());
+    }
+
+    private static int checksum(FileChannel file, long end) throws IOException {
+        CRC32C crc = new CRC32C();
+        ByteBuffer bytes = ByteBuffer.allocate(BUFFER_BYTES);
+        for (long at = 0; at < end; at += BUFFER_BYTES) {
+            crc.update(fill(bytes.clear().limit((int) Math.min(BUFFER_BYTES, end - at)), file, at));
+        }
+        return (int) crc.getValue();
+    }
+
+    private static ByteBuffer read(FileChannel file, long position, int length) throws IOException {
+        return fill(ByteBuffer.allocate(length), file, position);
+    }
+
+    private static ByteBuffer fill(ByteBuffer bytes, FileChannel file, long position) throws IOException {
+        while (bytes.hasRemaining()) {
+            if (file.read(bytes, position + bytes.position()) < 0) {
+                throw new EOFException("a snapshot was cut short while it was being read");
+            }
+        }
+        return bytes.flip();
+    }
+}

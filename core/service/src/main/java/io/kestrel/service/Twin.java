@@ -1,0 +1,47 @@
+package io.kestrel.service;
+
+import io.kestrel.client.Connection;
+import io.kestrel.client.Failure;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Publisher;
+import io.kestrel.transport.Network;
+
+/** A copy's share in the service's client ID. Outcomes are ignored: the client resends a twin's messages until they are in, and the copy reads them back. */
+final class Twin implements Publisher.Listener, AutoCloseable {
+    final Publisher publisher;
+
+    private final Connection connection;
+
+    Twin(ServiceCopy.Access access, Network network, int client) {
+        this.connection =
+                new Connection(access.host(), network, access.cluster(), access.key(), Connection.Options.DEFAULTS);
+        this.publisher = connection.twin(client, this);
+    }
+
+    /** @throws KestrelException if it can never publish again. After a conflict it does not, as the {@link OutputMatcher} is about to say more. */
+    int poll() {
+        int work = connection.poll();
+        if (publisher.state() != Publisher.State.OPEN
+                && publisher.state() != Publisher.State.OPENING
+                && publisher.endedBy().orElse(null) != Failure.SHUT_OUT) {
+            String reason = publisher.endedBy().orElse(Failure.FULL).reason();
+            throw new KestrelException("Service " + publisher.client() + " cannot publish: " + reason + ".");
+        }
+        return work;
+    }
+
+    long patienceNs() {
+        return connection.patienceNs();
+    }
+
+    @Override
+    public void onSequenced(long seq, long position, boolean duplicate) {}
+
+    @Override
+    public void onFailed(long seq, Failure failure) {}
+
+    @Override
+    public void close() {
+        connection.close();
+    }
+}
