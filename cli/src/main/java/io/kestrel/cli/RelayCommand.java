@@ -96,7 +96,7 @@ final class RelayCommand implements Runnable {
     /** Its sessions read from this relay, whichever the cluster file lists. */
     private SoupServer serveSoup(Cluster cluster, long relay, LongPredicate isRevoked) {
         return new SoupServer(
-                new Cluster(cluster.id(), cluster.nodes(), List.of(relay), cluster.settings()),
+                cluster.withRelays(List.of(relay)),
                 soupAddress.resolve(),
                 new Users(usersFolder == null ? options.file().resolveSibling(USERS) : usersFolder),
                 isRevoked);

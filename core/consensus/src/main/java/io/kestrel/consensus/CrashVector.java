@@ -13,10 +13,8 @@ import java.util.stream.IntStream;
  * majority then has a member that knows it, and ignores whoever claims good standing under an earlier one.
  */
 public final class CrashVector {
-    /** How many numbers a datagram or a file has room for. */
-    public static final int MAX_NODES = 5;
 
-    public static final CrashVector NONE = new CrashVector(new long[MAX_NODES]);
+    public static final CrashVector NONE = new CrashVector(new long[Membership.SLOTS]);
 
     private final long[] numbers;
 
@@ -26,7 +24,7 @@ public final class CrashVector {
 
     public static CrashVector from(IntToLongFunction numberOfNode) {
         return new CrashVector(
-                IntStream.range(0, MAX_NODES).mapToLong(numberOfNode).toArray());
+                IntStream.range(0, Membership.SLOTS).mapToLong(numberOfNode).toArray());
     }
 
     /** 0 if the node has never been admitted. */
@@ -49,7 +47,7 @@ public final class CrashVector {
 
     /** Whether this knows of every admission that the other does. */
     public boolean covers(CrashVector other) {
-        for (int node = 0; node < MAX_NODES; node++) {
+        for (int node = 0; node < Membership.SLOTS; node++) {
             if (numbers[node] < other.numbers[node]) {
                 return false;
             }

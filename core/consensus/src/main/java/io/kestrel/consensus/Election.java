@@ -77,7 +77,7 @@ public final class Election {
         this.members = start.members;
         this.voter = new VoterState(start, random, member);
         this.timeoutNs = timeoutNs;
-        this.timer = new ElectionTimer(id, members.size(), timeoutNs, random);
+        this.timer = new ElectionTimer(id, members, timeoutNs, random);
         this.member = member;
         this.counters = counters;
         this.tally = new Tally(id, members);
@@ -356,8 +356,8 @@ public final class Election {
     private void requestVotes(long nowNs) {
         requestDueNs = nowNs + timeoutNs / 8;
         VoteRequest voteRequest = new VoteRequest(id, voter.incarnation(), askedEpoch(), member.logEnd(), round());
-        for (int node = 0; node < members.size(); node++) {
-            if (node != id && !tally.has(node)) {
+        for (int node = 0; node < Membership.SLOTS; node++) {
+            if (node != id && Membership.contains(members.electorate(), node) && !tally.has(node)) {
                 member.send(node, voteRequest);
             }
         }
@@ -378,7 +378,7 @@ public final class Election {
         boolean byMajority =
                 tally.hasMajority(voter.hasStanding(), voter.state().admissions());
         boolean unanimous = tally.isUnanimous(voter.state().disk(), member.hasCommitted());
-        if (!byMajority && !unanimous) {
+        if ((!byMajority && !unanimous) || !members.mayLead(id)) {
             return;
         }
         if (phase == Phase.TRIAL) {

@@ -14,7 +14,7 @@ final class ElectionTimer {
     private static final int ERRATIC_EXTRA_TIMEOUTS = 2;
 
     private final int id;
-    private final int size;
+    private final Membership members;
     private final long timeoutNs;
     private final RandomGenerator random;
 
@@ -25,9 +25,9 @@ final class ElectionTimer {
     private long stalledNs = Long.MIN_VALUE;
     private boolean hasYielded;
 
-    ElectionTimer(int id, int size, long timeoutNs, RandomGenerator random) {
+    ElectionTimer(int id, Membership members, long timeoutNs, RandomGenerator random) {
         this.id = id;
-        this.size = size;
+        this.members = members;
         this.timeoutNs = timeoutNs;
         this.random = random;
     }
@@ -77,7 +77,7 @@ final class ElectionTimer {
 
     /** Followers fall silent together, so they stand in turn, starting after the leader that they lost. */
     void waitForLeader(long nowNs) {
-        int turn = Math.floorMod(id - lastLeader - 1, size);
+        int turn = Math.floorMod(members.rankOf(id) - members.rankOf(lastLeader + 1), members.voterCount());
         deadlineNs = nowNs
                 + leniencyNs(nowNs)
                 + patienceNs()

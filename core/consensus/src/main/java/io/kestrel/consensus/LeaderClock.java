@@ -68,7 +68,7 @@ public final class LeaderClock {
         this.timeline = start.timeline;
         this.startNs = start.floorNs;
         this.maxUnconfirmedNs = maxUnconfirmedNs;
-        this.countsNs = new long[members.size()];
+        this.countsNs = new long[Membership.SLOTS];
         Arrays.fill(countsNs, UNKNOWN);
         this.allowedOffsetsNs = countsNs.clone();
         this.maxOffsetsNs = countsNs.clone();

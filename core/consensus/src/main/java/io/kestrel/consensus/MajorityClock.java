@@ -45,8 +45,8 @@ public final class MajorityClock implements EpochNanoClock {
         this.id = id;
         this.members = members;
         this.own = own;
-        this.offsets = new long[members.size()];
-        this.assumed = new long[members.size()];
+        this.offsets = new long[Membership.SLOTS];
+        this.assumed = new long[Membership.SLOTS];
         forget();
     }
 
@@ -99,8 +99,8 @@ public final class MajorityClock implements EpochNanoClock {
     /** What a majority would have reached if each unknown clock were as late as the latest known one. */
     private long latestMajorityOffset() {
         long latest = UNKNOWN;
-        for (long offset : offsets) {
-            latest = Math.max(latest, offset);
+        for (int node = 0; node < offsets.length; node++) {
+            latest = members.isVoter(node) ? Math.max(latest, offsets[node]) : latest;
         }
         for (int node = 0; node < offsets.length; node++) {
             assumed[node] = offsets[node] == UNKNOWN ? latest : offsets[node];

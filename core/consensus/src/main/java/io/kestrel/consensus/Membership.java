@@ -1,82 +1,172 @@
 package io.kestrel.consensus;
 
+import io.kestrel.log.MemberList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
- * Which nodes vote, and what a majority of them is. No other class works that out.
+ * Which nodes vote at present, and what a majority of them is. No other class works that out. Any two majorities share a node, so half
+ * of an even number is no majority.
  *
- * <p>The nodes have the IDs from 0 to {@code size - 1}, and all of them vote. Any two majorities share a node, so half of
- * an even number is no majority. No method allocates.
- *
- * @param size how many nodes there are, and so the length of an array by node ID
+ * <p>Throughout this package a node is named by its {@linkplain MemberList slot}, and a set of nodes is an {@code int} with a bit for
+ * each slot. The consensus thread changes the membership, and any thread may read it. No query allocates.
  */
-public record Membership(int size) {
-    public Membership {
-        if (size < 1 || size >= Integer.SIZE) {
-            throw new IllegalArgumentException("a cluster cannot have " + size + " nodes");
+public final class Membership {
+    /** The length of an array by node. */
+    public static final int SLOTS = MemberList.SLOTS;
+
+    /** @param ids by slot; -1 where there is no member */
+    private record Sets(int voters, int electorate, int members, List<Integer> ids, boolean isLogged) {}
+
+    private volatile Sets sets;
+
+    /** That of a cluster with so many founders, which has never changed. */
+    public Membership(int founders) {
+        this(MemberList.ofFounders(founders));
+    }
+
+    public Membership(MemberList list) {
+        if (list.members().isEmpty() || list.members().size() > SLOTS) {
+            throw new IllegalArgumentException(
+                    "a cluster cannot have " + list.members().size() + " nodes");
         }
+        set(list, list, true);
     }
 
-    public boolean isVoter(int node) {
-        return node >= 0 && node < size;
+    /**
+     * @param latest the list by which majorities are counted, committed or not
+     * @param settled the latest list that is known to be committed
+     * @param isLogged false if this node has only heard of {@code latest}, and so has a log that must not lead
+     */
+    public void set(MemberList latest, MemberList settled, boolean isLogged) {
+        List<Integer> ids = new ArrayList<>(Collections.nCopies(SLOTS, -1));
+        int members = 0;
+        for (MemberList list : List.of(settled, latest)) {
+            for (MemberList.Member member : list.members()) {
+                ids.set(member.slot(), member.id());
+                members |= setOf(member.slot());
+            }
+        }
+        sets = new Sets(votersOf(latest), votersOf(latest) | votersOf(settled), members, ids, isLogged);
     }
 
-    /** The fewest voters that are a majority. */
-    public int majoritySize() {
-        return size / 2 + 1;
-    }
-
-    /** The set that holds only that node. A set of nodes is an {@code int} with a bit for each ID. */
+    /** The set that holds only that node. */
     public static int setOf(int node) {
         return 1 << node;
     }
 
-    /** Whether the voters in that {@linkplain #setOf set} are a majority. */
+    public static boolean contains(int nodeSet, int node) {
+        return node >= 0 && node < SLOTS && (nodeSet & setOf(node)) != 0;
+    }
+
+    /** The ID of the member in that slot, or -1 if there is none. */
+    public int idAt(int node) {
+        return node < 0 ? -1 : sets.ids.get(node);
+    }
+
+    /** The slot of the member with that ID, or -1 if there is none. */
+    public int slotOfId(int id) {
+        int slot = MemberList.slotOf(id);
+        return id >= 0 && idAt(slot) == id ? slot : -1;
+    }
+
+    /** Whether that is a voter, a standby, or a node whose removal is not known to be committed. */
+    public boolean isMember(int node) {
+        return contains(sets.members, node);
+    }
+
+    public boolean isVoter(int node) {
+        return contains(sets.voters, node);
+    }
+
+    /** Whether that node, which must be this one, may stand for election as far as the members go. */
+    public boolean mayLead(int node) {
+        return isVoter(node) && sets.isLogged;
+    }
+
+    public int voters() {
+        return sets.voters;
+    }
+
+    public int voterCount() {
+        return Integer.bitCount(sets.voters);
+    }
+
+    /** The nodes that a unanimous election needs: the voters, and until a change is known to be committed, those before it too. */
+    public int electorate() {
+        return sets.electorate;
+    }
+
+    /** How many voters have a lower slot than that node. */
+    public int rankOf(int node) {
+        return Integer.bitCount(sets.voters & (setOf(node) - 1));
+    }
+
+    /** The fewest voters that are a majority. */
+    public int majoritySize() {
+        return majorityOf(sets.voters);
+    }
+
+    /** Whether the voters in that set are a majority. */
     public boolean hasMajorityIn(int nodeSet) {
-        return Integer.bitCount(nodeSet & voters()) >= majoritySize();
+        int voters = sets.voters;
+        return Integer.bitCount(nodeSet & voters) >= majorityOf(voters);
     }
 
-    /** Whether the voters whose IDs pass the test are a majority. */
+    /** Whether the voters that pass the test are a majority. */
     public boolean hasMajorityThat(IntPredicate test) {
-        return hasMajorityIn(votersThat(test));
+        return hasMajorityIn(those(sets.voters, test));
     }
 
-    /** Whether every voter's ID passes the test. */
     public boolean allVoters(IntPredicate test) {
-        return votersThat(test) == voters();
+        return all(sets.voters, test);
+    }
+
+    static boolean all(int nodeSet, IntPredicate test) {
+        return those(nodeSet, test) == nodeSet;
     }
 
     /** The greatest value such that a majority's values are at least that. */
     public long majorityAtLeast(long[] byNode) {
-        return ranked(byNode, majoritySize());
+        int voters = sets.voters;
+        return ranked(voters, byNode, majorityOf(voters));
     }
 
     /** The least value such that a majority's values are at most that. */
     public long majorityAtMost(long[] byNode) {
-        return ranked(byNode, size + 1 - majoritySize());
+        int voters = sets.voters;
+        return ranked(voters, byNode, Integer.bitCount(voters) + 1 - majorityOf(voters));
     }
 
-    private int voters() {
-        return setOf(size) - 1;
+    static int votersOf(MemberList list) {
+        return list.voterIds().stream()
+                .mapToInt(id -> setOf(MemberList.slotOf(id)))
+                .sum();
     }
 
-    private int votersThat(IntPredicate test) {
+    static int majorityOf(int nodeSet) {
+        return Integer.bitCount(nodeSet) / 2 + 1;
+    }
+
+    static int those(int nodeSet, IntPredicate test) {
         int passed = 0;
-        for (int node = 0; node < size; node++) {
-            passed |= test.test(node) ? setOf(node) : 0;
+        for (int node = 0; node < SLOTS; node++) {
+            passed |= contains(nodeSet, node) && test.test(node) ? setOf(node) : 0;
         }
         return passed;
     }
 
     /** Rank 1 is the greatest value. Counting, unlike sorting, needs no copy of the array. */
-    private long ranked(long[] byNode, int rank) {
+    private static long ranked(int voters, long[] byNode, int rank) {
         long best = Long.MIN_VALUE;
-        for (int node = 0; node < size; node++) {
-            long value = byNode[node];
+        for (int left = voters; left != 0; left &= left - 1) {
+            long value = byNode[Integer.numberOfTrailingZeros(left)];
             if (value > best) {
                 int reached = 0;
-                for (int other = 0; other < size; other++) {
-                    reached += byNode[other] >= value ? 1 : 0;
+                for (int others = voters; others != 0; others &= others - 1) {
+                    reached += byNode[Integer.numberOfTrailingZeros(others)] >= value ? 1 : 0;
                 }
                 best = reached >= rank ? value : best;
             }

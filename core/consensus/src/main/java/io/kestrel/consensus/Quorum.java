@@ -34,6 +34,8 @@ public final class Quorum {
     private final long[] values;
 
     private final long[] unanimous;
+    /** The nodes whose votes made the election unanimous, if it was. */
+    private final int electors;
 
     private long markerEnd = UNSET;
     private long commit = -1;
@@ -45,9 +47,10 @@ public final class Quorum {
     public Quorum(int id, Membership members, long[] unanimous, long firstDeadlineNs) {
         this.id = id;
         this.members = members;
-        this.peers = new FollowerProgress[members.size()];
-        this.values = new long[members.size()];
+        this.peers = new FollowerProgress[Membership.SLOTS];
+        this.values = new long[Membership.SLOTS];
         this.unanimous = unanimous;
+        this.electors = members.electorate();
         for (int node = 0; node < peers.length; node++) {
             peers[node] = new FollowerProgress(node == id ? State.RECOVERING : State.UNHEARD, firstDeadlineNs);
         }
@@ -102,8 +105,8 @@ public final class Quorum {
 
     /** Heartbeats are about to leave with that time. */
     public void onHeartbeat(long nowNs) {
-        for (FollowerProgress peer : peers) {
-            if (!peer.hasStanding() || !isSavedByEveryone(peer.number)) {
+        for (int node = 0; node < peers.length; node++) {
+            if (members.isVoter(node) && !(peers[node].hasStanding() && isSavedByEveryone(peers[node].number))) {
                 return;
             }
         }
@@ -190,14 +193,16 @@ public final class Quorum {
         boolean waits = false;
         for (int node = 0; node < peers.length; node++) {
             FollowerProgress peer = peers[node];
-            if (node != id && (peer.state() == State.UNHEARD || peer.heardNs < justNowNs)) {
+            if (node != id
+                    && Membership.contains(members.electorate(), node)
+                    && (peer.state() == State.UNHEARD || peer.heardNs < justNowNs)) {
                 return false;
             }
             if (!isSavedByEveryone(peer.number)) {
                 peer.savingNs = Math.max(0, justNowNs - peer.firstHeardNs);
             }
             boolean isOverdue = peer.firstHeardNs + WRITES_PER_ADMISSION * peer.savingNs < longAgoNs;
-            waits |= !peer.hasStanding() && admitAt(node) == UNSET && isOverdue;
+            waits |= members.isVoter(node) && !peer.hasStanding() && admitAt(node) == UNSET && isOverdue;
         }
         return waits;
     }
@@ -218,7 +223,9 @@ public final class Quorum {
     public long heardNs(long nowNs) {
         long everyoneNs = nowNs;
         for (int node = 0; node < peers.length; node++) {
-            everyoneNs = node == id ? everyoneNs : Math.min(everyoneNs, peers[node].heardNs);
+            everyoneNs = node == id || !Membership.contains(electors, node)
+                    ? everyoneNs
+                    : Math.min(everyoneNs, peers[node].heardNs);
         }
         for (int node = 0; node < peers.length; node++) {
             FollowerProgress peer = peers[node];
@@ -248,29 +255,29 @@ public final class Quorum {
         return peers[node].incarnation() != 0 && peers[node].heardNs >= sinceNs;
     }
 
-    /** Whether that is a follower in good standing which has been heard since then. */
+    /** Whether that is another voter in good standing which has been heard since then. */
     public boolean isFit(int node, long heardSinceNs) {
-        return node != id && peers[node].hasStanding() && peers[node].heardNs >= heardSinceNs;
+        return node != id && members.isVoter(node) && peers[node].hasStanding() && peers[node].heardNs >= heardSinceNs;
     }
 
     private boolean isSavedForGood(int node) {
         boolean needsEveryone = wasWonOnTrust || peers[node].isVouchedFor;
         return (!needsEveryone && members.hasMajorityIn(savers(node, false)))
-                || (Integer.bitCount(savers(node, true)) == members.size() - 1
-                        && (members.size() == 3 || allSavedAtOnce()));
+                || (savers(node, true) == (members.voters() & ~Membership.setOf(node))
+                        && (members.voterCount() == 3 || allSavedAtOnce()));
     }
 
     /** Otherwise an early saver may since have gone back to its old host, and that may hold the vote of a late one. */
     private boolean allSavedAtOnce() {
         for (int node = 0; node < peers.length; node++) {
-            if (node != id && peers[node].echoNs < allSavedNs) {
+            if (node != id && members.isVoter(node) && peers[node].echoNs < allSavedNs) {
                 return false;
             }
         }
         return true;
     }
 
-    /** The set of other nodes in good standing that have saved that node's number. */
+    /** The set of other voters in good standing that have saved that node's number. */
     private int savers(int node, boolean countsUnconfirmed) {
         int savers = 0;
         for (int other = 0; other < peers.length; other++) {
@@ -278,20 +285,21 @@ public final class Quorum {
             boolean counts = other != node && saver.hasStanding() && (countsUnconfirmed || !saver.isUnconfirmed);
             savers |= counts && saver.saved >= peers[node].number ? Membership.setOf(other) : 0;
         }
-        return savers;
+        return savers & members.voters();
     }
 
     private boolean isSavedByEveryVoter(int node) {
         boolean isSaved = votedUnanimously(node);
-        for (FollowerProgress voter : peers) {
-            isSaved &= voter.savedAsVoter >= peers[node].number;
+        int needed = electors | members.voters();
+        for (int voter = 0; voter < peers.length; voter++) {
+            isSaved &= !Membership.contains(needed, voter) || peers[voter].savedAsVoter >= peers[node].number;
         }
         return isSaved;
     }
 
     private boolean isSavedByEveryone(long number) {
-        for (FollowerProgress peer : peers) {
-            if (peer.saved < number) {
+        for (int node = 0; node < peers.length; node++) {
+            if (members.isVoter(node) && peers[node].saved < number) {
                 return false;
             }
         }

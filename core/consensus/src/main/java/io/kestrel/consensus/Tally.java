@@ -26,8 +26,8 @@ final class Tally {
     Tally(int candidate, Membership members) {
         this.candidate = candidate;
         this.members = members;
-        this.grants = new Vote[members.size()];
-        this.confirmed = new boolean[members.size()];
+        this.grants = new Vote[Membership.SLOTS];
+        this.confirmed = new boolean[Membership.SLOTS];
     }
 
     void clear() {
@@ -66,7 +66,7 @@ final class Tally {
     }
 
     boolean isConfirmed() {
-        return members.allVoters(node -> node == candidate || confirmed[node]);
+        return Membership.all(members.electorate(), node -> node == candidate || confirmed[node]);
     }
 
     /** @param known the admissions of the candidate and of all its voters, merged */
@@ -86,7 +86,7 @@ final class Tally {
 
     /** Whether every node has granted, and a majority of their disks are not known to be lost. */
     boolean isUnanimous(DiskState candidatesDisk, boolean hasCommitted) {
-        return members.allVoters(node -> node == candidate || grants[node] != null)
+        return Membership.all(members.electorate(), node -> node == candidate || grants[node] != null)
                 && members.hasMajorityThat(
                         node -> (node == candidate ? candidatesDisk : grants[node].disk()).isCredible(hasCommitted));
     }

@@ -26,7 +26,7 @@ public final class VoterClocks {
         this.id = id;
         this.members = members;
         this.clock = clock;
-        this.votes = new Heard[members.size()];
+        this.votes = new Heard[Membership.SLOTS];
         this.askedNs = clock.bootNs();
         this.maxUnconfirmedNs = LeaderClock.maxUnconfirmedNs(electionTimeoutNs);
     }
@@ -37,7 +37,7 @@ public final class VoterClocks {
     }
 
     public void onVote(int voter, long incarnation, View view) {
-        votes[voter] = new Heard(view, incarnation, clock.bootNs());
+        votes[voter] = members.isVoter(voter) ? new Heard(view, incarnation, clock.bootNs()) : null;
     }
 
     /**

@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
  */
 public final class VoterState {
     private final int id;
+    private final Membership members;
     private final RandomGenerator random;
     private final Election.Member member;
 
@@ -22,6 +23,7 @@ public final class VoterState {
 
     VoterState(Election.Start start, RandomGenerator random, Election.Member member) {
         this.id = start.id();
+        this.members = start.members();
         this.random = random;
         this.member = member;
         this.incarnation = start.incarnation();
@@ -119,6 +121,7 @@ public final class VoterState {
     boolean mayStand() {
         LogEnd log = member.logEnd();
         return !retired
+                && members.mayLead(id)
                 && takesPart()
                 && member.missingCommit() == 0
                 && (state.disk() != DiskState.LOST || !log.equals(LogEnd.EMPTY))

@@ -101,7 +101,7 @@ final class ArchiveServices implements Retention.Custody {
     }
 
     List<Worker> workers(DiskWriter writer, Retention retention) {
-        DigestQuorum digestQuorum = new DigestQuorum(digester, node.id(), node.members(), leads, writer::durable);
+        DigestQuorum digestQuorum = new DigestQuorum(digester, node.slot(), node.members(), leads, writer::durable);
         UploadWindow window = new UploadWindow(
                 node.settings().cold().streams(), node.settings().backgroundTickNs());
         UploadLease lease = new UploadLease(node, peers, retention::isShort, window::isUploading);

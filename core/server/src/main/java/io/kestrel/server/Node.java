@@ -392,8 +392,8 @@ public final class Node implements AutoCloseable {
     }
 
     private Replicator[] addReplicators(NodeContext node, NodeStorage storage, PeerChallenges challenges) {
-        Replicator[] replicators = IntStream.range(0, node.members().size())
-                .filter(peer -> peer != node.id())
+        Replicator[] replicators = IntStream.range(0, node.cluster().usableSlots())
+                .filter(peer -> peer != node.slot())
                 .mapToObj(peer -> new Replicator(node, peer, storage, challenges, resources.network()))
                 .toArray(Replicator[]::new);
         Collections.addAll(workers, replicators);

@@ -1,5 +1,7 @@
 package io.kestrel.transport;
 
+import java.util.Arrays;
+
 /**
  * An IPv4 address and a port packed into a {@code long}, so that the message path allocates nothing. One that was
  * written as a host name also carries a number for that name, by which the socket finds the host if it moves. Its IP
@@ -48,6 +50,15 @@ public final class Address {
     public static String host(long address) {
         int ip = ip(address);
         return (ip >>> 24) + "." + (ip >>> 16 & 0xFF) + "." + (ip >>> 8 & 0xFF) + "." + (ip & 0xFF);
+    }
+
+    /** The inverse of {@link #toString(long)}. */
+    public static long parse(String literal) {
+        int colon = literal.lastIndexOf(':');
+        int ip = Arrays.stream(literal.substring(0, colon).split("\\.", -1))
+                .mapToInt(Integer::parseInt)
+                .reduce(0, (high, low) -> high << Byte.SIZE | low);
+        return of(ip, Integer.parseInt(literal.substring(colon + 1)));
     }
 
     public static String toString(long address) {

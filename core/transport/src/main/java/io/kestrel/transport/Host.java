@@ -3,6 +3,7 @@ package io.kestrel.transport;
 import io.kestrel.log.Memory;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.NanoClock;
@@ -16,6 +17,7 @@ import org.agrona.concurrent.NanoClock;
  * @param random safe for any thread, and fit for nonces on a real host
  * @param networks makes a new {@link Network} for each thread
  * @param resolver where an {@link Address} that was written as a host name points now; it never waits
+ * @param locator the {@link Address} for a {@code HOST:PORT}; it never waits either
  */
 public record Host(
         NanoClock clock,
@@ -25,7 +27,8 @@ public record Host(
         RandomGenerator random,
         Memory memory,
         Supplier<Network> networks,
-        LongUnaryOperator resolver) {
+        LongUnaryOperator resolver,
+        ToLongFunction<String> locator) {
     /** For a world without host names or sleep. */
     public Host(
             NanoClock clock,
@@ -33,7 +36,16 @@ public record Host(
             RandomGenerator random,
             Memory memory,
             Supplier<Network> networks) {
-        this(clock, clock, () -> clock, wallClock, random, memory, networks, LongUnaryOperator.identity());
+        this(
+                clock,
+                clock,
+                () -> clock,
+                wallClock,
+                random,
+                memory,
+                networks,
+                LongUnaryOperator.identity(),
+                Address::parse);
     }
 
     /** The address at which that node or relay listens now, and after which it names its shared memory. */
@@ -42,6 +54,6 @@ public record Host(
     }
 
     public Host with(Memory other) {
-        return new Host(clock, bootClock, ticks, wallClock, random, other, networks, resolver);
+        return new Host(clock, bootClock, ticks, wallClock, random, other, networks, resolver, locator);
     }
 }

@@ -3,7 +3,6 @@ package io.kestrel.checks;
 import io.kestrel.archive.Checksum;
 import io.kestrel.archive.Fields;
 import io.kestrel.archive.Slot;
-import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.HardState;
 import io.kestrel.server.replica.HardStateFile;
 import io.kestrel.sim.world.Drive;
@@ -86,7 +85,7 @@ final class FormatOneFolder {
                 state.ballot().votedFor(),
                 state.ballot().votedIncarnation(),
                 contents.members());
-        LongStream admissions = IntStream.range(0, CrashVector.MAX_NODES).mapToLong(state.admissions()::of);
+        LongStream admissions = IntStream.range(0, 5).mapToLong(state.admissions()::of);
         return Stream.of(first, admissions, Arrays.stream(state.history().toWords()))
                 .flatMapToLong(values -> values)
                 .toArray();

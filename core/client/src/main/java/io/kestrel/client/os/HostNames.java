@@ -99,7 +99,8 @@ public final class HostNames {
         return names.get(Address.nameNumber(address) - 1);
     }
 
-    private long address(Endpoint endpoint) {
+    /** It does not wait. A new name is looked up once it has been used. */
+    long address(Endpoint endpoint) {
         if (endpoint.isLiteral()) {
             return endpoint.resolve();
         }

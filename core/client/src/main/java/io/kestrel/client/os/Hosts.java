@@ -54,7 +54,8 @@ public final class Hosts {
                 random,
                 new HostMemory(sharedMemoryFolder(cluster)),
                 networks,
-                names::current);
+                names::current,
+                text -> names.address(Endpoint.parse(text)));
     }
 
     /** Where this host keeps that cluster's shared memory. */

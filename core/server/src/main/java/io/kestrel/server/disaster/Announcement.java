@@ -4,6 +4,7 @@ import io.kestrel.archive.LogBreak;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.replica.Founding;
 
 /**
@@ -34,4 +35,8 @@ record Announcement(
         Founding founding,
         LogEnd stored,
         boolean owesForkCheck,
-        long highestHistory) {}
+        long highestHistory) {
+    int slot() {
+        return MemberList.slotOf(node);
+    }
+}

@@ -1,10 +1,11 @@
 package io.kestrel.server.disaster;
 
 import io.kestrel.archive.LogBreak;
-import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.Membership;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.Founding;
 import io.kestrel.server.runtime.NodeContext;
@@ -42,7 +43,7 @@ final class Announcer {
         this.node = node;
         this.peers = peers;
         this.tickNs = node.settings().backgroundTickNs();
-        this.heard = new Heard[node.members().size()];
+        this.heard = new Heard[Membership.SLOTS];
     }
 
     boolean isDue(boolean hasLeader, long nowNs) {
@@ -83,7 +84,7 @@ final class Announcer {
                 .owesForkCheck(Wire.flag(own.owesForkCheck()))
                 .highestHistory(own.highestHistory())
                 .fromStore(Wire.flag(own.founding().fromStore()));
-        for (int peer = 0; peer < CrashVector.MAX_NODES; peer++) {
+        for (int peer = 0; peer < Membership.SLOTS; peer++) {
             out.founders(peer, own.founding().founder(peer));
         }
         own.history().write(wire.out(), wire.extend(own.history().bytes()));
@@ -94,7 +95,7 @@ final class Announcer {
     }
 
     private void sendTo(int peer) {
-        if (peer != node.id()) {
+        if (peer != node.slot() && node.members().isMember(peer)) {
             peers.send(node.cluster().peerAddress(peer), peers.announcementMac, peers.challenges.of(peer));
         }
     }
@@ -133,7 +134,7 @@ final class Announcer {
         if (history == null) {
             return false;
         }
-        int sender = in.sender();
+        int sender = MemberList.slotOf(in.sender());
         Heard last = heard[sender];
         if (last == null || last.announcement.nonce() != in.nonce() || in.timeNs() > last.sentNs) {
             heard[sender] = new Heard(decode(history), in.timeNs(), in.heard(), nowNs);
@@ -176,7 +177,7 @@ final class Announcer {
         List<Announcement> present = new ArrayList<>();
         for (int id = 0; id < heard.length; id++) {
             Heard peer = heard[id];
-            if (id == node.id()) {
+            if (id == node.slot()) {
                 present.add(own);
             } else if (isRecent(peer, nowNs)
                     && peer.echo == own.nonce()
@@ -188,7 +189,9 @@ final class Announcer {
     }
 
     private boolean isRecent(Heard peer, long nowNs) {
-        return peer != null && nowNs - peer.atNs < absentAfterNs();
+        return peer != null
+                && node.members().slotOfId(peer.announcement.node()) >= 0
+                && nowNs - peer.atNs < absentAfterNs();
     }
 
     private Announcement decode(History history) {

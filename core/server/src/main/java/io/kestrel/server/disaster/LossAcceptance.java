@@ -147,7 +147,7 @@ public final class LossAcceptance {
             return;
         }
         if (awaitsStanding
-                && election.voter().state().admissions().of(node.id()) == 0
+                && election.voter().state().admissions().of(node.slot()) == 0
                 && election.voter().gainStandingOnceSaved()) {
             replica.gainStanding();
         }
@@ -266,7 +266,7 @@ public final class LossAcceptance {
      * that never began, whose other founders still name it until they have followed it into the next.
      */
     private boolean invites(Announcement other, Survivors survivors) {
-        return other.founding().founder(node.id()) == nonce
+        return other.founding().founder(node.slot()) == nonce
                 && (other.hasLeader()
                         || other.history().id() > replica.history().id())
                 && survivors
@@ -383,7 +383,7 @@ public final class LossAcceptance {
 
     private void join(History next, Founding how, Survivors survivors, long nowNs) {
         LogEnd log = replica.logEnd();
-        boolean isFounder = how.founder(node.id()) == nonce;
+        boolean isFounder = how.founder(node.slot()) == nonce;
         if (isFounder) {
             report(next, how, survivors.knownEnd());
             setAccepts(false);
@@ -408,7 +408,7 @@ public final class LossAcceptance {
         election.startOver(election.voter().state().in(next, isFounder ? DiskState.INTACT : DiskState.LOST), nowNs);
         peers.enter(next);
         // The node forgets its votes in the history that it leaves, so it must not take that invitation again.
-        hasHadLeader |= founding.founder(node.id()) == nonce;
+        hasHadLeader |= founding.founder(node.slot()) == nonce;
         founding = how;
         awaitsStanding = isFounder;
         stored = LogEnd.EMPTY;
@@ -429,7 +429,7 @@ public final class LossAcceptance {
 
     private void report(History next, Founding how, long endOnceReached) {
         History old = election.voter().state().history();
-        List<Integer> absent = absent(how.founders().subList(0, node.members().size()));
+        List<Integer> absent = absent(how.founders());
         LOG.warn(
                 "The loss is accepted. The longest copy within reach{} has {} messages that are known to be committed, up to position {}.{} Whatever else was"
                         + " sequenced after that is lost, as is any revocation of which no other record is left: {}.{} A new history goes on from"
@@ -453,10 +453,10 @@ public final class LossAcceptance {
         election.voter().abstain(doesAccept);
     }
 
-    private static List<Integer> absent(List<Long> nonces) {
+    private List<Integer> absent(List<Long> nonces) {
         return IntStream.range(0, nonces.size())
-                .filter(id -> nonces.get(id) == 0)
-                .boxed()
+                .filter(slot -> node.members().isVoter(slot) && nonces.get(slot) == 0)
+                .mapToObj(node.members()::idAt)
                 .toList();
     }
 }

@@ -21,11 +21,11 @@ record Survivors(List<Announcement> present, Membership members) {
     }
 
     private boolean hasMajorityThat(Predicate<Announcement> test) {
-        return members.hasMajorityThat(node -> count(test.and(it -> it.node() == node)) > 0);
+        return members.hasMajorityThat(node -> count(test.and(it -> it.slot() == node)) > 0);
     }
 
     boolean areEveryone() {
-        return present.size() == members.size();
+        return members.allVoters(node -> count(it -> it.slot() == node) > 0);
     }
 
     /** Empty folders are in the first history, whichever the cluster is in, or in one that only the cold tier has told of. */
@@ -123,9 +123,9 @@ record Survivors(List<Announcement> present, Membership members) {
 
     /** By node; 0 for one that is absent. */
     List<Long> nonces() {
-        return IntStream.range(0, members.size())
+        return IntStream.range(0, Membership.SLOTS)
                 .mapToObj(id -> present.stream()
-                        .filter(it -> it.node() == id)
+                        .filter(it -> it.slot() == id)
                         .mapToLong(Announcement::nonce)
                         .sum())
                 .toList();

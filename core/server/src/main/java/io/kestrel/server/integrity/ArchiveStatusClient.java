@@ -2,6 +2,8 @@ package io.kestrel.server.integrity;
 
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.client.Cluster;
+import io.kestrel.client.MemberDirectory;
+import io.kestrel.log.MemberList;
 import io.kestrel.log.StreamId;
 import io.kestrel.server.peer.PeerChallenges;
 import io.kestrel.server.retention.ArchiveStatus;
@@ -21,9 +23,9 @@ import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 
-/** Asks nodes for their {@link ArchiveStatus}s. An answer counts only if it is to a later query than that node's last, and to a recent one. */
+/** Asks the voters for their {@link ArchiveStatus}s. An answer counts only if it is to a later query than that node's last, and to a recent one. */
 public final class ArchiveStatusClient {
-    private final Cluster cluster;
+    private final MemberDirectory directory;
     private final Key key;
     private final PacketMac mac;
     private final Socket socket;
@@ -44,14 +46,20 @@ public final class ArchiveStatusClient {
     private long expiryNs;
 
     public ArchiveStatusClient(Host host, Network network, Cluster cluster, Key key, Consumer<ArchiveStatus> listener) {
-        this.cluster = cluster;
+        this(host, network, new MemberDirectory(host, cluster), key, listener);
+    }
+
+    public ArchiveStatusClient(
+            Host host, Network network, MemberDirectory directory, Key key, Consumer<ArchiveStatus> listener) {
+        Cluster cluster = directory.cluster();
+        this.directory = directory;
         this.key = key;
         this.mac = mac(key, cluster);
         this.socket = network.open(0);
         this.wire = new Wire(cluster.settings().datagramBytes());
         this.listener = listener;
         this.nonce = host.random().nextLong() >>> 2;
-        this.answered = new long[cluster.size()];
+        this.answered = new long[MemberList.SLOTS];
         Arrays.fill(answered, nonce);
         this.clock = host.clock();
         this.lifeNs = PeerChallenges.lifeNs(cluster.settings().backgroundTickNs());
@@ -94,7 +102,8 @@ public final class ArchiveStatusClient {
                 .role(grant.role().ordinal())
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient());
-        for (int node = 0; node < cluster.size(); node++) {
+        Cluster cluster = directory.cluster();
+        for (int node : cluster.memberList().voterIds()) {
             if (node != except) {
                 wire.send(socket, cluster.notaryAddress(node), mac);
             }
@@ -118,10 +127,13 @@ public final class ArchiveStatusClient {
             return;
         }
         int node = account.node();
-        if (node < 0 || node >= answered.length || account.nonce() <= answered[node] || account.nonce() > nonce) {
+        int slot = MemberList.slotOf(node);
+        if (!directory.cluster().memberList().isVoter(node)
+                || account.nonce() <= answered[slot]
+                || account.nonce() > nonce) {
             return;
         }
-        answered[node] = account.nonce();
+        answered[slot] = account.nonce();
         listener.accept(new ArchiveStatus(
                 node,
                 account.leads() != 0,

@@ -40,7 +40,7 @@ public final class DigestQuorum {
         this.digester = digester;
         this.id = id;
         this.members = members;
-        this.agreedEnds = new long[members.size()];
+        this.agreedEnds = new long[Membership.SLOTS];
     }
 
     /** For any thread: a majority has this node's chain up to here. */
@@ -58,7 +58,7 @@ public final class DigestQuorum {
     void onAccount(ArchiveStatus status) {
         SegmentDigest theirs = status.imprint();
         if (theirs == null || theirs.segment() != status.asked()) {
-            onDenied(status.node(), status.asked());
+            onDenied(status.slot(), status.asked());
         }
         if (theirs == null) {
             return;
@@ -74,9 +74,9 @@ public final class DigestQuorum {
                 // A failed sync or read can leave in the catalog an imprint that the chain has not been joined to.
                 digester.record(theirs);
             }
-            onAgreed(status.node(), theirs.end());
+            onAgreed(status.slot(), theirs.end());
         } else {
-            onDisputed(status.node(), ours, theirs);
+            onDisputed(status.slot(), ours, theirs);
         }
     }
 
@@ -102,7 +102,8 @@ public final class DigestQuorum {
         if (denials.size() >= MAX_DISPUTES) {
             denials.clear();
         }
-        if (Integer.bitCount(denials.merge(segment, 1 << peer, (some, more) -> some | more)) == agreedEnds.length - 1) {
+        int deniers = denials.merge(segment, Membership.setOf(peer), (some, more) -> some | more);
+        if (members.allVoters(node -> node == id || Membership.contains(deniers, node))) {
             denials.remove(segment);
             digester.giveUp(segment);
         }

@@ -3,6 +3,7 @@ package io.kestrel.server.integrity;
 import io.kestrel.archive.HashedSegment;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.SegmentDigester;
+import io.kestrel.consensus.Membership;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.runtime.NodeContext;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,15 +66,16 @@ final class DigestVote {
         this.node = node;
         this.storage = storage;
         this.digester = digester;
-        this.unanswered = new int[node.cluster().size()];
-        this.statusClient = new ArchiveStatusClient(node.host(), network, node.cluster(), node.key(), this::onAccount);
+        this.unanswered = new int[Membership.SLOTS];
+        this.statusClient =
+                new ArchiveStatusClient(node.host(), network, node.directory(), node.key(), this::onAccount);
     }
 
     void poll(long nowNs) {
         for (HashedSegment hashed; (hashed = storage.segments.unproven().nextHashed()) != null; ) {
             Tally open = tallies.get(hashed.segment());
             if (open == null || !open.subject.digest().equals(hashed.digest())) {
-                tallies.put(hashed.segment(), new Tally(hashed, node.id()));
+                tallies.put(hashed.segment(), new Tally(hashed, node.slot()));
             }
         }
         if (nowNs > countedNs + SILENCE_IS_REMEMBERED_NS) {
@@ -102,13 +103,12 @@ final class DigestVote {
     /** Returns whether the vote is over. */
     private boolean conclude(Tally tally, long nowNs) {
         long segment = tally.subject.segment();
-        int nodes = node.cluster().size();
+
         boolean isAwaited = hasReader.test(segment);
         int ayes = tally.ayes.cardinality();
-        boolean isClosed =
-                IntStream.range(0, nodes).allMatch(id -> tally.answered.get(id) || unanswered[id] > QUESTIONS);
+        boolean isClosed = node.members().allVoters(id -> tally.answered.get(id) || unanswered[id] > QUESTIONS);
         boolean isDisputed = !tally.noes.isEmpty() && tally.noes.cardinality() >= ayes;
-        boolean isCarried = ayes >= node.members().majoritySize() || (isClosed && isAwaited && !isDisputed);
+        boolean isCarried = node.members().hasMajorityThat(tally.ayes::get) || (isClosed && isAwaited && !isDisputed);
         if (isCarried) {
             storage.segments.unproven().accept(tally.subject);
         } else if (isClosed && isAwaited && !tally.wasReported) {
@@ -144,14 +144,14 @@ final class DigestVote {
                 || heard.history() != storage.history().id()) {
             return;
         }
-        unanswered[heard.node()] = 0;
+        unanswered[heard.slot()] = 0;
         Tally tally = tallies.get(heard.asked());
         if (tally != null) {
             boolean hasSeal = seal.segment() == heard.asked();
             boolean agrees = hasSeal && seal.digest().equals(tally.subject.digest());
-            tally.answered.set(heard.node());
-            tally.ayes.set(heard.node(), agrees);
-            tally.noes.set(heard.node(), hasSeal && !agrees);
+            tally.answered.set(heard.slot());
+            tally.ayes.set(heard.slot(), agrees);
+            tally.noes.set(heard.slot(), hasSeal && !agrees);
         }
     }
 }

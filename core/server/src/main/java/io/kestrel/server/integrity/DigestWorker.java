@@ -94,7 +94,8 @@ public final class DigestWorker implements Worker {
         this.socket = network.open(node.cluster().notaryAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
         this.peerMac = ArchiveStatusClient.mac(node.key(), node.cluster());
-        this.statusClient = new ArchiveStatusClient(node.host(), network, node.cluster(), node.key(), this::onAccount);
+        this.statusClient =
+                new ArchiveStatusClient(node.host(), network, node.directory(), node.key(), this::onAccount);
         this.ranges = new RangeResponder(node, network, parts.storage, parts.writer::durable);
     }
 
@@ -288,7 +289,7 @@ public final class DigestWorker implements Worker {
                 .fitToUpload(Wire.flag(parts.lease.isFit() && parts.storage.guard.mayWrite()))
                 .isClearedToWrite(Wire.flag(tier != null && parts.storage.guard.mayWrite()));
         for (int id = 0; id < AccountEncoder.sizeLimitsLength(); id++) {
-            account.sizeLimits(id, id < node.members().size() ? parts.peers.sizeLimitBytes(id) : 0);
+            account.sizeLimits(id, parts.peers.sizeLimitBytes(id));
         }
         ArchiveStatus.Span read = tier == null ? ArchiveStatus.Span.NONE : parts.scrub.latelyRead();
         account.storeGeneration(tier == null ? 0 : parts.storage.guard.generation())

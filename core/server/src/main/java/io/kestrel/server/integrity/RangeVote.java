@@ -1,6 +1,8 @@
 package io.kestrel.server.integrity;
 
 import io.kestrel.archive.Hash;
+import io.kestrel.consensus.Membership;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
@@ -14,7 +16,6 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +74,7 @@ final class RangeVote {
 
         private final long nonce = node.host().random().nextLong();
         private final RangeHasher.Digest own;
-        /** By node ID, for each node that has answered. */
+        /** By slot, for each voter that has answered. */
         private final Map<Integer, Finding> findings = new TreeMap<>();
 
         private boolean isUrgent;
@@ -85,7 +86,9 @@ final class RangeVote {
             this.end = own.end();
             this.own = own;
             this.isUrgent = isUrgent;
-            findings.put(node.id(), Finding.SAME);
+            if (node.isVoter()) {
+                findings.put(node.slot(), Finding.SAME);
+            }
         }
 
         Verdict verdict() {
@@ -97,7 +100,7 @@ final class RangeVote {
             if (against >= majority) {
                 return Verdict.FORGED;
             }
-            if (IntStream.range(0, node.cluster().size()).anyMatch(this::awaits)) {
+            if (!node.members().allVoters(peer -> !awaits(peer))) {
                 return Verdict.PENDING;
             }
             if (count(Finding.DISPROVES) > 0) {
@@ -110,7 +113,7 @@ final class RangeVote {
         boolean isConfirmed() {
             return count(Finding.SAME) >= node.members().majoritySize()
                     || count(Finding.SAME) + count(Finding.LACKING)
-                            == node.cluster().size();
+                            >= node.members().voterCount();
         }
 
         boolean isUrgent() {
@@ -135,7 +138,7 @@ final class RangeVote {
         }
 
         private boolean isUndecided(int peer) {
-            return !findings.containsKey(peer) || findings.get(peer) == Finding.OTHER_TAIL;
+            return peer != node.slot() && (!findings.containsKey(peer) || findings.get(peer) == Finding.OTHER_TAIL);
         }
 
         private boolean awaits(int peer) {
@@ -147,7 +150,7 @@ final class RangeVote {
             boolean isAlarming = finding == Finding.CONTRADICTS
                     || finding == Finding.DISPROVES
                     || (finding == Finding.DIFFERENT && answer.epoch() <= own.epoch());
-            if (findings.put(answer.node(), finding) != finding && isAlarming) {
+            if (findings.put(MemberList.slotOf(answer.node()), finding) != finding && isAlarming) {
                 LOG.warn(
                         "Node {} has other bytes between positions {} and {}; start every node, and run `kestrel verify`",
                         answer.node(),
@@ -252,11 +255,11 @@ final class RangeVote {
                 .history(storage.history().id())
                 .from(tally.from)
                 .end(tally.end);
-        for (int peer = 0; peer < node.cluster().size(); peer++) {
-            if (tally.findings.get(peer) != Finding.SAME) {
+        for (int peer = 0; peer < Membership.SLOTS; peer++) {
+            if (node.members().isVoter(peer) && tally.findings.get(peer) != Finding.SAME) {
                 wire.send(socket, node.cluster().notaryAddress(peer), mac);
             }
-            if (tally.questions == WAITS_MS.length && tally.isUndecided(peer)) {
+            if (tally.questions == WAITS_MS.length && node.members().isVoter(peer) && tally.isUndecided(peer)) {
                 silent.set(peer);
             }
         }
@@ -267,8 +270,7 @@ final class RangeVote {
         if (wire.open(buffer, offset, length) != RangeDigestDecoder.TEMPLATE_ID
                 || !wire.read(answer)
                 || !wire.bears(mac)
-                || answer.node() < 0
-                || answer.node() >= node.cluster().size()
+                || !node.members().isVoter(node.members().slotOfId(answer.node()))
                 || answer.node() == node.id()) {
             return;
         }
@@ -276,8 +278,8 @@ final class RangeVote {
         if (tally != null) {
             tally.onAnswer();
         }
-        if (tally == null || !tally.isUndecided(answer.node())) {
-            silent.clear(answer.node());
+        if (tally == null || !tally.isUndecided(MemberList.slotOf(answer.node()))) {
+            silent.clear(MemberList.slotOf(answer.node()));
         }
     }
 }

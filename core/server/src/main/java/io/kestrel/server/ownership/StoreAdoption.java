@@ -8,12 +8,11 @@ import io.kestrel.log.Memory;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.runtime.NodeContext;
 import java.io.UncheckedIOException;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -40,7 +39,7 @@ final class StoreAdoption {
     private final long patienceNs;
     private final long startedNs;
     private final UnsafeBuffer probeBuffer;
-    private final BitSet heard = new BitSet();
+
     private final AtomicLongArray peersProbes;
 
     private long dueNs = Long.MIN_VALUE;
@@ -48,7 +47,7 @@ final class StoreAdoption {
 
     private volatile long probe;
     private volatile long furthestPeerStart;
-    private volatile int heardPeers;
+    private final AtomicInteger heardPeers = new AtomicInteger();
 
     StoreAdoption(
             NodeContext node, StoreGuard guard, StoreRecord record, Segments segments, List<GuardedStore> stores) {
@@ -60,7 +59,7 @@ final class StoreAdoption {
         this.patienceNs = TICKS_FOR_PEERS * node.settings().backgroundTickNs();
         this.startedNs = node.nowNs();
         this.probeBuffer = node.host().memory().allocate(StoreProbe.BYTES);
-        this.peersProbes = new AtomicLongArray(node.members().size());
+        this.peersProbes = new AtomicLongArray(Membership.SLOTS);
     }
 
     /** For any thread: the sum of the probes that this node has just read from the stores that it would adopt. */
@@ -71,9 +70,8 @@ final class StoreAdoption {
     /** For the digest worker's thread. */
     void onAccount(ArchiveStatus peer) {
         furthestPeerStart = Math.max(furthestPeerStart, peer.oldest());
-        peersProbes.set(peer.node(), peer.storeProbe());
-        heard.set(peer.node());
-        heardPeers = heard.cardinality();
+        peersProbes.set(peer.slot(), peer.storeProbe());
+        heardPeers.updateAndGet(heard -> heard | Membership.setOf(peer.slot()));
     }
 
     /**
@@ -83,7 +81,7 @@ final class StoreAdoption {
      */
     void review(boolean hasCommitted) {
         boolean isSettled = probe == StoreProbe.NONE
-                && peersWith(StoreProbe.NONE) == peersProbes.length()
+                && node.members().allVoters(slot -> peersProbes.get(slot) == StoreProbe.NONE)
                 && stores.stream().allMatch(store -> store.identity() != null && store.pendingClaim() == null);
         if (isSettled || node.nowNs() < dueNs) {
             return;
@@ -99,7 +97,7 @@ final class StoreAdoption {
             warningDueNs = NOT_WAITING;
         } else if (hasCommitted && hasHeardPeers()) {
             if (probe != StoreProbe.NONE
-                    && 1 + peersWith(probe) >= node.members().majoritySize()) {
+                    && node.members().hasMajorityThat(slot -> slot == node.slot() || peersProbes.get(slot) == probe)) {
                 // A peer's account may have brought a later generation while the stores were being read.
                 if (record.generation() == knownGeneration) {
                     adopt(waiting, knownGeneration);
@@ -176,7 +174,8 @@ final class StoreAdoption {
     /** A node on an empty folder remembers no generation, so it needs its peers' word. */
     private boolean hasHeardPeers() {
         Membership members = node.members();
-        return 1 + heardPeers >= (node.nowNs() - startedNs > patienceNs ? members.majoritySize() : members.size());
+        int heard = heardPeers.get() | Membership.setOf(node.slot());
+        return node.nowNs() - startedNs > patienceNs ? members.hasMajorityIn(heard) : (members.voters() & ~heard) == 0;
     }
 
     private long readProbes(List<GuardedStore> waiting) {
@@ -214,12 +213,6 @@ final class StoreAdoption {
         stores.forEach(GuardedStore::check);
         clearIfAdoptedByOwnProbe();
         waiting.forEach(guarded -> guarded.store.delete(StoreProbe.NAME));
-    }
-
-    private long peersWith(long value) {
-        return IntStream.range(0, peersProbes.length())
-                .filter(id -> peersProbes.get(id) == value)
-                .count();
     }
 
     private void warnIfDue() {

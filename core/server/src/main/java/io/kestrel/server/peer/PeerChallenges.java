@@ -1,5 +1,6 @@
 package io.kestrel.server.peer;
 
+import io.kestrel.consensus.Membership;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.server.runtime.NodeContext;
@@ -31,7 +32,7 @@ public final class PeerChallenges {
         this.counters = node.counters();
         this.offset = node.host().random().nextLong();
         this.lifeNs = lifeNs(node.settings().backgroundTickNs());
-        this.ofPeers = new AtomicLongArray(node.members().size());
+        this.ofPeers = new AtomicLongArray(Membership.SLOTS);
     }
 
     /** How long after a question its answer still counts. */

@@ -4,10 +4,12 @@ import io.kestrel.client.Cluster;
 import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.LogClock;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.Vote;
 import io.kestrel.consensus.VoteRequest;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.VersionMismatchLog;
 import io.kestrel.transport.Network;
@@ -37,7 +39,7 @@ public final class PeerChannel {
     private final NodeContext node;
 
     private final int id;
-    private final long[] addresses;
+
     /** By peer, for what its core sends and for what its replicator does: each thread numbers its own datagrams. */
     private final ReplayWindow[] fromCores;
 
@@ -49,17 +51,17 @@ public final class PeerChannel {
         Cluster cluster = node.cluster();
         this.node = node;
         this.id = node.id();
-        this.addresses = cluster.nodes().stream().mapToLong(Long::longValue).toArray();
+
         this.socket = node.open(network, cluster.peerAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
         this.challenges = new PeerChallenges(node);
         this.announcementMac = mac(node, "announcements", 0);
         this.mismatches = new VersionMismatchLog(cluster.nodes(), node.host()::current);
-        this.fromCores = new ReplayWindow[addresses.length];
-        this.fromReplicators = new ReplayWindow[addresses.length];
+        this.fromCores = new ReplayWindow[Membership.SLOTS];
+        this.fromReplicators = new ReplayWindow[Membership.SLOTS];
         Arrays.setAll(fromCores, _ -> new ReplayWindow());
         Arrays.setAll(fromReplicators, _ -> new ReplayWindow());
-        this.versions = new int[addresses.length];
+        this.versions = new int[Membership.SLOTS];
         this.number = node.host().random().nextLong();
     }
 
@@ -81,7 +83,7 @@ public final class PeerChannel {
 
     /** Sends the datagram that has been begun. */
     public void send(int to) {
-        send(addresses[to], mac, challenges.of(to));
+        send(node.cluster().peerAddress(to), mac, challenges.of(to));
     }
 
     public void send(long address, PacketMac under, long echo) {
@@ -99,7 +101,7 @@ public final class PeerChannel {
     }
 
     public boolean isPeer(int sender) {
-        return sender >= 0 && sender < addresses.length && sender != id;
+        return node.members().isMember(sender) && sender != node.slot();
     }
 
     /** For the open datagram from a peer's core, once its tag has been checked and its trailer read. */
@@ -144,7 +146,7 @@ public final class PeerChannel {
                 .bootNs(view.bootNs())
                 .clockConfirmedNs(view.confirmedNs())
                 .wallTimeNs(node.host().wallClock().nanoTime());
-        for (int peer = 0; peer < CrashVector.MAX_NODES; peer++) {
+        for (int peer = 0; peer < Membership.SLOTS; peer++) {
             out.admissions(peer, vote.admissions().of(peer));
         }
         send(to);
@@ -157,13 +159,14 @@ public final class PeerChannel {
             return null;
         }
         LogEnd log = new LogEnd(in.lastEpoch(), in.logEnd());
-        return new VoteRequest(in.sender(), in.incarnation(), in.epoch(), log, VoteRequest.Round.of(in.round()));
+        return new VoteRequest(
+                MemberList.slotOf(in.sender()), in.incarnation(), in.epoch(), log, VoteRequest.Round.of(in.round()));
     }
 
     /** What follows the open heartbeat, whose block has been read; null if the datagram is too short. */
     public CrashVector readAdmissions() {
-        int members = node.members().size();
-        if (wire.restBytes() < members * Long.BYTES) {
+        int members = wire.restBytes() / Long.BYTES;
+        if (members < node.cluster().size()) {
             return null;
         }
         return CrashVector.from(
@@ -183,7 +186,7 @@ public final class PeerChannel {
 
     public static Vote voteOf(VoteDecoder in) {
         return new Vote(
-                in.sender(),
+                MemberList.slotOf(in.sender()),
                 in.incarnation(),
                 in.epoch(),
                 in.standing() != 0,

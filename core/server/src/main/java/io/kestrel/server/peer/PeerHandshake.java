@@ -1,6 +1,7 @@
 package io.kestrel.server.peer;
 
 import io.kestrel.client.Setting;
+import io.kestrel.consensus.Membership;
 import io.kestrel.log.StreamId;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Address;
@@ -73,7 +74,7 @@ public final class PeerHandshake {
         this.retryNs = tickNs / TRIES_PER_TICK;
         this.renewalNs = Math.max(MIN_RENEWAL_NS, tickNs);
         this.lifeNs = PeerChallenges.lifeNs(tickNs);
-        this.askDueNs = new long[node.members().size()];
+        this.askDueNs = new long[Membership.SLOTS];
         this.heardNs = new long[askDueNs.length];
         this.heardEchoes = new long[askDueNs.length];
         Arrays.fill(askDueNs, Long.MIN_VALUE);
@@ -83,7 +84,7 @@ public final class PeerHandshake {
 
     public void poll(long nowNs) {
         for (int peer = 0; peer < askDueNs.length; peer++) {
-            if (peer != node.id() && nowNs >= askDueNs[peer]) {
+            if (peer != node.slot() && node.members().isMember(peer) && nowNs >= askDueNs[peer]) {
                 askDueNs[peer] = nowNs + retryNs;
                 send(ASK, node.cluster().peerAddress(peer), challenges.of(peer), nowNs);
                 if (nowNs - heardNs[peer] > lifeNs) {
@@ -99,7 +100,7 @@ public final class PeerHandshake {
         if (!wire.bears(mac) || !wire.readTrailer() || !wire.read(in)) {
             return false;
         }
-        int sender = in.sender();
+        int sender = node.members().slotOfId(in.sender());
         boolean isMember = in.members() == members;
         if (isMember && !peers.isPeer(sender)) {
             return false;

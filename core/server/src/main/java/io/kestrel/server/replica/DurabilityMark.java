@@ -5,6 +5,7 @@ import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Memory;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -35,6 +36,9 @@ public final class DurabilityMark implements AutoCloseable {
     private static final int OWES_COMPARISON = 24;
     private static final int CLEARED_STORE = 28;
     private static final int MAY_BE_BACKUP = 32;
+    /** Each slot has room for all admission numbers but the last, which is kept here. */
+    private static final int LAST_ADMISSIONS = 40;
+
     private static final int SLOTS = 64;
     private static final int SLOT_BYTES = 96;
 
@@ -108,7 +112,7 @@ public final class DurabilityMark implements AutoCloseable {
                         buffer.getInt(at + EPOCH),
                         buffer.getInt(at + VOTED_FOR),
                         buffer.getLong(at + VOTED_INCARNATION)),
-                CrashVector.from(node -> buffer.getLong(at + ADMISSIONS + node * Long.BYTES)),
+                CrashVector.from(node -> buffer.getLong(admissionOffset(slot, node))),
                 buffer.getLong(at + HISTORY),
                 new LogEnd(buffer.getInt(at + DURABLE_EPOCH), buffer.getLong(at + DURABLE)),
                 buffer.getInt(at + UNCONFIRMED) != 0 ? Vouching.UNCONFIRMED : Vouching.NONE,
@@ -166,9 +170,8 @@ public final class DurabilityMark implements AutoCloseable {
         buffer.putInt(at + DURABLE_EPOCH, durableEpoch);
         buffer.putInt(at + UNCONFIRMED, vouching == Vouching.NONE ? 0 : 1);
         buffer.putLong(at + HISTORY, state.history().id());
-        for (int node = 0; node < CrashVector.MAX_NODES; node++) {
-            buffer.putLong(
-                    at + ADMISSIONS + node * Long.BYTES, state.admissions().of(node));
+        for (int node = 0; node < Membership.SLOTS; node++) {
+            buffer.putLong(admissionOffset(slot, node), state.admissions().of(node));
         }
         buffer.putIntRelease(SELECTOR, slot);
     }
@@ -242,6 +245,11 @@ public final class DurabilityMark implements AutoCloseable {
                 && (buffer.getLong(BOOT) == UNKNOWN_BOOT
                         ? isVolatile
                         : bootId == UNKNOWN_BOOT || buffer.getLong(BOOT) == bootId);
+    }
+
+    private static int admissionOffset(int slot, int node) {
+        int within = ADMISSIONS + node * Long.BYTES;
+        return within < SLOT_BYTES ? offsetOf(slot) + within : LAST_ADMISSIONS + (slot - 1) * Long.BYTES;
     }
 
     private static int offsetOf(int slot) {

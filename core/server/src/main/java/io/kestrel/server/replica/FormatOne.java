@@ -56,6 +56,7 @@ final class FormatOne {
     private static final int VOTED_INCARNATION = 6;
     private static final int MEMBERS = 7;
     private static final int ADMISSIONS = 8;
+    private static final int ADMISSIONS_KEPT = 5;
     private static final int HISTORY = 13;
 
     private final Owner owner;
@@ -142,7 +143,7 @@ final class FormatOne {
         History history = History.fromWords(Arrays.copyOfRange(values, HISTORY, values.length));
         HardState state = new HardState(
                 ballot,
-                CrashVector.from(node -> values[ADMISSIONS + node]),
+                CrashVector.from(node -> node < ADMISSIONS_KEPT ? values[ADMISSIONS + node] : 0),
                 disk,
                 Objects.requireNonNullElse(history, History.ORIGINAL));
         // After an accepted loss the segment size was negated, and the number of members moved to its word's upper

@@ -2,7 +2,7 @@ package io.kestrel.server.replica;
 
 import io.kestrel.archive.Fields;
 import io.kestrel.archive.RecordType;
-import io.kestrel.consensus.CrashVector;
+import io.kestrel.consensus.Membership;
 import io.kestrel.log.History;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,13 +25,13 @@ public record Founding(List<Long> founders, boolean fromStore) {
             long history = in.nextLong();
             boolean fromStore = in.nextLong() != 0;
             List<Long> founders =
-                    Stream.generate(in::nextLong).limit(CrashVector.MAX_NODES).toList();
+                    Stream.generate(in::nextLong).limit(Membership.SLOTS).toList();
             return new Saved(history, new Founding(founders, fromStore));
         }
 
         private void write(Fields out) {
             out.putLong(history).putLong(founding.fromStore ? 1 : 0);
-            IntStream.range(0, CrashVector.MAX_NODES).forEach(node -> out.putLong(founding.founder(node)));
+            IntStream.range(0, Membership.SLOTS).forEach(node -> out.putLong(founding.founder(node)));
         }
     }
 

@@ -10,6 +10,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.HardState;
+import io.kestrel.consensus.Membership;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
@@ -43,7 +44,7 @@ public final class HardStateFile {
             boolean isMigrating = in.nextBoolean();
             DiskState disk = DiskState.of(in.nextInt());
             Ballot ballot = new Ballot(in.nextInt(), in.nextInt(), in.nextLong());
-            long[] admissions = Arrays.copyOf(in.nextLongs(), CrashVector.MAX_NODES);
+            long[] admissions = Arrays.copyOf(in.nextLongs(), Membership.SLOTS);
             History history = Objects.requireNonNullElse(History.fromWords(in.nextLongs()), History.ORIGINAL);
             HardState state = new HardState(ballot, CrashVector.from(node -> admissions[node]), disk, history);
             return new Contents(segmentBytes, members, isMigrating, state);
@@ -57,7 +58,7 @@ public final class HardStateFile {
                     .putInt(state.ballot().epoch())
                     .putInt(state.ballot().votedFor())
                     .putLong(state.ballot().votedIncarnation())
-                    .putLongs(IntStream.range(0, CrashVector.MAX_NODES)
+                    .putLongs(IntStream.range(0, Membership.SLOTS)
                             .mapToLong(state.admissions()::of)
                             .toArray())
                     .putLongs(state.history().toWords());

@@ -156,7 +156,7 @@ final class Startup implements Recovery.Listener {
         HardState found = hardStateFile.found();
         History history = storage.history();
         standing = Standing.decide(new Standing.Evidence(
-                node.id(),
+                node.slot(),
                 found,
                 logEnd(),
                 replicatedState.epochs()::before,

@@ -111,7 +111,8 @@ final class Follower {
         this.replicatorAddress = node.cluster().replicatorAddress(leader, node.id());
         this.windowBytes = Math.min(MAX_WINDOW_BYTES, node.geometry().segmentBytes() / 2);
         this.matcher = new LogMatcher(node, replica, peers, catchUp, leader, epoch);
-        LOG.info("Node {} follows node {} in epoch {}", node.id(), leader, epoch);
+        LOG.info(
+                "Node {} follows node {} in epoch {}", node.id(), node.members().idAt(leader), epoch);
     }
 
     long behindBytes() {
@@ -241,7 +242,10 @@ final class Follower {
     private void reject(long nowNs) {
         if (rejectedAt != replica.end()) {
             rejectedAt = replica.end();
-            LOG.warn("The batch at position {} from node {} does not verify; asking for it again", rejectedAt, leader);
+            LOG.warn(
+                    "The batch at position {} from node {} does not verify; asking for it again",
+                    rejectedAt,
+                    node.members().idAt(leader));
         }
         if (mayAskAgain) {
             mayAskAgain = false;

@@ -58,7 +58,7 @@ final class FollowerAdmission {
         latestNumber = admissions.latest();
         if (heartbeat.incarnation() == election.voter().incarnation() && heartbeat.admitAt() != Quorum.UNSET) {
             admitAt = heartbeat.admitAt();
-            admission = admissions.of(node.id());
+            admission = admissions.of(node.slot());
             isProvisional = heartbeat.isProvisional() != 0;
         }
     }
@@ -71,7 +71,7 @@ final class FollowerAdmission {
         if (replica.hasStanding()
                 || replica.durable() < admitAt
                 || replica.durable() <= replica.oldest()
-                || admission != election.voter().state().admissions().of(node.id())) {
+                || admission != election.voter().state().admissions().of(node.slot())) {
             return false;
         }
         if (!leaderIsAnchored || custody.sealedEnd() >= replica.oldest()) {
@@ -99,7 +99,7 @@ final class FollowerAdmission {
 
     void write(ReportEncoder report) {
         report.standing(Wire.flag(replica.hasStanding()))
-                .admission(replica.savedState().admissions().of(node.id()))
+                .admission(replica.savedState().admissions().of(node.slot()))
                 .vouching((byte) replica.vouching().ordinal());
     }
 }

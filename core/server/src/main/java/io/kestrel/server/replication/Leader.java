@@ -7,9 +7,11 @@ import io.kestrel.consensus.FollowerProgress;
 import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.MajorityClock;
+import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Counter;
+import io.kestrel.log.MemberList;
 import io.kestrel.log.StreamId;
 import io.kestrel.server.ingress.ConnectedKeys;
 import io.kestrel.server.ingress.SequencerPipe;
@@ -91,7 +93,7 @@ final class Leader implements StatusService.ReadIndex {
             long nowNs) {
         this.clock = clock;
         this.logClock = logClock;
-        this.links = new FollowerLink[node.members().size()];
+        this.links = new FollowerLink[Membership.SLOTS];
         Arrays.setAll(links, peer -> new FollowerLink(node, peer));
         this.node = node;
         this.replica = parts.replica();
@@ -111,7 +113,7 @@ final class Leader implements StatusService.ReadIndex {
         }
         this.leadership =
                 new Leadership(epoch, replica.replicatedState.loggedStreamId(), replica.history(), replica.end());
-        this.quorum = new Quorum(node.id(), node.members(), unanimous, nowNs + 2 * election.patienceNs());
+        this.quorum = new Quorum(node.slot(), node.members(), unanimous, nowNs + 2 * election.patienceNs());
         this.replicators = parts.replicators();
         this.handover = new LeadershipTransfer(node, parts, peers, quorum, epoch);
         this.room = new QuorumSpace(node, parts.retention(), quorum);
@@ -122,7 +124,7 @@ final class Leader implements StatusService.ReadIndex {
                 leadership,
                 clock,
                 logClock,
-                successor -> handover.start(successor, "the operator asked", node.nowNs()));
+                handover::onOperatorsRequest);
         this.events = new EventWriter(node, replica, sequencerPipes, sequencer, leadership.gateways, quorum, clock);
         this.admissions = new LeaderAdmissions(node, replica, election, quorum, this::seekConfirmation);
         this.lease = new LeaderLease(node, replica, quorum);
@@ -180,7 +182,7 @@ final class Leader implements StatusService.ReadIndex {
     }
 
     void onReport(ReportDecoder report, long nowNs) {
-        int sender = report.sender();
+        int sender = MemberList.slotOf(report.sender());
         FollowerProgress progress = quorum.progress(sender);
         FollowerLink link = links[sender];
         long earlierIncarnation = progress.incarnation();
@@ -225,7 +227,7 @@ final class Leader implements StatusService.ReadIndex {
                 .freshStart(oldest > 0 ? custody.skippableEnd(oldest, skippedEnd) : 0)
                 .sharedEpoch(shared.epoch())
                 .anchored(Wire.flag(custody.sealedEnd() >= oldest));
-        peers.send(probe.sender());
+        peers.send(MemberList.slotOf(probe.sender()));
     }
 
     /** Answers come first, as they have waited longest. */
@@ -252,7 +254,7 @@ final class Leader implements StatusService.ReadIndex {
         if (committed || replica.end() != leadership.end()) {
             leadership.onAppended(replica.end());
             for (Replicator replicator : replicators) {
-                replicator.network().wake();
+                replicator.onProgress();
             }
         }
         confirmDenials(nowNs);
@@ -313,7 +315,7 @@ final class Leader implements StatusService.ReadIndex {
     /** A bit for each voter that has synced nothing beyond the commit position. The next commit waits for one of them. */
     private long awaitedNodes() {
         long awaited = 0;
-        for (int id = 0; id < node.members().size(); id++) {
+        for (int id = 0; id < Membership.SLOTS; id++) {
             awaited |= node.members().isVoter(id) && quorum.durable(id) <= leadership.commit() ? 1L << id : 0;
         }
         return awaited;
@@ -348,8 +350,8 @@ final class Leader implements StatusService.ReadIndex {
         room.review(replica.end(), nowNs);
         int keysInTouch = ConnectedKeys.count(sequencerPipes, nowNs);
         node.counters().set(Counter.BOTTLENECK, sequencer.bottleneck(nowNs).ordinal());
-        for (int peer = 0; peer < node.members().size(); peer++) {
-            if (peer != node.id()) {
+        for (int peer = 0; peer < Membership.SLOTS; peer++) {
+            if (peer != node.slot() && node.members().isMember(peer)) {
                 checkWhatIsAwaitedBy(peer, nowNs);
                 sendHeartbeat(peer, keysInTouch, nowNs);
             }

@@ -2,8 +2,10 @@ package io.kestrel.server.replication;
 
 import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.Election;
+import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.consensus.Vouching;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Wire;
@@ -31,12 +33,12 @@ final class LeaderAdmissions {
     /** A claim of good standing counts only under the node's latest admission. */
     boolean showsStanding(ReportDecoder report) {
         return report.standing() != 0
-                && report.admission() >= election.voter().state().admissions().of(report.sender());
+                && report.admission() >= election.voter().state().admissions().of(MemberList.slotOf(report.sender()));
     }
 
     /** After {@link Quorum#onReport}. */
     void onReport(ReportDecoder report) {
-        int sender = report.sender();
+        int sender = MemberList.slotOf(report.sender());
         quorum.onSaved(sender, report.incarnation(), report.admissionsSaved());
         // A report from before a provisional admission may come late, and would pass the node off as confirmed.
         if (report.standing() != 0) {
@@ -48,31 +50,31 @@ final class LeaderAdmissions {
     /** Does for the leader itself what a report and a heartbeat do for a follower. */
     void advanceOwn() {
         if (election.voter().isSaved()) {
-            quorum.onSaved(node.id(), 0, election.voter().state().admissions().latest());
+            quorum.onSaved(node.slot(), 0, election.voter().state().admissions().latest());
         }
         if (!replica.hasStanding()
-                && replica.durable() >= quorum.admitAt(node.id())
+                && replica.durable() >= quorum.admitAt(node.slot())
                 && election.voter().gainStandingOnceSaved()) {
             replica.gainStanding();
         }
         quorum.onOwnProgress(replica.hasStanding(), replica.durable());
-        numberAdmission(node.id());
+        numberAdmission(node.slot());
         if (election.voter().vouching() != Vouching.NONE) {
             CrashVector admissions = election.voter().state().admissions();
-            numberVouched(node.id(), 0, election.voter().vouching(), admissions.of(node.id()));
-            election.voter().onOwnNumber(admissions, quorum.admitAt(node.id()) != Quorum.UNSET);
-            quorum.onVouching(node.id(), 0, election.voter().vouching());
+            numberVouched(node.slot(), 0, election.voter().vouching(), admissions.of(node.slot()));
+            election.voter().onOwnNumber(admissions, quorum.admitAt(node.slot()) != Quorum.UNSET);
+            quorum.onVouching(node.slot(), 0, election.voter().vouching());
         }
     }
 
     /** The heartbeat has been begun in that wire. */
     void write(HeartbeatEncoder heartbeat, Wire wire, int follower) {
         heartbeat.admitAt(quorum.admitAt(follower)).isProvisional(Wire.flag(quorum.isProvisional(follower)));
-        for (int member = 0; member < node.members().size(); member++) {
-            wire.out()
-                    .putLong(
-                            wire.extend(Long.BYTES),
-                            election.voter().state().admissions().of(member));
+        CrashVector admissions = election.voter().state().admissions();
+        int slots =
+                Math.clamp(node.cluster().memberList().nextId(), node.cluster().size(), Membership.SLOTS);
+        for (int member = 0; member < slots; member++) {
+            wire.out().putLong(wire.extend(Long.BYTES), admissions.of(member));
         }
     }
 

@@ -3,6 +3,7 @@ package io.kestrel.server.replication;
 import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.log.Counter;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.wire.HeartbeatEncoder;
@@ -39,10 +40,11 @@ final class LeaderClockSync {
 
     /** Only the follower's present incarnation has a boot clock that is worth knowing. */
     void onReport(ReportDecoder report, boolean isOfPresentIncarnation) {
+        int sender = MemberList.slotOf(report.sender());
         if (isOfPresentIncarnation) {
-            logClock.onReport(report.sender(), report.bootNs(), report.clockCountNs(), report.bootEchoNs());
+            logClock.onReport(sender, report.bootNs(), report.clockCountNs(), report.bootEchoNs());
         }
-        clock.onPeerTime(report.sender(), report.wallTimeNs(), Math.max(leadsSinceNs, report.echoNs()));
+        clock.onPeerTime(sender, report.wallTimeNs(), Math.max(leadsSinceNs, report.echoNs()));
     }
 
     /** Before each round of heartbeats. */

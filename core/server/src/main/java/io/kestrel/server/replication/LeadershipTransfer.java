@@ -59,7 +59,7 @@ final class LeadershipTransfer {
         this.replica = parts.replica();
         this.retention = parts.retention();
         this.hasColdTier = parts.custody().heldEnd() >= 0;
-        this.failures = new int[node.members().size()];
+        this.failures = new int[Membership.SLOTS];
         this.peers = peers;
         this.quorum = quorum;
 
@@ -73,11 +73,23 @@ final class LeadershipTransfer {
         return successor != Ballot.NOBODY;
     }
 
+    /** To the member with that ID, or to the best if it is negative. */
+    void onOperatorsRequest(int id) {
+        int slot = node.members().slotOfId(id);
+        if (id < 0 || slot >= 0) {
+            start(slot, "the operator asked", node.nowNs());
+        }
+    }
+
     /** To that node, or to the best if it is negative. */
     void start(int wanted, String reason, long nowNs) {
         int chosen = wanted >= 0 ? wanted : bestSuccessor(nowNs);
-        if (!isUnderWay() && chosen != node.id() && node.members().isVoter(chosen)) {
-            LOG.info("Node {} hands over to node {}, as {}", node.id(), chosen, reason);
+        if (!isUnderWay() && chosen != node.slot() && node.members().isVoter(chosen)) {
+            LOG.info(
+                    "Node {} hands over to node {}, as {}",
+                    node.id(),
+                    node.members().idAt(chosen),
+                    reason);
             node.counters().increment(Counter.HANDOVERS);
             successor = chosen;
             deadlineNs = nowNs + 2 * timeoutNs;
@@ -96,7 +108,10 @@ final class LeadershipTransfer {
             return;
         }
         if (nowNs >= deadlineNs) {
-            LOG.warn("Node {} did not take over; node {} goes on leading", successor, node.id());
+            LOG.warn(
+                    "Node {} did not take over; node {} goes on leading",
+                    node.members().idAt(successor),
+                    node.id());
             failures[successor]++;
             successor = Ballot.NOBODY;
         } else if (nowNs >= askDueNs && quorum.durable(successor) >= replica.end()) {
@@ -155,15 +170,15 @@ final class LeadershipTransfer {
     private int successorWithRoom(long enough, boolean unheardMayHaveRoom, long nowNs) {
         int withRoom = 0;
         int unheard = 0;
-        for (int peer = 0; peer < node.members().size(); peer++) {
+        for (int peer = 0; peer < Membership.SLOTS; peer++) {
             if (roomEnd(peer) >= enough && quorum.isFit(peer, nowNs - timeoutNs)) {
                 withRoom |= Membership.setOf(peer);
-            } else if (unheardMayHaveRoom && peer != node.id() && !quorum.isHeardSince(peer, nowNs - timeoutNs)) {
+            } else if (unheardMayHaveRoom && peer != node.slot() && !quorum.isHeardSince(peer, nowNs - timeoutNs)) {
                 unheard |= Membership.setOf(peer);
             }
         }
         int best = Ballot.NOBODY;
-        for (int peer = 0; peer < node.members().size(); peer++) {
+        for (int peer = 0; peer < Membership.SLOTS; peer++) {
             boolean hasMajority = node.members()
                     .hasMajorityIn(withRoom | (unheard & quorum.progress(peer).peersHeard()));
             if ((withRoom & Membership.setOf(peer)) != 0 && hasMajority) {

@@ -89,7 +89,7 @@ final class PeerDispatcher implements Socket.Listener {
 
     /** Every peer's message starts with its sender and an epoch. Nothing is read from one that is not fresh. */
     private boolean onPeer(int type) {
-        int sender = (int) wire.session();
+        int sender = node.members().slotOfId((int) wire.session());
         int epoch = (int) (wire.session() >>> Integer.SIZE);
         boolean isAnnouncement = type == AnnouncementDecoder.TEMPLATE_ID || type == RevocationsDecoder.TEMPLATE_ID;
         if (!peers.isPeer(sender)
@@ -167,7 +167,7 @@ final class PeerDispatcher implements Socket.Listener {
             }
         } else if (type == TakeOverDecoder.TEMPLATE_ID) {
             TakeOverDecoder takeOver = new TakeOverDecoder();
-            if (wire.read(takeOver) && takeOver.successor() == node.id()) {
+            if (wire.read(takeOver) && takeOver.successor() == node.slot()) {
                 election.onTakeOver(nowNs);
             }
         }

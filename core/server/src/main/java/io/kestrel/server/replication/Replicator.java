@@ -44,14 +44,13 @@ public final class Replicator implements Worker, SendWindow.Source {
 
     private final NodeContext node;
     private final int follower;
-    private final long address;
+
     private final NodeStorage storage;
     private final TermBuffers terms;
     private final Network network;
     private final Socket socket;
     private final Wire wire;
     private final PeerChallenges challenges;
-    private final ReplayWindow fromFollower = new ReplayWindow();
 
     private final SendWindow sendWindow = new SendWindow();
     private final Socket.Listener receiver = this::onDatagram;
@@ -62,6 +61,10 @@ public final class Replicator implements Worker, SendWindow.Source {
     private Leadership leadership;
     private History history;
     private PacketMac mac;
+    /** The ID of the member that has the slot now, or -1. */
+    private int followerId = -1;
+
+    private ReplayWindow fromFollower;
     private long number;
     private long incarnation;
     private long echoNs;
@@ -81,7 +84,7 @@ public final class Replicator implements Worker, SendWindow.Source {
     public Replicator(NodeContext node, int follower, NodeStorage storage, PeerChallenges challenges, Network network) {
         this.node = node;
         this.follower = follower;
-        this.address = node.cluster().peerAddress(follower);
+
         this.storage = storage;
         this.terms = storage.terms;
         this.network = network;
@@ -90,13 +93,20 @@ public final class Replicator implements Worker, SendWindow.Source {
         this.history = storage.history();
         this.mac = PeerChannel.mac(node, history);
         this.challenges = challenges;
-        this.number = node.host().random().nextLong();
+        followSlot();
     }
 
     /** For the consensus thread; null when it stops leading, which it says before it touches the log as a follower. */
     void announce(Leadership current) {
         announced = current;
         network.wake();
+    }
+
+    /** For the core: the log has grown, or more of it is committed. Only a voter's replicator is worth the cost of waking it. */
+    void onProgress() {
+        if (node.members().isVoter(follower)) {
+            network.wake();
+        }
     }
 
     @Override
@@ -112,7 +122,7 @@ public final class Replicator implements Worker, SendWindow.Source {
     @Override
     public int doWork() {
         nowNs = node.nowNs();
-        if (announced != leadership) {
+        if (followSlot() || announced != leadership) {
             leadership = announced;
             if (leadership != null && leadership.history.id() != history.id()) {
                 history = leadership.history;
@@ -145,10 +155,22 @@ public final class Replicator implements Worker, SendWindow.Source {
         if ((bytes > 0 && !terms.copy(position, wire.out(), wire.extend(bytes), bytes)) || announced != leadership) {
             return 0;
         }
-        wire.send(socket, address, mac, number++, challenges.of(follower));
+        wire.send(socket, node.cluster().peerAddress(follower), mac, number++, challenges.of(follower));
         toldCommit = commit;
         sentNs = nowNs;
         return bytes;
+    }
+
+    /** Returns whether the slot has passed to another member, or to none. */
+    private boolean followSlot() {
+        int id = node.members().idAt(follower);
+        if (id == followerId) {
+            return false;
+        }
+        followerId = id;
+        fromFollower = new ReplayWindow();
+        number = node.host().random().nextLong();
+        return true;
     }
 
     private int transmit() {
@@ -190,7 +212,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         }
         if (type != WantDecoder.TEMPLATE_ID || !wire.bears(mac) || !wire.readTrailer() || !wire.read(want)) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
-        } else if (want.sender() == follower
+        } else if (want.sender() == followerId
                 && challenges.isFresh(wire, fromFollower, nowNs)
                 && leadership != null
                 && want.epoch() == leadership.epoch) {

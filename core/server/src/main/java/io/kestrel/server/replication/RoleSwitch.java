@@ -12,6 +12,7 @@ import io.kestrel.consensus.VoterClocks;
 import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.disaster.LossAcceptance;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.ColdTierCheck;
@@ -76,7 +77,7 @@ final class RoleSwitch implements Election.Member {
         this.nowNs = nowNs;
         RandomGenerator random = node.host().random();
         Election.Start start = new Election.Start(
-                node.id(),
+                node.slot(),
                 node.members(),
                 random.nextLong() | 1,
                 storage.state(),
@@ -85,8 +86,11 @@ final class RoleSwitch implements Election.Member {
         this.election =
                 new Election(start, timeoutNs, new SplittableRandom(random.nextLong()), this, node.counters(), nowNs);
         this.clock = new MajorityClock(
-                node.id(), node.members(), node.host().wallClock(), node.host().clock());
-        this.voterClocks = new VoterClocks(node.id(), node.members(), replica.logClock, timeoutNs);
+                node.slot(),
+                node.members(),
+                node.host().wallClock(),
+                node.host().clock());
+        this.voterClocks = new VoterClocks(node.slot(), node.members(), replica.logClock, timeoutNs);
         this.lossAcceptance = new LossAcceptance(
                 node,
                 storage,
@@ -164,8 +168,9 @@ final class RoleSwitch implements Election.Member {
             // again.
             return;
         }
-        clock.onPeerTime(vote.sender(), vote.wallTimeNs(), previousNs);
-        voterClocks.onVote(vote.sender(), vote.incarnation(), PeerChannel.clockOf(vote));
+        int voter = MemberList.slotOf(vote.sender());
+        clock.onPeerTime(voter, vote.wallTimeNs(), previousNs);
+        voterClocks.onVote(voter, vote.incarnation(), PeerChannel.clockOf(vote));
         if (vote.standing() != 0 && vote.granted() != 0 && vote.epoch() == election.epoch()) {
             comparisonDuty.onVoteReceived(vote.owesComparison() != 0, vote.isVouchedFor() != 0);
             hasUnconfirmedVoter |= vote.isVouchedFor() != 0;

@@ -1,6 +1,7 @@
 package io.kestrel.server.retention;
 
 import io.kestrel.archive.SegmentDigest;
+import io.kestrel.log.MemberList;
 import java.util.List;
 
 /**
@@ -47,6 +48,10 @@ public record ArchiveStatus(
         Span latelyRead,
         long objectReadNs,
         long retentionNs) {
+    public int slot() {
+        return MemberList.slotOf(node);
+    }
+
     /** From one position up to another. */
     public record Span(long from, long end) {
         public static final Span NONE = new Span(0, 0);

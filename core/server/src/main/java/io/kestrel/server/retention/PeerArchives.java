@@ -1,10 +1,10 @@
 package io.kestrel.server.retention;
 
 import io.kestrel.archive.HintFile;
+import io.kestrel.consensus.Membership;
 import io.kestrel.server.runtime.NodeContext;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 
 /** What the peers last said of their archives. For any thread. */
 public final class PeerArchives {
@@ -32,7 +32,7 @@ public final class PeerArchives {
 
     public PeerArchives(NodeContext node) {
         this.node = node;
-        this.statuses = new ArchiveStatus[node.members().size()];
+        this.statuses = new ArchiveStatus[Membership.SLOTS];
         this.heardNs = new long[statuses.length];
         this.retentionsNs = new long[statuses.length];
         this.sizeLimits = new long[statuses.length];
@@ -40,11 +40,11 @@ public final class PeerArchives {
     }
 
     public synchronized void onAccount(ArchiveStatus status) {
-        statuses[status.node()] = status;
-        heardNs[status.node()] = node.nowNs();
+        statuses[status.slot()] = status;
+        heardNs[status.slot()] = node.nowNs();
         for (int id = 0; id < status.sizeLimits().size(); id++) {
             // A node that was wiped may never hear from one that is down.
-            sizeLimits[id] = id == status.node() || sizeLimits[id] == 0
+            sizeLimits[id] = id == status.slot() || sizeLimits[id] == 0
                     ? status.sizeLimits().get(id)
                     : sizeLimits[id];
         }
@@ -58,7 +58,7 @@ public final class PeerArchives {
     public void reviewSizeLimits(long ownBytes, HintFile<SizeLimits> record) {
         long[] changed;
         synchronized (this) {
-            sizeLimits[node.id()] = ownBytes;
+            sizeLimits[node.slot()] = ownBytes;
             boolean isChanged = false;
             for (int id = 0; id < sizeLimits.length; id++) {
                 sizeLimits[id] = sizeLimits[id] == 0 ? record.get().of(id) : sizeLimits[id];
@@ -109,17 +109,17 @@ public final class PeerArchives {
             ArchiveStatus peer = live(id);
             retentionsNs[id] = peer == null ? Long.MAX_VALUE : peer.retentionNs();
         }
-        retentionsNs[node.id()] = retentionInForceNs;
+        retentionsNs[node.slot()] = retentionInForceNs;
         return node.members().majorityAtMost(retentionsNs);
     }
 
     public boolean allAnswer() {
-        return IntStream.range(0, statuses.length).allMatch(id -> id == node.id() || live(id) != null);
+        return node.members().allVoters(id -> id == node.slot() || live(id) != null);
     }
 
     /** This node counts too. */
     public boolean majorityAnswers() {
-        return node.members().hasMajorityThat(id -> id == node.id() || live(id) != null);
+        return node.members().hasMajorityThat(id -> id == node.slot() || live(id) != null);
     }
 
     /** Whether a peer that answers has that segment on its disk. */
@@ -157,12 +157,12 @@ public final class PeerArchives {
     public synchronized long expiredEnd(long recordedEnd, long oldest) {
         long end = Math.min(recordedEnd, oldest);
         long doubtedFrom = Long.MAX_VALUE;
-        int answering = 1;
-        long mostKeptBytes = Math.max(sizeLimits[node.id()], furthest(peer -> sizeLimits[peer.node()]));
+
+        long mostKeptBytes = Math.max(sizeLimits[node.slot()], furthest(peer -> sizeLimits[peer.slot()]));
         for (int id = 0; id < statuses.length; id++) {
             ArchiveStatus peer = live(id);
-            answering += peer == null ? 0 : 1;
-            if (peer == null && sizeLimits[id] > mostKeptBytes) {
+
+            if (peer == null && node.members().isVoter(id) && sizeLimits[id] > mostKeptBytes) {
                 end = Math.min(end, statuses[id] == null ? 0 : statuses[id].oldest());
             }
             // What a peer has from before a gap is no start of the stream.
@@ -182,13 +182,10 @@ public final class PeerArchives {
         // What is too old has expired whoever still holds it: that node may be unable to read it, and so to let it go.
         long aged = Math.min(agedEnd, Math.min(recordedEnd, oldest));
         end = Math.max(end, aged);
-        boolean isTooSoon = answering < statuses.length && node.nowNs() - startedNs < silenceNs();
+        boolean isTooSoon = !allAnswer() && node.nowNs() - startedNs < silenceNs();
         // Age is judged by a majority's clocks and settings, but size by each node alone.
         boolean needsMajority = recordedEnd < oldest || node.settings().expireBySize();
-        return oldest > 0
-                        && (isTooSoon
-                                || Math.max(doubtedFrom, aged) < end
-                                || (needsMajority && answering < node.members().majoritySize()))
+        return oldest > 0 && (isTooSoon || Math.max(doubtedFrom, aged) < end || (needsMajority && !majorityAnswers()))
                 ? -1
                 : end;
     }
@@ -213,9 +210,9 @@ public final class PeerArchives {
         return furthest;
     }
 
-    /** Null for this node, and for a peer that has fallen silent. */
+    /** Null for this node, for one that is no voter, and for a peer that has fallen silent. */
     public synchronized ArchiveStatus live(int id) {
-        return node.nowNs() - heardNs[id] < silenceNs() ? statuses[id] : null;
+        return node.members().isVoter(id) && node.nowNs() - heardNs[id] < silenceNs() ? statuses[id] : null;
     }
 
     private long silenceNs() {

@@ -1,11 +1,13 @@
 package io.kestrel.server.runtime;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.client.MemberDirectory;
 import io.kestrel.client.Settings;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.consensus.Membership;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.link.LinkScheduler;
 import io.kestrel.server.link.MeteredSocket;
 import io.kestrel.transport.Address;
@@ -16,14 +18,24 @@ import io.kestrel.transport.Socket;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What all the parts of one node share. */
+/**
+ * What all the parts of one node share.
+ *
+ * @param id the name by which people and datagrams know this node; arrays by node go by its {@link #slot}
+ */
 public record NodeContext(
-        Host host, Cluster cluster, Membership members, Key key, int id, Counters counters, LinkScheduler link) {
+        Host host,
+        MemberDirectory directory,
+        Membership members,
+        Key key,
+        int id,
+        Counters counters,
+        LinkScheduler link) {
     public NodeContext(Host host, Cluster cluster, Key key, int id, Counters counters) {
         this(
                 host,
-                cluster,
-                new Membership(cluster.size()),
+                new MemberDirectory(host, cluster),
+                new Membership(cluster.memberList()),
                 key,
                 id,
                 counters,
@@ -34,10 +46,26 @@ public record NodeContext(
                         host.clock().nanoTime()));
     }
 
-    /** A datagram to that node waited so long in queues. If the two share a host, none of them was the link's. */
+    /** With the members as they are now. */
+    public Cluster cluster() {
+        return directory.cluster();
+    }
+
+    public int slot() {
+        return MemberList.slotOf(id);
+    }
+
+    public boolean isVoter() {
+        return members.isVoter(slot());
+    }
+
+    /** A datagram to that node waited so long in queues. If the two share a host, none of them was the link's. Nor does the path to a standby count, which may be long and narrow. */
     public void onQueueTo(int peer, long queueNs, long nowNs) {
-        boolean isApart = Address.ip(cluster.peerAddress(peer)) != Address.ip(cluster.peerAddress(id));
-        link.onPeerQueue(isApart ? queueNs : 0, nowNs);
+        if (members.isVoter(peer) && isVoter()) {
+            boolean isApart = Address.ip(cluster().peerAddress(peer))
+                    != Address.ip(cluster().peerAddress(id));
+            link.onPeerQueue(isApart ? queueNs : 0, nowNs);
+        }
     }
 
     /** A socket whose traffic counts against the link. */
@@ -46,21 +74,21 @@ public record NodeContext(
     }
 
     public Settings settings() {
-        return cluster.settings();
+        return cluster().settings();
     }
 
     public Geometry geometry() {
-        return cluster.settings().geometry();
+        return cluster().settings().geometry();
     }
 
     public long nowNs() {
         return host.clock().nanoTime();
     }
 
-    /** Reads the committed stream from the other nodes. */
+    /** Reads the committed stream from the other voters. */
     public Upstream peerUpstream(Network network) {
-        List<Long> feeds = new ArrayList<>(cluster.feeds(0, host.random()));
-        feeds.remove(Long.valueOf(cluster.feedAddress(id)));
+        List<Long> feeds = new ArrayList<>(cluster().feeds(0, host.random()));
+        feeds.remove(Long.valueOf(cluster().feedAddress(id)));
         return new Upstream(host, network, settings(), key, feeds, false);
     }
 }

@@ -37,11 +37,11 @@ public final class QuorumSpace {
 
     public QuorumSpace(NodeContext node, Retention retention, Quorum quorum) {
         this.retention = retention;
-        this.id = node.id();
+        this.id = node.slot();
         this.quorum = quorum;
         this.silenceNs = TIMEOUTS_UNTIL_SILENT * node.settings().electionTimeoutNs();
         this.members = node.members();
-        this.countedEnds = new long[members.size()];
+        this.countedEnds = new long[Membership.SLOTS];
         review(0, node.nowNs());
     }
 
@@ -54,11 +54,11 @@ public final class QuorumSpace {
     /** With each heartbeat, as a follower's silence changes the majority too. */
     public void review(long logEnd, long nowNs) {
         int fit = Membership.setOf(id);
-        for (int node = 0; node < members.size(); node++) {
+        for (int node = 0; node < Membership.SLOTS; node++) {
             fit |= quorum.isFit(node, nowNs - silenceNs) ? Membership.setOf(node) : 0;
         }
         hasFitMajority = members.hasMajorityIn(fit);
-        for (int node = 0; node < members.size(); node++) {
+        for (int node = 0; node < Membership.SLOTS; node++) {
             boolean counts = !hasFitMajority || (fit & Membership.setOf(node)) != 0;
             countedEnds[node] = counts ? quorum.progress(node).roomEnd() : NONE;
         }
@@ -83,6 +83,6 @@ public final class QuorumSpace {
     /** Whether the log, which ends there, can be committed only if that follower goes past its budget. */
     public boolean mustOverdraw(int follower, long logEnd) {
         long roomEnd = quorum.progress(follower).roomEnd();
-        return roomEnd != NONE && logEnd > roomEnd && (!hasFitMajority || roomEnd >= end);
+        return members.isVoter(follower) && roomEnd != NONE && logEnd > roomEnd && (!hasFitMajority || roomEnd >= end);
     }
 }

@@ -4,6 +4,7 @@ import io.kestrel.archive.StrideSource;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Election;
+import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
@@ -37,11 +38,11 @@ public final class NodeStatus {
         this.node = node;
         this.strideSource = strideSource;
         this.members = node.cluster().membersChecksum();
-        this.differences = new AtomicLongArray(node.members().size());
+        this.differences = new AtomicLongArray(Membership.SLOTS);
     }
 
     public void update(Election election, Replica replica, long newBehindBytes, long newCatchUpNs) {
-        leader = election.hasLiveLeader(node.nowNs()) ? election.leader() : Ballot.NOBODY;
+        leader = election.hasLiveLeader(node.nowNs()) ? node.members().idAt(election.leader()) : Ballot.NOBODY;
         NodeState.Role current = switch (election.phase()) {
             case LEADER -> NodeState.Role.LEADER;
             case FOLLOWER -> NodeState.Role.FOLLOWER;
@@ -100,7 +101,7 @@ public final class NodeStatus {
                 members,
                 streamId,
                 history.id(),
-                NodeState.differences(node.members().size(), this::differences),
+                NodeState.differences(Membership.SLOTS, this::differences),
                 counters);
     }
 }

@@ -70,7 +70,7 @@ public final class ColdAccess {
     }
 
     public Packer newPacker(Runnable giveWay) {
-        return newPacker(node.id(), giveWay);
+        return newPacker(node.slot(), giveWay);
     }
 
     /** @param uploader the number in the names of its objects */

@@ -70,12 +70,13 @@ public final class ScrubSchedule {
     public ScrubSchedule(NodeContext node, SmallFiles files) {
         this.node = node;
         this.segmentBytes = node.geometry().segmentBytes();
-        this.nodes = node.members().size();
+        this.nodes = node.members().voterCount();
         this.bytesPerSecond = node.settings().cold().scrubBytesPerSecond();
         this.file = files.hintFile(Saved.TYPE);
         this.damage = new StoreDamage(node, file.get().damaged);
         this.isResting = file.get().roundEnd == 0;
-        this.roundEnd = isResting ? (long) (node.id() - nodes) * segmentBytes : file.get().roundEnd;
+        this.roundEnd =
+                isResting ? (long) (node.members().rankOf(node.slot()) - nodes) * segmentBytes : file.get().roundEnd;
         this.roundStartNs = node.nowNs();
         this.roundDueNs = roundStartNs + timeForNs(LEAST_REST_BYTES);
         this.saveDueNs = roundStartNs + SAVE_GAP_NS;

@@ -3,7 +3,7 @@ package io.kestrel.server.tiering;
 import io.kestrel.archive.Checksum;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
-import io.kestrel.consensus.CrashVector;
+import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.server.runtime.NodeContext;
 import java.io.UncheckedIOException;
@@ -71,11 +71,11 @@ public final class StoredRevocations {
     public void read() {
         StoreIdentity before = identity.get();
         UncheckedIOException failure = null;
-        for (int writer = 0; writer < CrashVector.MAX_NODES; writer++) {
+        for (int writer = 0; writer < Membership.SLOTS; writer++) {
             try {
                 long[] keyIds = read(name(writer));
                 revoked.remember(keyIds);
-                if (writer == node.id()) {
+                if (writer == node.slot()) {
                     stored = keyIds;
                     ownReadFrom = before;
                 }
@@ -108,7 +108,7 @@ public final class StoredRevocations {
         for (int at = 0; at < listBytes; at += Long.BYTES) {
             buffer.putLong(at, keyIds[at / Long.BYTES]);
         }
-        store.put(name(node.id()), buffer, new Checksum().append(buffer, 0, listBytes));
+        store.put(name(node.slot()), buffer, new Checksum().append(buffer, 0, listBytes));
         stored = keyIds;
     }
 

@@ -47,7 +47,7 @@ public final class UploadAhead {
         this.store = parts.newColdReader(node).copies().get(storeNumber);
         this.disk = parts.readers().apply(network);
         this.catalog = parts.segments().catalog(node.host().memory());
-        this.packer = parts.access().newPacker(node.id() + OWN_NAMES, network::giveWay);
+        this.packer = parts.access().newPacker(node.slot() + OWN_NAMES, network::giveWay);
         this.job = new ColdJob(node, parts.tier(), () -> isNeeded() && uploadNext());
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.server.tiering;
 
 import io.kestrel.archive.cold.ColdTier;
+import io.kestrel.consensus.Membership;
 import io.kestrel.log.Counter;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.PeerArchives;
@@ -150,10 +151,10 @@ public final class UploadLease {
         boolean isCandidate = isFit && objectReadNs <= readLimitNs;
         boolean isFirst = true;
         int fitFollowers = 0;
-        for (int id = 0; id < node.members().size(); id++) {
+        for (int id = 0; id < Membership.SLOTS; id++) {
             ArchiveStatus peer = peers.live(id);
             if (isFit(peer) && peer.objectReadNs() <= readLimitNs) {
-                isFirst &= isCandidate && (peer.leads() == leads ? node.id() < id : peer.leads());
+                isFirst &= isCandidate && (peer.leads() == leads ? node.slot() < id : peer.leads());
                 fitFollowers += peer.leads() ? 0 : 1;
             }
         }
@@ -169,8 +170,8 @@ public final class UploadLease {
         boolean isNext = number == 0 && rival <= 0 && isFirst;
         claimDueNs = isNext && isFit ? Math.min(claimDueNs, nowNs + ticksNs(TICKS_BEFORE_CLAIM)) : Long.MAX_VALUE;
         if (nowNs >= claimDueNs || takesOver) {
-            int nodes = node.members().size();
-            highestNumber = (highestNumber / nodes + 1) * nodes + node.id();
+            int nodes = Membership.SLOTS;
+            highestNumber = (highestNumber / nodes + 1) * nodes + node.slot();
             hold(highestNumber);
         }
         mayUpload = number > 0 ? !passesOn : isNext && storedEnd >= 0 && (mayUpload || !isFit);
@@ -179,7 +180,7 @@ public final class UploadLease {
     /** A node whose readings take longer than this is passed over. The quickest of the fit nodes never is. */
     private long readLimitNs(long ownReadNs) {
         long quickestNs = isFit ? ownReadNs : Long.MAX_VALUE / SLOW_READ_FACTOR;
-        for (int id = 0; id < node.members().size(); id++) {
+        for (int id = 0; id < Membership.SLOTS; id++) {
             ArchiveStatus peer = peers.live(id);
             quickestNs = isFit(peer) ? Math.min(quickestNs, peer.objectReadNs()) : quickestNs;
         }
@@ -196,7 +197,8 @@ public final class UploadLease {
         long segments = (storedEnd - windowBeganAt) / node.geometry().segmentBytes();
         boolean isVoid = lease <= 0 || lease != timedNumber || storedEnd >= agreedEnd || segments < 0;
         // The nodes' windows differ in length, so that their trials do not begin together, and the leader comes last.
-        boolean isLongEnough = elapsedNs >= (leads ? 2 : 1) * PACE_WINDOW_NS + ticksNs(node.id() * TICKS_BEFORE_CLAIM);
+        boolean isLongEnough =
+                elapsedNs >= (leads ? 2 : 1) * PACE_WINDOW_NS + ticksNs(node.slot() * TICKS_BEFORE_CLAIM);
         // The first uploads of all the holder's streams may be just about to end.
         long atMost = Math.max(segments + 1, node.settings().cold().streams());
         holderNs = isVoid ? 0 : isLongEnough ? elapsedNs / atMost : holderNs;
@@ -242,7 +244,7 @@ public final class UploadLease {
             keptUpNs = nowNs;
         }
         boolean isCutOff = nowNs - keptUpNs > ticksNs(TICKS_UNTIL_CUT_OFF);
-        isFit = storedEnd >= 0 && nowNs >= failedUntilNs && !isHung && !isCutOff;
+        isFit = node.isVoter() && storedEnd >= 0 && nowNs >= failedUntilNs && !isHung && !isCutOff;
         lastStoredEnd = storedEnd;
         lastAgreedEnd = agreedEnd;
     }

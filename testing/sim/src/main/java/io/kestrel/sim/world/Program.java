@@ -1,5 +1,6 @@
 package io.kestrel.sim.world;
 
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
@@ -40,7 +41,8 @@ public final class Program {
                 this::nextRandom,
                 memory,
                 this::newNetwork,
-                address -> address);
+                address -> address,
+                Address::parse);
     }
 
     public Machine machine() {
