@@ -17,6 +17,9 @@ public final class MemoryPipe extends Pipe {
     private long flushedWritten;
     private long flushedConsumed;
 
+    @SuppressWarnings({"unused", "MultiVariableDeclaration"})
+    private long pad7, pad8, pad9, pad10, pad11, pad12, pad13;
+
     private MemoryPipe(UnsafeBuffer region, Ring out, Ring in, int end) {
         super(out, in);
         this.header = region;

@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import java.util.Collections;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
@@ -109,6 +110,10 @@ final class Flow implements Publisher.Listener {
 
     long bytes() {
         return (long) latenciesNs.size() * payloadBytes;
+    }
+
+    long longestWaitNs() {
+        return Collections.max(latenciesNs);
     }
 
     long p99Ns() {

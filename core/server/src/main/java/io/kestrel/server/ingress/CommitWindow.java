@@ -51,6 +51,8 @@ public final class CommitWindow {
 
     private long timedSinceNs;
     private long timedBytes;
+    private long timedCommit;
+    private long provenBytes;
     private int slowCommits;
     private long slowSinceNs;
     private long fullUntilNs = Long.MIN_VALUE;
@@ -104,6 +106,7 @@ public final class CommitWindow {
             timedEnd = end;
             timedSinceNs = nowNs;
             timedBytes = end - commit;
+            timedCommit = commit;
             isTimingProbe = isProbing;
         }
     }
@@ -124,6 +127,8 @@ public final class CommitWindow {
         }
         if (isComplete) {
             timedEnd = 0;
+            // As in TCP's slow start, bytes that were committed in good time show that twice as many may be tried.
+            provenBytes = sampleNs < targetNs() ? 2 * (commit - timedCommit) : provenBytes / 2;
             commitNs += (sampleNs - commitNs) / 4;
             measureBase(sampleNs, nowNs);
             commitNs = Math.clamp(commitNs, baseNs, targetNs());
@@ -134,7 +139,7 @@ public final class CommitWindow {
         long targetBytes = (long) (bytesPerNs * targetNs());
         windowBytes = isNarrow
                 ? Math.max(MIN_BYTES, targetBytes)
-                : Math.max(MIN_WIDE_BYTES, TARGETS_PER_WIDE_WINDOW * targetBytes);
+                : Math.max(MIN_WIDE_BYTES + provenBytes, TARGETS_PER_WIDE_WINDOW * targetBytes);
         return isComplete ? sampleNs : -1;
     }
 

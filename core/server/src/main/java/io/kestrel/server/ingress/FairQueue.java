@@ -18,13 +18,19 @@ import org.agrona.collections.Long2ObjectHashMap;
  * Each flow has a tag that grows by the bytes it is served, and the lowest tag goes next. The virtual time is the highest
  * tag served so far; a flow that was idle starts a little behind it, so a light gateway overtakes every busy one.
  *
- * <p>Envelopes come here only when the sequencer cannot take them at once. It belongs to the sequencer's thread.
+ * <p>Envelopes are counted here only if their key is capped, or a backlog has stood. It belongs to the sequencer's thread.
  */
-public final class FairQueue {
+final class FairQueue implements EnvelopeQueue {
     private static final long MIN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MIN_TARGET_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(1);
     /** While others are held back, a gateway that wakes up may send this much of a fair share at once. */
     private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /**
+     * No cut leaves a session less than the whole cluster commits in this time. Less would mean small datagrams and envelopes,
+     * whose fixed costs lower the rate just when it is needed most.
+     */
+    private static final long MIN_CREDIT_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
     private static final int MIN_BURST_BYTES = 16 << 10;
     /** A session may start at this rate, however slow commits are, before the cluster has shown what it can take. */
@@ -43,88 +49,119 @@ public final class FairQueue {
         final int maxCreditBytes;
         private final Queue<SessionQueue> sessions = new PriorityQueue<>(Comparator.comparingLong(it -> it.startTag));
         private long startTag;
+        /** The tag by which it is sorted among the ready keys. It is out of date if envelopes have passed since. */
+        private long rank;
+
         private long virtualTime;
 
         private KeyQueue(long capBytesPerSecond, long nowNs) {
             int burstBytes = burstBytes(capBytesPerSecond / 1e9 * BURST_NS);
 
             this.cap = capBytesPerSecond == 0 ? null : new TokenBucket(capBytesPerSecond, burstBytes, nowNs);
-            this.maxCreditBytes = cap == null ? SessionQueue.UNLIMITED : burstBytes;
+            this.maxCreditBytes = cap == null ? SessionAccount.UNLIMITED : burstBytes;
         }
     }
 
     private final boolean hasCaps;
     private final int maxPayloadBytes;
     private final Long2ObjectHashMap<KeyQueue> keys = new Long2ObjectHashMap<>();
-    private final Queue<KeyQueue> ready = new PriorityQueue<>(Comparator.comparingLong(it -> it.startTag));
+    private final Queue<KeyQueue> ready = new PriorityQueue<>(Comparator.comparingLong(it -> it.rank));
     private final List<KeyQueue> overCap = new ArrayList<>();
     private final List<SessionQueue> measured = new ArrayList<>();
     private long virtualTime;
     private long intervalEndNs = Long.MIN_VALUE;
 
     private long overloadedUntilNs = Long.MIN_VALUE;
+    private long floorBytes;
     private int burstBytes = MIN_BURST_BYTES;
     private int ceilingBytes = Request.FIRST_CREDIT_BYTES;
 
     /** @param capsByKey bytes a second, for the keys that have a cap */
-    public FairQueue(Map<Long, Long> capsByKey, int maxPayloadBytes, long nowNs) {
+    FairQueue(Map<Long, Long> capsByKey, int maxPayloadBytes, long nowNs) {
         this.hasCaps = !capsByKey.isEmpty();
         this.maxPayloadBytes = maxPayloadBytes;
         capsByKey.forEach((id, cap) -> keys.put((long) id, new KeyQueue(cap, nowNs)));
     }
 
     /** Whether nothing waits, but for keys that are over their caps. */
+    @Override
     public boolean isEmpty() {
         return ready.isEmpty();
     }
 
-    /** Whether an envelope of that key may be sequenced without queueing, as it would overtake nobody. */
-    public boolean mayBypass(SessionQueue session, long keyId, long nowNs) {
-        // A slot that was a capped key's keeps that key's credit until an envelope of its next session has been queued.
-        return ready.isEmpty()
-                && (session.key == null || session.key.cap == null)
-                && !isOverloaded(nowNs)
-                && (!hasCaps || !keys.containsKey(keyId) || keys.get(keyId).cap == null);
+    /** A slot that was a capped key's keeps that key's credit until an envelope of its next session has come here. */
+    boolean isCapped(SessionQueue session, long keyId) {
+        return hasCaps && (isCapped(session.key) || isCapped(keys.get(keyId)));
+    }
+
+    /**
+     * Whether the envelope of a session that has nothing waiting may be sequenced without being copied here: it overtakes
+     * nobody, or its session is below its share.
+     * That holds for nearly all the small envelopes of light gateways, and leaves the queue with the large ones of the busiest.
+     *
+     * @param isLanesTurn false if other lanes have yet to be looked at, so that only a session below its share may pass
+     */
+    boolean mayPass(SessionQueue session, long keyId, boolean isLanesTurn, long nowNs) {
+        KeyQueue key = bind(session, keyId, nowNs);
+        long keyTag = Math.max(key.startTag, virtualTime - burstBytes);
+        boolean isKeyBelowShare = keyTag < virtualTime;
+        boolean isBelowShare = session.startTag < key.virtualTime;
+        return key.cap == null
+                && (isLanesTurn || isKeyBelowShare || isBelowShare)
+                && (ready.isEmpty() || isKeyBelowShare || keyTag <= ready.element().startTag + floorBytes)
+                && (key.sessions.isEmpty() || isBelowShare);
+    }
+
+    /** An envelope that {@link #mayPass} has been sequenced. */
+    void onPassed(SessionQueue session, Ring in, long envelope) {
+        KeyQueue key = session.key;
+        key.startTag = Math.max(key.startTag, virtualTime - burstBytes);
+        // A key that passes may be a little ahead of one that waits, and must not drag the virtual time along.
+        virtualTime = ready.isEmpty() ? Math.max(virtualTime, key.startTag) : virtualTime;
+        charge(session, in, envelope, 0);
     }
 
     /** Whether some session has lately wanted more than the cluster could give it. A key's own cap does not count. */
-    public boolean isOverloaded(long nowNs) {
+    boolean isOverloaded(long nowNs) {
         return nowNs < overloadedUntilNs;
     }
 
     /** The most credit that any session should have. */
-    public int ceilingBytes() {
+    int ceilingBytes() {
         return ceilingBytes;
     }
 
-    /** Copies the envelope into its session's queue. */
+    @Override
     public void add(SessionQueue session, Ring from, long envelope, long nowNs) {
-        KeyQueue key = keyOf(Envelope.keyId(from, envelope), nowNs);
-        if (session.key != key) {
-            evict(session);
-            session.key = key;
-        }
-        if (session.isEmpty()) {
-            if (key.sessions.isEmpty()) {
-                enter(key, nowNs);
-            }
-            session.startTag = Math.max(session.startTag, key.virtualTime - burstBytes);
-            key.sessions.add(session);
-        }
+        boolean wasEmpty = session.isEmpty();
         session.add(from, envelope);
-        session.limitCredit(key.maxCreditBytes);
-        if (!session.isMeasured) {
-            session.startMeasuring(nowNs);
-            measured.add(session);
+        if (wasEmpty) {
+            adopt(session, nowNs);
         }
     }
 
+    /** Gives a place to a session that has envelopes waiting, and is in no queue. */
+    void adopt(SessionQueue session, long nowNs) {
+        KeyQueue key = bind(session, session.keyId(), nowNs);
+        if (key.sessions.isEmpty()) {
+            enter(key, nowNs);
+        }
+        session.queuedSinceNs = nowNs;
+        key.sessions.add(session);
+        session.limitCredit(key.maxCreditBytes);
+    }
+
     /**
-     * The session whose oldest envelope is next, or null. The further a key is behind the virtual time, the more of the window's
+     * The further a key is behind the virtual time, the more of the window's
      * reserve it may use, so a light one finds room that the busy ones have left. A light session of a busy key may use half.
      */
+    @Override
     public SessionQueue next(double reserveUsed) {
-        KeyQueue key = ready.peek();
+        KeyQueue key;
+        while ((key = ready.peek()) != null && key.rank != key.startTag) {
+            ready.remove().rank = key.startTag;
+            ready.add(key);
+        }
         if (key == null) {
             return null;
         }
@@ -134,17 +171,13 @@ public final class FairQueue {
         return reserveUsed < 0 || reserveUsed * burstBytes < Math.min(burstBytes, lagBytes) ? session : null;
     }
 
-    /** The envelope that {@link #next} pointed to has been sequenced. */
+    @Override
     public void onServed(long nowNs) {
         KeyQueue key = ready.remove();
         SessionQueue session = key.sessions.remove();
         virtualTime = Math.max(virtualTime, key.startTag);
-        key.virtualTime = Math.max(key.virtualTime, session.startTag);
-        int costBytes = session.remove(burstBytes + maxPayloadBytes, nowNs);
-        key.startTag += costBytes;
-        if (key.cap != null) {
-            key.cap.spend(costBytes);
-        }
+        charge(session, session.ring(), session.head(), session.waitedNs(nowNs));
+        session.dropOldest();
         if (!session.isEmpty()) {
             key.sessions.add(session);
         }
@@ -154,7 +187,7 @@ public final class FairQueue {
     }
 
     /** Takes back the keys whose caps allow more, and at the end of each interval adjusts the sessions' credit. */
-    public void poll(CommitWindow window, long nowNs) {
+    void poll(CommitWindow window, long nowNs) {
         for (int i = overCap.size() - 1; i >= 0; i--) {
             if (overCap.get(i).cap.available(nowNs) > 0) {
                 enter(overCap.remove(i), nowNs);
@@ -166,12 +199,35 @@ public final class FairQueue {
         }
     }
 
-    /** The epoch is over. */
+    @Override
     public void close() {
         for (SessionQueue session : measured) {
-            session.clear();
-            session.liftCredit();
+            session.dropAll();
+            session.key = null;
+            session.account.setCredit(SessionAccount.UNLIMITED);
             session.isMeasured = false;
+        }
+    }
+
+    /** Brings the key and the tag of a session that has been idle up to date. */
+    private KeyQueue bind(SessionQueue session, long keyId, long nowNs) {
+        KeyQueue key = keyOf(keyId, nowNs);
+        session.startTag = Math.max(session.key == key ? session.startTag : 0, key.virtualTime - burstBytes);
+        session.key = key;
+        if (!session.isMeasured) {
+            session.startMeasuring(nowNs);
+            measured.add(session);
+        }
+        return key;
+    }
+
+    private void charge(SessionQueue session, Ring in, long envelope, long waitedNs) {
+        KeyQueue key = session.key;
+        key.virtualTime = Math.max(key.virtualTime, session.startTag);
+        int costBytes = session.charge(in, envelope, burstBytes + maxPayloadBytes, waitedNs);
+        key.startTag += costBytes;
+        if (key.cap != null) {
+            key.cap.spend(costBytes);
         }
     }
 
@@ -179,18 +235,19 @@ public final class FairQueue {
     private void adjustCredit(CommitWindow window, long nowNs) {
         long targetNs = Math.max(MIN_TARGET_WAIT_NS, window.commitNs() / 4);
         long horizonNs = window.commitNs() + 3 * targetNs;
+        floorBytes = (long) (window.bytesPerNs() * MIN_CREDIT_NS);
         double topBytesPerNs = 0;
         int kept = 0;
         for (int i = 0; i < measured.size(); i++) {
             SessionQueue session = measured.get(i);
-            if (session.dropAbandoned()) {
+            if (!session.isInBurst && session.dropAbandoned()) {
                 leave(session);
             }
             long lagBytes = Math.max(
                     session.key.cap == null ? virtualTime - session.key.startTag : 0,
                     session.key.virtualTime - session.startTag);
             boolean isBacklogged =
-                    session.adjustCredit(targetNs, horizonNs, lagBytes > burstBytes / 2, isOverloaded(nowNs), nowNs);
+                    session.adjustCredit(targetNs, horizonNs, floorBytes, lagBytes > burstBytes / 2, isOverloaded(nowNs), nowNs);
             if (isBacklogged && session.key.cap == null) {
                 overloadedUntilNs = nowNs + Math.max(2 * BURST_NS, 8 * horizonNs);
             }
@@ -207,11 +264,11 @@ public final class FairQueue {
         int allBytes = burstBytes(Math.max(idleBytes, 2 * window.bytesPerNs() * horizonNs));
         int roomyBytes = Math.max(Request.FIRST_CREDIT_BYTES, BitUtil.findNextPositivePowerOfTwo(allBytes));
         ceilingBytes = (int) Math.min(
-                roomyBytes, isOverloaded(nowNs) ? burstBytes : window.isNarrow() ? ceilingBytes : 2L * ceilingBytes);
+                roomyBytes, isOverloaded(nowNs) ? Math.max(burstBytes, floorBytes) : window.isNarrow() ? ceilingBytes : 2L * ceilingBytes);
     }
 
     private static int burstBytes(double bytes) {
-        return Math.clamp((long) bytes, MIN_BURST_BYTES, SessionQueue.UNLIMITED);
+        return Math.clamp((long) bytes, MIN_BURST_BYTES, SessionAccount.UNLIMITED);
     }
 
     private void enter(KeyQueue key, long nowNs) {
@@ -219,16 +276,21 @@ public final class FairQueue {
             overCap.add(key);
         } else {
             key.startTag = Math.max(key.startTag, virtualTime - burstBytes);
+            key.rank = key.startTag;
             ready.add(key);
         }
     }
 
-    /** The slot has passed to a session of another key. */
-    private void evict(SessionQueue session) {
+    @Override
+    public void evict(SessionQueue session) {
         if (!session.isEmpty()) {
             leave(session);
+            session.dropAll();
         }
-        session.clear();
+    }
+
+    private static boolean isCapped(KeyQueue key) {
+        return key != null && key.cap != null;
     }
 
     private void leave(SessionQueue session) {

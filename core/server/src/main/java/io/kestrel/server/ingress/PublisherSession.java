@@ -23,7 +23,7 @@ final class PublisherSession {
         DRAINED,
         /** More is waiting, for the session's next turn. */
         HELD,
-        /** The sequencer has no room for a whole turn, so this session's is still to come. */
+        /** The sequencer has no room, so this session's turn is not over. */
         NO_ROOM,
         MISBEHAVED
     }
@@ -56,7 +56,7 @@ final class PublisherSession {
     boolean isClosed;
 
     private final int maxPayloadBytes;
-    private final SessionQueue queue;
+    private final SessionAccount account;
 
     /** Names the present attempt. It is unique within the lane, so that a slot's next tenant gets no old replies. */
     private int ticket;
@@ -66,6 +66,8 @@ final class PublisherSession {
     private int unanswered;
     private int toldCreditBytes;
     private long creditDueNs;
+    private long turnEnd;
+    private boolean isTurnInterrupted;
 
     PublisherSession(
             Session session,
@@ -82,7 +84,7 @@ final class PublisherSession {
         this.rings = rings;
         int windowBytes = settings.sessionWindowBytes();
         this.maxPayloadBytes = settings.geometry().maxPayloadBytes();
-        this.queue = lane.sequencerPipe.openQueue(slot);
+        this.account = lane.sequencerPipe.openAccount(slot);
         if (region == null) {
             Ring in = new Ring(new UnsafeBuffer(rings, 0, windowBytes));
             Ring out = new Ring(new UnsafeBuffer(rings, windowBytes, Answer.ringBytes(windowBytes)));
@@ -121,7 +123,7 @@ final class PublisherSession {
         if (leadership == null || leadership.epoch != announcedEpoch) {
             return false;
         }
-        int bytes = Math.min(leadership.creditCeilingBytes, queue.creditBytes());
+        int bytes = Math.min(leadership.creditCeilingBytes, account.creditBytes());
         boolean isTentative = nowNs < creditDueNs && bytes >= Request.FIRST_CREDIT_BYTES;
         if (isTentative
                 || Math.abs(bytes - toldCreditBytes) <= toldCreditBytes / CREDIT_PRECISION
@@ -134,73 +136,89 @@ final class PublisherSession {
     }
 
     /**
-     * Moves up to a quantum of whole requests into one envelope. Each is checked in the envelope, after the copy,
-     * because a client can change its shared memory at any moment.
+     * Takes a turn, in which it forwards all that had arrived when the turn began. Sessions that take such turns in a round are
+     * served nearly in the order of arrival, however unequal their rates.
      */
     Progress forward(SequencerPipe sequencerPipe, Leadership leadership, Lane lane, long nowNs) {
-        Pipe to = sequencerPipe.lane;
-        long envelope = to.written();
-        int room = to.writable() - Envelope.HEADER_BYTES;
-        int answerRoom = answerRoom();
-        int available = pipe.readable();
+        long end = pipe.consumed() + pipe.readable();
+        turnEnd = isTurnInterrupted ? turnEnd : end;
+        Progress progress;
+        long before;
+        do {
+            before = pipe.consumed();
+            progress = forwardEnvelope(sequencerPipe, (int) (end - before), leadership, lane, nowNs);
+        } while (progress == Progress.HELD && pipe.consumed() > before && pipe.consumed() < turnEnd);
+        isTurnInterrupted = progress == Progress.NO_ROOM;
+        return progress;
+    }
 
+    /** Moves up to a quantum of whole requests into one envelope. It drops them if they are not for this leader. */
+    private Progress forwardEnvelope(
+            SequencerPipe sequencerPipe, int available, Leadership leadership, Lane lane, long nowNs) {
+        if (available < Request.HEADER_BYTES) {
+            return Progress.DRAINED;
+        }
+        int firstPayloadBytes = Request.payloadBytes(pipe.in(), pipe.consumed());
+        int firstBytes = Request.bytes(firstPayloadBytes);
+        if (firstPayloadBytes > maxPayloadBytes || firstBytes > available) {
+            return firstPayloadBytes > maxPayloadBytes || region != null ? Progress.MISBEHAVED : Progress.DRAINED;
+        }
         // On a slow cluster a full envelope would be a long wait for everyone else.
         int quantumBytes = toldCreditBytes == 0
                 ? sequencerPipe.quantumBytes
                 : Math.min(sequencerPipe.quantumBytes, toldCreditBytes / ENVELOPES_PER_CREDIT);
-        // The sequencer pays by the envelope. Small ones, which go first, could keep it behind for good, so as in
-        // Nagle's algorithm they then wait for the answer to the last.
-        boolean awaitsAnswer = unanswered > 0 && leadership != null && leadership.epoch == epoch;
-        if (awaitsAnswer && leadership.isSequencerBehind && available > 0 && available < quantumBytes) {
+        boolean isServing = leadership != null && leadership.epoch == epoch;
+        // The sequencer pays by the envelope. While it is behind, a small one waits until the session's last has been
+        // taken, as in Nagle's algorithm, so the longer the backlog is, the less each message costs.
+        boolean isGathering =
+                isServing && leadership.isSequencerBehind && available < quantumBytes && account.hasWaiting();
+        int bytes = Math.clamp(quantumBytes, firstBytes, available);
+        if (isServing) {
+            bytes = account.roomFor(Envelope.HEADER_BYTES + bytes) - Envelope.HEADER_BYTES;
+        }
+        if (isGathering || bytes < firstBytes || answerRoom() <= 0) {
             return Progress.HELD;
         }
+        Pipe to = sequencerPipe.lane;
+        if (Envelope.HEADER_BYTES + Math.max(bytes, sequencerPipe.quantumBytes) > to.writable()) {
+            return isServing ? Progress.NO_ROOM : Progress.HELD;
+        }
+
+        // The requests are checked after the copy, because a client can change its shared memory at any moment.
+        Ring out = to.out();
+        long start = to.written() + Envelope.HEADER_BYTES;
+        out.put(start, pipe.in(), pipe.consumed(), bytes);
         int taken = 0;
-        Progress progress = Progress.DRAINED;
-        while (available >= Request.HEADER_BYTES) {
-            int payloadBytes = Request.payloadBytes(pipe.in(), pipe.consumed());
-            int bytes = Request.bytes(payloadBytes);
-            if (payloadBytes > maxPayloadBytes || bytes > available) {
-                progress = payloadBytes > maxPayloadBytes || region != null ? Progress.MISBEHAVED : progress;
+        int requests = 0;
+        boolean isMalformed = false;
+        for (int most = answerRoom(); requests < most && taken + Request.HEADER_BYTES <= bytes; requests++) {
+            long at = start + taken;
+            int payloadBytes = Request.payloadBytes(out, at);
+            if (taken + Request.bytes(payloadBytes) > bytes) {
+                isMalformed = taken == 0;
                 break;
             }
-            boolean serving = leadership != null && leadership.epoch == epoch;
-            boolean isQueueFull = serving && !queue.hasRoomFor(Envelope.HEADER_BYTES + taken + bytes);
-            if (answerRoom <= 0 || isQueueFull || (taken > 0 && taken + bytes > quantumBytes)) {
-                progress = Progress.HELD;
+            if (payloadBytes > maxPayloadBytes || !isAllowed(out, at)) {
+                isMalformed = true;
                 break;
             }
-            if ((serving ? Math.max(bytes, sequencerPipe.quantumBytes) : bytes) > room) {
-                progress = serving ? Progress.NO_ROOM : Progress.HELD;
-                break;
-            }
-            long at = envelope + Envelope.HEADER_BYTES + taken;
-            Ring out = to.out();
-            out.put(at, pipe.in(), pipe.consumed(), bytes);
-            if (Request.payloadBytes(out, at) != payloadBytes || !isAllowed(out, at)) {
-                progress = Progress.MISBEHAVED;
-                break;
-            }
-            pipe.consume(bytes);
-            available -= bytes;
+            taken += Request.bytes(payloadBytes);
             if (Request.type(out, at) == Request.BEGIN) {
                 // What this envelope holds so far was for the attempt that has just been given up.
-                taken = 0;
                 begin(Request.client(out, at), Request.seq(out, at), lane.nextTicket());
-                answerRoom = answerRoom();
-            } else if (serving) {
-                taken += bytes;
-                unanswered++;
-
-                answerRoom--;
+                isServing = false;
+                break;
             }
         }
-        if (taken > 0) {
-            Envelope.putAddress(to.out(), envelope, slot, ticket, epoch);
-            Envelope.putContents(to.out(), envelope, taken, keyId(), nowNs);
-            queue.onForwarded(Envelope.HEADER_BYTES + taken);
+        pipe.consume(taken);
+        if (isServing && taken > 0) {
+            Envelope.putAddress(out, to.written(), slot, ticket, epoch);
+            Envelope.putContents(out, to.written(), taken, keyId(), nowNs);
+            account.onForwarded(Envelope.HEADER_BYTES + taken);
             to.write(Envelope.HEADER_BYTES + taken);
+            unanswered += requests;
         }
-        return progress;
+        return isMalformed ? Progress.MISBEHAVED : taken == available ? Progress.DRAINED : Progress.HELD;
     }
 
     /** Passes on a reply whose hold is committed, if it is for the present attempt. */

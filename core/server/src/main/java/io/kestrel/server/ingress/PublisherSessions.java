@@ -182,7 +182,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         byId.remove(publisherSession.session.id());
         slots.set(publisherSession.slot, null);
         counts.remove(publisherSession.keyId());
-        lane.sequencerPipe.queue(publisherSession.slot).onSessionEnded();
+        lane.sequencerPipe.queue(publisherSession.slot).account.onSessionEnded();
         if (publisherSession.region == null) {
             spareRings.add(publisherSession.rings);
         } else {

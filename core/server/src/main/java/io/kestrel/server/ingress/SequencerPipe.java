@@ -62,15 +62,15 @@ public final class SequencerPipe {
     }
 
     /** For the lane, when that slot gets a new session. */
-    SessionQueue openQueue(int slot) {
+    SessionAccount openAccount(int slot) {
         if (queues[slot] == null) {
             queues[slot] = new SessionQueue(index, memory, queueBytes);
         }
-        queues[slot].liftCredit();
-        return queues[slot];
+        queues[slot].account.setCredit(SessionAccount.UNLIMITED);
+        return queues[slot].account;
     }
 
-    public SessionQueue queue(int slot) {
+    SessionQueue queue(int slot) {
         return queues[slot];
     }
 

@@ -24,7 +24,7 @@ public final class Leadership {
     public volatile int creditCeilingBytes = Request.FIRST_CREDIT_BYTES;
     /** The most that may be on its way to one follower. */
     public volatile long maxInFlightBytes = Integer.MAX_VALUE;
-    /** Whether envelopes have lately waited for nothing but the sequencer's own time. */
+    /** Whether the sequencer's last cycle left envelopes queued, or found one that had lain long in its pipe. */
     public volatile boolean isSequencerBehind;
 
     public Leadership(int epoch, long streamId, History history, long end) {

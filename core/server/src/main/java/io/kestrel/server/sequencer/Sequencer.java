@@ -1,5 +1,6 @@
 package io.kestrel.server.sequencer;
 
+import io.kestrel.server.ingress.IngressScheduler;
 import io.kestrel.archive.Retention;
 import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.MajorityClock;
@@ -16,12 +17,8 @@ import io.kestrel.log.Ring;
 import io.kestrel.log.trace.StageTrace;
 import io.kestrel.log.trace.TraceStage;
 import io.kestrel.server.dedup.RetryLookups;
-import io.kestrel.server.ingress.CommitWindow;
 import io.kestrel.server.ingress.Envelope;
-import io.kestrel.server.ingress.FairQueue;
 import io.kestrel.server.ingress.SequencerPipe;
-import io.kestrel.server.ingress.SessionQueue;
-import io.kestrel.server.link.LinkScheduler;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.runtime.Leadership;
 import io.kestrel.server.runtime.NodeContext;
@@ -33,14 +30,10 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2IntHashMap;
 
 /**
- * Puts the lanes' requests into one order, in batches. The {@link RequestProcessor} rules on each, and its answer goes back at
+ * Puts the lanes' requests into the order that the {@link IngressScheduler} chooses, in batches. The {@link RequestProcessor} rules on each, and its answer goes back at
  * once, with the position that must be committed before the lane may let it leave.
  */
-public final class Sequencer {
-    private static final int LANE_BYTES_PER_CYCLE = 32 << 10;
-    /** With more than this waiting in one lane, the sequencer is behind, and the order of arrival is no longer good enough. */
-    private static final int DEEP_LANE_BYTES = 4 * LANE_BYTES_PER_CYCLE;
-
+public final class Sequencer implements IngressScheduler.Sink {
     /**
      * The sequencer rests this long for each message of its last batch. Left to spin, it makes batches of two or three at
      * peak, whose headers and checksums every disk and reader then pays for. A lone message is never held up noticeably.
@@ -55,9 +48,6 @@ public final class Sequencer {
      */
     private static final long RESTATE_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    /** For so long, whatever last stopped the sequencer is taken to be the limit. */
-    private static final long HELD_NS = TimeUnit.MILLISECONDS.toNanos(200);
-
     private final Geometry geometry;
     private final Replica replica;
     private final ReplicatedState replicatedState;
@@ -70,9 +60,7 @@ public final class Sequencer {
     private final Appender appender;
     private final Leadership leadership;
     private final LeaderClock logClock;
-    private final LinkScheduler link;
-    private final CommitWindow window = new CommitWindow();
-    private final FairQueue queue;
+    private final IngressScheduler scheduler;
     private final History history;
     private final int epoch;
     private final int maxUncommittedBytes;
@@ -97,14 +85,8 @@ public final class Sequencer {
 
     private long restateDueNs = Long.MAX_VALUE;
     private long restUntilNs = Long.MIN_VALUE;
-    private Bottleneck heldBy = Bottleneck.NONE;
-    private long heldUntilNs = Long.MIN_VALUE;
-    private int firstLane;
     private long batchNs;
     private long deniedNs = Long.MIN_VALUE;
-
-    @SuppressWarnings("UnusedVariable")
-    private int prefetched;
 
     /** What a sequencer works with that outlasts its epoch. */
     public record Parts(
@@ -130,9 +112,8 @@ public final class Sequencer {
         this.commitStage = trace.stamper(TraceStage.COMMIT, node.host().clock());
         this.leadership = leadership;
         this.logClock = logClock;
-        this.link = node.link();
         this.epoch = leadership.epoch;
-        this.queue = new FairQueue(node.settings().keyBytesPerSecond(), geometry.maxPayloadBytes(), node.nowNs());
+        this.scheduler = new IngressScheduler(node, sequencerPipes, leadership, this);
 
         this.appender = new Appender(
                 geometry, replica.terms, replica.chain, replicatedState, stamps, logClock::checkpointReadingNs, epoch);
@@ -217,37 +198,7 @@ public final class Sequencer {
         batchNs = nowNs;
         long before = replica.end();
         long limit = Math.min(bufferLimit(), replica.commit() + maxUncommittedBytes);
-        long roomLimit = requestProcessor.beginBatch(nowNs);
-        limit = Math.min(limit, roomLimit);
-        long creditLimit = Math.min(limit, window.limit(replica.commit()));
-        queue.poll(window, nowNs);
-        if (leadership.creditCeilingBytes != queue.ceilingBytes()) {
-            leadership.creditCeilingBytes = queue.ceilingBytes();
-        }
-        long inFlightBytes = window.maxInFlightBytes(before - replica.commit());
-        if (leadership.maxInFlightBytes != inFlightBytes) {
-            link.setPublishersHeld(window.isNarrow());
-            leadership.maxInFlightBytes = inFlightBytes;
-        }
-        int envelopes = 0;
-        firstLane = firstLane + 1 == sequencerPipes.length ? 0 : firstLane + 1;
-        for (int i = 0, lane = firstLane;
-                i < sequencerPipes.length;
-                i++, lane = lane + 1 == sequencerPipes.length ? 0 : lane + 1) {
-            envelopes += drain(lane, creditLimit, nowNs);
-        }
-        envelopes += serveQueue(limit, nowNs);
-        if (!queue.isEmpty()) {
-            Bottleneck ofCommits = link.isFull(nowNs) ? Bottleneck.LINK : Bottleneck.DISK;
-            heldBy = appender.position() >= roomLimit
-                    ? Bottleneck.COLD_STORE
-                    : appender.position() >= creditLimit ? ofCommits : heldBy;
-            heldUntilNs = appender.position() >= creditLimit ? nowNs + HELD_NS : heldUntilNs;
-        }
-        boolean isBehind = queue.isOverloaded(nowNs) && nowNs >= heldUntilNs;
-        if (leadership.isSequencerBehind != isBehind) {
-            leadership.isSequencerBehind = isBehind;
-        }
+        int envelopes = scheduler.poll(replica.commit(), limit, requestProcessor.beginBatch(nowNs), nowNs);
         flushLanes();
         appender.flush();
         if (replica.end() > before) {
@@ -255,7 +206,7 @@ public final class Sequencer {
             unstatedEnd = replica.end();
             restateIfDue(nowNs);
             replica.onAppended();
-            window.onAppended(replica.end(), replica.commit(), nowNs);
+            scheduler.onAppended(replica.end(), replica.commit(), nowNs);
             counters.add(Counter.MESSAGES_SEQUENCED, requestProcessor.sequenced());
             restUntilNs = nowNs + Math.min(MAX_REST_NS, requestProcessor.sequenced() * REST_PER_MESSAGE_NS);
         } else if (replica.commit() == before) {
@@ -276,7 +227,7 @@ public final class Sequencer {
     /** Wakes the lanes that hold answers beyond the commit position that they last saw. */
     public void onCommit(long previousCommit, long commit, long nowNs) {
         commitStage.reach(commit);
-        long commitNs = window.onCommitted(commit, link.isFull(nowNs), nowNs);
+        long commitNs = scheduler.onCommitted(commit, nowNs);
         if (commitNs >= 0) {
             counters.increment(Counter.COMMITS_TIMED);
             counters.add(Counter.COMMIT_NS, commitNs);
@@ -303,23 +254,12 @@ public final class Sequencer {
         }
     }
 
-    /** A queue that neither credit nor room explains is the sequencer's own. */
     public Bottleneck bottleneck(long nowNs) {
-        boolean isHeld = nowNs < heldUntilNs;
-        if (queue.isOverloaded(nowNs) || (isHeld && (window.isNarrow() || heldBy == Bottleneck.COLD_STORE))) {
-            return isHeld ? heldBy : Bottleneck.PROCESSOR;
-        }
-        for (SequencerPipe sequencerPipe : sequencerPipes) {
-            if (sequencerPipe.isLaneSaturated) {
-                return Bottleneck.PROCESSOR;
-            }
-        }
-        return Bottleneck.NONE;
+        return scheduler.bottleneck(nowNs);
     }
 
     public void close() {
-        link.setPublishersHeld(false);
-        queue.close();
+        scheduler.close();
         sampler.abandon();
     }
 
@@ -343,55 +283,6 @@ public final class Sequencer {
         return replica.terms.limit(Math.min(replica.durable(), replica.commit())) - slackBytes;
     }
 
-    /** Sequences a lane's envelopes where they lie while nobody has to wait, and otherwise moves them to the fair queue. */
-    private int drain(int lane, long creditLimit, long nowNs) {
-        Pipe pipe = sequencerPipes[lane].sequencer;
-        Ring in = pipe.in();
-        int waitingBytes = pipe.readable();
-        if (waitingBytes == 0) {
-            return 0;
-        }
-        boolean isDeep = waitingBytes > DEEP_LANE_BYTES;
-        long stop = pipe.consumed()
-                + (isDeep || !queue.isEmpty() ? waitingBytes : Math.min(waitingBytes, LANE_BYTES_PER_CYCLE));
-        prefetched += in.prefetch(pipe.consumed(), (int) Math.min(stop - pipe.consumed(), LANE_BYTES_PER_CYCLE));
-        int envelopes = 0;
-        for (; pipe.consumed() < stop; envelopes++) {
-            long envelope = pipe.consumed();
-            int bytes = Envelope.bytes(in, envelope);
-            SessionQueue session = sequencerPipes[lane].queue(Envelope.slot(in, envelope));
-            boolean mayBypass = !isDeep
-                    && appender.position() < creditLimit
-                    && queue.mayBypass(session, Envelope.keyId(in, envelope), nowNs);
-            if (!isCurrent(lane, in, envelope) || (mayBypass && answer(lane, in, envelope))) {
-                session.onTaken(bytes);
-            } else {
-                queue.add(session, in, envelope, nowNs);
-            }
-            pipe.consume(bytes);
-        }
-        return envelopes;
-    }
-
-    private int serveQueue(long limit, long nowNs) {
-        int envelopes = 0;
-        for (long leftBytes = (long) LANE_BYTES_PER_CYCLE * sequencerPipes.length;
-                leftBytes > 0 && appender.position() < limit;
-                envelopes++) {
-            SessionQueue session = queue.next(window.reserveUsed(appender.position(), replica.commit()));
-            if (session == null) {
-                break;
-            }
-            Ring in = session.ring();
-            if (isCurrent(session.lane(), in, session.head()) && !answer(session.lane(), in, session.head())) {
-                break;
-            }
-            leftBytes -= Envelope.bytes(in, session.head());
-            queue.onServed(nowNs);
-        }
-        return envelopes;
-    }
-
     private void flushLanes() {
         for (int lane = 0; lane < sequencerPipes.length; lane++) {
             sequencerPipes[lane].sequencer.flush(0);
@@ -404,15 +295,21 @@ public final class Sequencer {
         }
     }
 
+    @Override
+    public long position() {
+        return appender.position();
+    }
+
     /** Only here is the order known, so only here can it be sure that nothing follows its key's revocation. */
-    private boolean isCurrent(int lane, Ring in, long envelope) {
+    @Override
+    public boolean isCurrent(int lane, Ring in, long envelope) {
         return Envelope.epoch(in, envelope) == epoch
                 && voided[lane].get(Envelope.slot(in, envelope)) != Envelope.ticket(in, envelope)
                 && !isRevoked(in, envelope);
     }
 
-    /** Returns false, having done nothing, if the lane has no room for as many replies as the envelope may need. */
-    private boolean answer(int lane, Ring in, long envelope) {
+    @Override
+    public boolean answer(int lane, Ring in, long envelope) {
         Pipe pipe = sequencerPipes[lane].sequencer;
         long repliesEnd = pipe.written()
                 + (long) (Envelope.bytes(in, envelope) / Request.HEADER_BYTES) * SequencerPipe.REPLY_BYTES;

@@ -38,6 +38,7 @@ class SessionQueueTest {
         Envelope.putContents(envelope, 0, Request.bytes(1), 1, 0);
         Request.putHeader(envelope, Envelope.HEADER_BYTES, Request.MESSAGE, client, 1, 77, 1);
         session.add(envelope, 0);
-        session.remove(1 << 16, 0);
+        session.charge(session.ring(), session.head(), 1 << 16, 0);
+        session.dropOldest();
     }
 }
