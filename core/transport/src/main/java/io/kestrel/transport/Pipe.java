@@ -10,7 +10,8 @@ public abstract sealed class Pipe permits MemoryPipe, UdpPipe {
     private final Ring out;
     private final Ring in;
 
-    // The two ends of a pipe between threads lie side by side in the heap. The padding keeps each end's counters off the other's lines.
+    // The two ends of a pipe between threads lie side by side in the heap. The padding keeps each end's counters off
+    // the other's lines.
     @SuppressWarnings({"unused", "MultiVariableDeclaration"})
     private long pad0, pad1, pad2, pad3, pad4, pad5, pad6;
 

@@ -1,6 +1,5 @@
 package io.kestrel.checks;
 
-import java.util.Collections;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
@@ -12,6 +11,7 @@ import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import org.agrona.concurrent.UnsafeBuffer;

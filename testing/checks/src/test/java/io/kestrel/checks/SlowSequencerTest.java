@@ -25,7 +25,7 @@ class SlowSequencerTest {
 
     /** It can carry all the messages, but not if each of the light gateways' comes in an envelope of its own. */
     @Test
-    @OnManySeeds(fastOn = 1) // The known issue slow-4 shows on about three seeds in four.
+    @OnManySeeds
     void loneMessagesDoNotKeepItBehind() {
         Key key = rig.key(Grant.Role.PUBLISH, 0, LIGHT_GATEWAYS);
         List<Flow> flows = IntStream.rangeClosed(0, LIGHT_GATEWAYS)

@@ -246,8 +246,8 @@ final class FairQueue implements EnvelopeQueue {
             long lagBytes = Math.max(
                     session.key.cap == null ? virtualTime - session.key.startTag : 0,
                     session.key.virtualTime - session.startTag);
-            boolean isBacklogged =
-                    session.adjustCredit(targetNs, horizonNs, floorBytes, lagBytes > burstBytes / 2, isOverloaded(nowNs), nowNs);
+            boolean isBacklogged = session.adjustCredit(
+                    targetNs, horizonNs, floorBytes, lagBytes > burstBytes / 2, isOverloaded(nowNs), nowNs);
             if (isBacklogged && session.key.cap == null) {
                 overloadedUntilNs = nowNs + Math.max(2 * BURST_NS, 8 * horizonNs);
             }
@@ -264,7 +264,10 @@ final class FairQueue implements EnvelopeQueue {
         int allBytes = burstBytes(Math.max(idleBytes, 2 * window.bytesPerNs() * horizonNs));
         int roomyBytes = Math.max(Request.FIRST_CREDIT_BYTES, BitUtil.findNextPositivePowerOfTwo(allBytes));
         ceilingBytes = (int) Math.min(
-                roomyBytes, isOverloaded(nowNs) ? Math.max(burstBytes, floorBytes) : window.isNarrow() ? ceilingBytes : 2L * ceilingBytes);
+                roomyBytes,
+                isOverloaded(nowNs)
+                        ? Math.max(burstBytes, floorBytes)
+                        : window.isNarrow() ? ceilingBytes : 2L * ceilingBytes);
     }
 
     private static int burstBytes(double bytes) {

@@ -1,9 +1,9 @@
 package io.kestrel.server.ingress;
 
-import java.util.concurrent.TimeUnit;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Request;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -196,7 +196,8 @@ final class SessionQueue {
      * envelope waited longer than the target. After two such intervals the credit becomes what the session was served in
      * {@code horizonNs}. Two, because a stall of the cluster makes one, and says nothing of the rate that will follow.
      */
-    boolean adjustCredit(long targetNs, long horizonNs, long floorBytes, boolean isBelowShare, boolean isOverloaded, long nowNs) {
+    boolean adjustCredit(
+            long targetNs, long horizonNs, long floorBytes, boolean isBelowShare, boolean isOverloaded, long nowNs) {
         int maxBytes = key.maxCreditBytes;
         int creditBytes = account.creditBytes();
         if (servedBytes == 0 && !isEmpty() && !isInBurst) {

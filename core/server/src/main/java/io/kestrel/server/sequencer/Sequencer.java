@@ -1,6 +1,5 @@
 package io.kestrel.server.sequencer;
 
-import io.kestrel.server.ingress.IngressScheduler;
 import io.kestrel.archive.Retention;
 import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.MajorityClock;
@@ -18,6 +17,7 @@ import io.kestrel.log.trace.StageTrace;
 import io.kestrel.log.trace.TraceStage;
 import io.kestrel.server.dedup.RetryLookups;
 import io.kestrel.server.ingress.Envelope;
+import io.kestrel.server.ingress.IngressScheduler;
 import io.kestrel.server.ingress.SequencerPipe;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.runtime.Leadership;
