@@ -85,6 +85,11 @@ public final class ClientRecord {
         return (publisher == token || isLaterTwin) && !isEndedByLoss(presentHistory);
     }
 
+    /** Whether that is the next number, and comes from a single publisher that holds the ID. */
+    public boolean isNextOfSoleHolder(long seq, long publisher, long presentHistory) {
+        return seq == lastSeq + 1 && publisher == token && token < 0 && history == presentHistory;
+    }
+
     /** The highest token that holds the ID. Only among twins does it differ from {@link #token}. */
     public long lastToken() {
         return token > 0 ? token + generation - (int) token : token;

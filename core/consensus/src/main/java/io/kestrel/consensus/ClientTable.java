@@ -6,6 +6,7 @@ import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Section;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -33,6 +34,7 @@ public final class ClientTable implements LogState {
     /** One part in this many of the table is kept for keys with few client IDs. */
     private static final int RESERVE_DIVISOR = 8;
 
+    private static final int CACHE_SLOTS = 4096;
     private static final int MAX_RECENT = 8192;
     private static final long MAX_RECENT_IN_ALL = 6 << 20;
 
@@ -44,7 +46,9 @@ public final class ClientTable implements LogState {
     /** Taken out of the table by revocations that a new leader might yet cut from the log. */
     private final List<ClientRecord> freed = new ArrayList<>();
 
-    private ClientRecord lastFound;
+    /** A direct-mapped cache in front of {@link #byId}, whose probing the processor cannot predict. */
+    private final ClientRecord[] cache = new ClientRecord[CACHE_SLOTS];
+
     private long recentInAll;
     private Consumer<ClientRecord> fenceListener = _ -> {};
 
@@ -56,10 +60,12 @@ public final class ClientTable implements LogState {
 
     /** Null for an ID that has never been opened. */
     public ClientRecord get(int id) {
-        if (lastFound == null || lastFound.id != id) {
-            lastFound = byId.get(id);
+        ClientRecord client = cache[id & CACHE_SLOTS - 1];
+        if (client == null || client.id != id) {
+            client = byId.get(id);
+            cache[id & CACHE_SLOTS - 1] = client;
         }
-        return lastFound == null ? null : lastFound.requireIntact();
+        return client == null ? null : client.requireIntact();
     }
 
     /** No ID that has had a message can ever be freed, so a key with a wide range must leave a reserve for the others. */
@@ -227,7 +233,7 @@ public final class ClientTable implements LogState {
         byId.clear();
         clients.clear();
         freed.clear();
-        lastFound = null;
+        Arrays.fill(cache, null);
         recentInAll = 0;
     }
 
@@ -286,7 +292,7 @@ public final class ClientTable implements LogState {
         ClientRecord client = clients.set(index, clients.getLast());
         clients.removeLast();
         byId.remove(client.id);
-        lastFound = null;
+        cache[client.id & CACHE_SLOTS - 1] = null;
     }
 
     private void onTwin(ClientRecord client, long token, int epoch, long position) {

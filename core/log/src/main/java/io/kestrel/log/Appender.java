@@ -94,6 +94,17 @@ public final class Appender {
         }
     }
 
+    /** How many more bytes of frames the open batch can take; 0 if none is open. */
+    public int roomInBatch() {
+        return next == chain.position() ? 0 : (int) (geometry.strideEnd(chain.position()) - next);
+    }
+
+    /** The caller has itself written that many messages' frames from {@link #position} on, within {@link #roomInBatch}. */
+    public void onMessagesPlaced(int count, int bytes) {
+        messages += count;
+        next += bytes;
+    }
+
     public UnsafeBuffer buffer() {
         return buffer;
     }

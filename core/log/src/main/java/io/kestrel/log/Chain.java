@@ -1,5 +1,6 @@
 package io.kestrel.log;
 
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -22,6 +23,10 @@ public final class Chain {
     private final byte[] scratch = new byte[SCRATCH_BYTES];
     private final Batch batch = new Batch();
 
+    /** The first direct buffer that it met, which is nearly always the only one, is summed in place through a private view. */
+    private ByteBuffer viewed;
+
+    private ByteBuffer view;
     private long position;
     private boolean anchored;
     private int crc;
@@ -187,19 +192,36 @@ public final class Chain {
     /** Negative if a frame runs past the end of the batch. */
     private int countMessages(DirectBuffer buffer, int offset) {
         int count = 0;
-        batch.wrap(buffer, offset);
-        while (batch.nextFrame()) {
-            count += batch.isMessage() ? 1 : 0;
+        int end = offset + buffer.getInt(offset + Batch.LENGTH);
+        int at = offset + Batch.HEADER_BYTES;
+        for (int word; at < end && (word = buffer.getInt(at)) != 0; ) {
+            int bytes = Frame.bytes(Frame.payloadBytesOf(word));
+            int each = Frame.isMessage(Frame.typeOf(word)) ? 1 : 0;
+            // In a run of equal headers the next address does not depend on the last load, so the loads overlap.
+            do {
+                count += each;
+                at += bytes;
+            } while (at < end && buffer.getInt(at) == word);
         }
-        return batch.frameEnd() <= batch.end() ? count : -1;
+        return at <= end ? count : -1;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private int checksum(DirectBuffer buffer, int offset, int length) {
         crc32c.reset();
         byte[] array = buffer.byteArray();
         if (array != null) {
             buffer.boundsCheck(offset, length);
             crc32c.update(array, buffer.wrapAdjustment() + offset + Batch.LENGTH, length - Batch.LENGTH);
+            return (int) crc32c.getValue();
+        }
+        ByteBuffer direct = buffer.byteBuffer();
+        if (direct != null && (direct == viewed || viewed == null)) {
+            view = viewed == null ? direct.duplicate() : view;
+            viewed = direct;
+            buffer.boundsCheck(offset, length);
+            int start = buffer.wrapAdjustment() + offset;
+            crc32c.update(view.limit(start + length).position(start + Batch.LENGTH));
             return (int) crc32c.getValue();
         }
         for (int at = Batch.LENGTH; at < length; at += SCRATCH_BYTES) {

@@ -142,7 +142,8 @@ public final class Frame {
     }
 
     /** Also zeroes the frame's last word, so the payload must be written afterwards. */
-    static void putHeader(MutableDirectBuffer buffer, int offset, int type, int client, long seq, int payloadBytes) {
+    public static void putHeader(
+            MutableDirectBuffer buffer, int offset, int type, int client, long seq, int payloadBytes) {
         buffer.putLong(offset + bytes(payloadBytes) - Long.BYTES, 0);
         buffer.putInt(offset, word(type, payloadBytes));
         buffer.putInt(offset + CLIENT, client);

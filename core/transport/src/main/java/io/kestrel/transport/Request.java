@@ -13,6 +13,9 @@ import org.agrona.DirectBuffer;
 public final class Request {
     public static final int HEADER_BYTES = 24;
 
+    /** Where the token is. What precedes it is laid out as in a {@link Frame}. */
+    public static final int TOKEN = Frame.HEADER_BYTES;
+
     /** Starts afresh with the leader of the epoch in {@code client}; {@code seq} numbers the attempt. */
     public static final int BEGIN = 1;
 
@@ -60,7 +63,7 @@ public final class Request {
         ring.putInt(at, Frame.word(type, payloadBytes));
         ring.putInt(at + 4, client);
         ring.putLong(at + 8, seq);
-        ring.putLong(at + 16, token);
+        ring.putLong(at + TOKEN, token);
     }
 
     public static int type(Ring ring, long at) {
@@ -118,6 +121,6 @@ public final class Request {
     }
 
     public static long token(Ring ring, long at) {
-        return ring.getLong(at + 16);
+        return ring.getLong(at + TOKEN);
     }
 }

@@ -4,7 +4,7 @@ import io.kestrel.log.Ring;
 
 /** The layout in which a lane hands the sequencer whole requests of one session: a header, and then the requests. */
 public final class Envelope {
-    public static final int HEADER_BYTES = 32;
+    public static final int HEADER_BYTES = 40;
 
     private static final int SLOT = 0;
     private static final int TICKET = 4;
@@ -12,6 +12,8 @@ public final class Envelope {
     private static final int REQUEST_BYTES = 12;
     private static final int KEY_ID = 16;
     private static final int FORWARDED_NS = 24;
+    private static final int COST_BYTES = 32;
+    private static final int SHARE_BYTES = 36;
 
     private Envelope() {}
 
@@ -26,6 +28,21 @@ public final class Envelope {
         ring.putInt(at + REQUEST_BYTES, requestBytes);
         ring.putLong(at + KEY_ID, keyId);
         ring.putLong(at + FORWARDED_NS, nowNs);
+    }
+
+    static void putCharges(Ring ring, long at, int costBytes, int shareBytes) {
+        ring.putInt(at + COST_BYTES, costBytes);
+        ring.putInt(at + SHARE_BYTES, shareBytes);
+    }
+
+    /** What its requests count for in credit, and in their key's share. */
+    static int costBytes(Ring ring, long at) {
+        return ring.getInt(at + COST_BYTES);
+    }
+
+    /** What they count for in their session's share of that key: see {@link ClientTags}. */
+    static int shareBytes(Ring ring, long at) {
+        return ring.getInt(at + SHARE_BYTES);
     }
 
     public static int slot(Ring ring, long at) {

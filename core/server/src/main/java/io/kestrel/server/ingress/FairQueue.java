@@ -63,7 +63,6 @@ final class FairQueue implements EnvelopeQueue {
     }
 
     private final boolean hasCaps;
-    private final int maxPayloadBytes;
     private final Long2ObjectHashMap<KeyQueue> keys = new Long2ObjectHashMap<>();
     private final Queue<KeyQueue> ready = new PriorityQueue<>(Comparator.comparingLong(it -> it.rank));
     private final List<KeyQueue> overCap = new ArrayList<>();
@@ -77,9 +76,8 @@ final class FairQueue implements EnvelopeQueue {
     private int ceilingBytes = Request.FIRST_CREDIT_BYTES;
 
     /** @param capsByKey bytes a second, for the keys that have a cap */
-    FairQueue(Map<Long, Long> capsByKey, int maxPayloadBytes, long nowNs) {
+    FairQueue(Map<Long, Long> capsByKey, long nowNs) {
         this.hasCaps = !capsByKey.isEmpty();
-        this.maxPayloadBytes = maxPayloadBytes;
         capsByKey.forEach((id, cap) -> keys.put((long) id, new KeyQueue(cap, nowNs)));
     }
 
@@ -124,6 +122,11 @@ final class FairQueue implements EnvelopeQueue {
     /** Whether some session has lately wanted more than the cluster could give it. A key's own cap does not count. */
     boolean isOverloaded(long nowNs) {
         return nowNs < overloadedUntilNs;
+    }
+
+    /** How far a flow may fall behind its share and still make up for it. */
+    int lagBytes() {
+        return burstBytes;
     }
 
     /** The most credit that any session should have. */
@@ -224,7 +227,8 @@ final class FairQueue implements EnvelopeQueue {
     private void charge(SessionQueue session, Ring in, long envelope, long waitedNs) {
         KeyQueue key = session.key;
         key.virtualTime = Math.max(key.virtualTime, session.startTag);
-        int costBytes = session.charge(in, envelope, burstBytes + maxPayloadBytes, waitedNs);
+        session.charge(in, envelope, waitedNs);
+        int costBytes = Envelope.costBytes(in, envelope);
         key.startTag += costBytes;
         if (key.cap != null) {
             key.cap.spend(costBytes);

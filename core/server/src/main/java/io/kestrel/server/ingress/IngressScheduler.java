@@ -70,8 +70,7 @@ public final class IngressScheduler {
         this.sink = sink;
         this.leadership = leadership;
         this.link = node.link();
-        this.fairQueue = new FairQueue(
-                node.settings().keyBytesPerSecond(), node.geometry().maxPayloadBytes(), node.nowNs());
+        this.fairQueue = new FairQueue(node.settings().keyBytesPerSecond(), node.nowNs());
     }
 
     /**
@@ -136,6 +135,9 @@ public final class IngressScheduler {
     private void publishLimits() {
         if (leadership.creditCeilingBytes != fairQueue.ceilingBytes()) {
             leadership.creditCeilingBytes = fairQueue.ceilingBytes();
+        }
+        if (leadership.shareLagBytes != fairQueue.lagBytes()) {
+            leadership.shareLagBytes = fairQueue.lagBytes();
         }
         long inFlightBytes = window.maxInFlightBytes(sink.position() - commit);
         if (leadership.maxInFlightBytes != inFlightBytes) {

@@ -190,6 +190,10 @@ final class PublisherSession {
         out.put(start, pipe.in(), pipe.consumed(), bytes);
         int taken = 0;
         int requests = 0;
+        int costBytes = 0;
+        ClientTags tags = account.clientTags;
+        long topTag = tags.top();
+        long lagBytes = isServing ? (long) leadership.shareLagBytes + maxPayloadBytes : 0;
         boolean isMalformed = false;
         for (int most = answerRoom(); requests < most && taken + Request.HEADER_BYTES <= bytes; requests++) {
             long at = start + taken;
@@ -209,11 +213,14 @@ final class PublisherSession {
                 isServing = false;
                 break;
             }
+            costBytes += Request.costBytes(payloadBytes);
+            tags.charge(Request.client(out, at), Request.costBytes(payloadBytes), lagBytes);
         }
         pipe.consume(taken);
         if (isServing && taken > 0) {
             Envelope.putAddress(out, to.written(), slot, ticket, epoch);
             Envelope.putContents(out, to.written(), taken, keyId(), nowNs);
+            Envelope.putCharges(out, to.written(), costBytes, (int) (tags.top() - topTag));
             account.onForwarded(Envelope.HEADER_BYTES + taken);
             to.write(Envelope.HEADER_BYTES + taken);
             unanswered += requests;

@@ -19,10 +19,14 @@ final class SessionAccount {
     /** How much had been forwarded when the last session ended. */
     private static final int ABANDONED = 3 * LINE + 2;
 
+    /** For the lane. */
+    final ClientTags clientTags;
+
     private final AtomicLongArray counts = new AtomicLongArray(ABANDONED + LINE);
     private final int capacityBytes;
 
-    SessionAccount(int capacityBytes) {
+    SessionAccount(int capacityBytes, ClientTags clientTags) {
+        this.clientTags = clientTags;
         this.capacityBytes = capacityBytes;
         setCredit(UNLIMITED);
     }

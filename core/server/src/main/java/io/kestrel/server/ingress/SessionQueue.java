@@ -2,9 +2,7 @@ package io.kestrel.server.ingress;
 
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
-import io.kestrel.transport.Request;
 import java.util.concurrent.TimeUnit;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Where one session's envelopes wait while the sequencer has more than it can take, and that session's credit. It belongs
@@ -15,11 +13,6 @@ final class SessionQueue {
     static final int MIN_CREDIT_BYTES = 2 << 10;
 
     private static final int SMOOTHING_INTERVALS = 4;
-    /**
-     * A key may name any number of client IDs, so they are hashed into a fixed table, as in stochastic fair queueing. IDs
-     * that collide have one share between them. It is a prime, so that evenly spaced IDs do not.
-     */
-    private static final int CLIENT_TAGS = 1021;
 
     /** In a burst, a session counts as light while it sends no more than this in each {@link #LIGHT_INTERVAL_NS}. */
     private static final int LIGHT_BYTES = 2 << 10;
@@ -43,17 +36,9 @@ final class SessionQueue {
 
     private final int lane;
     private final Ring ring;
-    private final UnsafeBuffer clientTags;
 
     private long head;
     private long tail;
-    /** It starts so far ahead that an unused tag trails it by any lag. */
-    private long topClientTag = Integer.MAX_VALUE;
-
-    /** The latest client ID's tag is kept here, so a session with only one never touches the table. */
-    private int lastClient;
-
-    private long lastClientTag;
 
     private long lightIntervalEndNs = Long.MIN_VALUE;
     private long lightBytes;
@@ -65,10 +50,9 @@ final class SessionQueue {
     private boolean hadStandingQueue;
 
     SessionQueue(int lane, Memory memory, int queueBytes) {
-        this.account = new SessionAccount(queueBytes);
+        this.account = new SessionAccount(queueBytes, new ClientTags(memory));
         this.lane = lane;
         this.ring = new Ring(memory.allocate(queueBytes));
-        this.clientTags = memory.allocate(CLIENT_TAGS * Long.BYTES);
     }
 
     int lane() {
@@ -134,42 +118,16 @@ final class SessionQueue {
         tail += bytes;
     }
 
-    /**
-     * Counts an envelope as served, and returns its cost. The session's own tag advances only as far as that of its busiest
-     * client ID, so a session that carries four busy gateways gets four shares of its key.
-     *
-     * @param lagBytes how far a client ID may trail the busiest and still make up for it
-     */
-    int charge(Ring in, long envelope, long lagBytes, long waitedNs) {
-        long end = envelope + Envelope.bytes(in, envelope);
-        long topBefore = topClientTag;
-        int cost = 0;
-        for (long at = envelope + Envelope.HEADER_BYTES; at < end; ) {
-            int client = Request.client(in, at);
-            if (client != lastClient) {
-                clientTags.putLong(tagOffset(lastClient), lastClientTag);
-                lastClient = client;
-                lastClientTag = clientTags.getLong(tagOffset(client));
-            }
-            int payloadBytes = Request.payloadBytes(in, at);
-            lastClientTag = Math.max(lastClientTag, topClientTag - lagBytes) + Request.costBytes(payloadBytes);
-            topClientTag = Math.max(topClientTag, lastClientTag);
-            cost += Request.costBytes(payloadBytes);
-            at += Request.bytes(payloadBytes);
-        }
-        startTag += topClientTag - topBefore;
-        servedBytes += cost;
+    /** Counts an envelope as served. */
+    void charge(Ring in, long envelope, long waitedNs) {
+        startTag += Envelope.shareBytes(in, envelope);
+        servedBytes += Envelope.costBytes(in, envelope);
         leastWaitNs = Math.min(leastWaitNs, waitedNs);
-        return cost;
     }
 
     /** Of the oldest envelope. Every session spends the same time in the lane's pipe, however little it sends, so that does not count. */
     long waitedNs(long nowNs) {
         return nowNs - Math.max(queuedSinceNs, Envelope.forwardedNs(ring, head));
-    }
-
-    private static int tagOffset(int client) {
-        return Math.floorMod(client, CLIENT_TAGS) * Long.BYTES;
     }
 
     void startMeasuring(long nowNs) {

@@ -22,6 +22,8 @@ public final class Leadership {
     private final AtomicLongArray positions = new AtomicLongArray(48);
     /** The most credit that any session should have. */
     public volatile int creditCeilingBytes = Request.FIRST_CREDIT_BYTES;
+    /** How far a client ID may trail the busiest of its session and still make up for it. */
+    public volatile int shareLagBytes;
     /** The most that may be on its way to one follower. */
     public volatile long maxInFlightBytes = Integer.MAX_VALUE;
     /** Whether the sequencer's last cycle left envelopes queued, or found one that had lain long in its pipe. */

@@ -67,6 +67,7 @@ public final class RequestProcessor {
     /** For each token that has met a full archive, when it first did. */
     private final Long2LongHashMap turnedAwayNs = new Long2LongHashMap(Long.MIN_VALUE);
 
+    private final MessageRun run;
     private final TwinGuard twins;
     private final AccessLog accessLog;
 
@@ -115,6 +116,7 @@ public final class RequestProcessor {
         this.terms = appender.buffer();
         this.epoch = epoch;
         this.history = replica.history().id();
+        this.run = new MessageRun(clients, appender, history);
         this.twins = new TwinGuard(replicatedState.shutOutTwins(), appender);
         this.accessLog = new AccessLog(node.nowNs());
         this.geometry = node.geometry();
@@ -146,6 +148,13 @@ public final class RequestProcessor {
     /** What goes with the last {@link #answer}. */
     long value() {
         return value;
+    }
+
+    /** Appends the ordinary messages from that place on, if there are any, and returns how many. Each counts as {@link Answer#SEQUENCED}. */
+    int appendRun(Ring in, long at, long end) {
+        int count = run.append(in, at, end, roomEnd);
+        sequenced += count;
+        return count;
     }
 
     /** Rules on the request at that place, and sets {@link #value}. */

@@ -342,18 +342,26 @@ public final class Sequencer implements IngressScheduler.Sink {
         int count = 0;
         long at = envelope + Envelope.HEADER_BYTES;
         while (at < end && run != Answer.AGAIN && !(run == Answer.DONE && isRevoked(in, envelope))) {
-            int payloadBytes = Request.payloadBytes(in, at);
-            Answer answer = requestProcessor.answer(in, at, payloadBytes, Envelope.keyId(in, envelope), session);
-            long value = requestProcessor.value();
+            long value = appender.position();
+            Answer answer = Answer.SEQUENCED;
+            int requests = requestProcessor.appendRun(in, at, end);
+            long frameBytes = appender.position() - value;
+            if (requests == 0) {
+                int payloadBytes = Request.payloadBytes(in, at);
+                answer = requestProcessor.answer(in, at, payloadBytes, Envelope.keyId(in, envelope), session);
+                value = requestProcessor.value();
+                requests = 1;
+                frameBytes = Frame.bytes(payloadBytes);
+            }
             if (answer != run || value != runEnd || !mayShareReply(answer)) {
                 reply(lane, in, envelope, run, count, runValue);
                 run = answer;
                 runValue = value;
                 count = 0;
             }
-            count++;
-            runEnd = answer.isPositioned() ? value + Frame.bytes(payloadBytes) : value;
-            at += Request.bytes(payloadBytes);
+            count += requests;
+            runEnd = answer.isPositioned() ? value + frameBytes : value;
+            at += frameBytes + (long) requests * (Request.HEADER_BYTES - Frame.HEADER_BYTES);
         }
         reply(lane, in, envelope, run, count, runValue);
         return run;
