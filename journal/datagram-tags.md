@@ -29,3 +29,20 @@ versions still fell behind once (1.87M). The same thread had other work to lose 
 **What keys cost the peak.** Against a throw-away build of d17a48b in which `Wire` neither makes nor checks a tag, alternating
 at 2M msg/s on disk (32 cores, AMD EPYC): p50 was 1,019, 1,065 and 1,047 µs with tags, and 1,095, 1,050 and 943 without. The
 medians are the same, and the pairs differ by −7%, +1% and +11%, which is the disk's own drift.
+
+## Three quarters of a tag were not AES
+
+**Problem.** The cipher took 80 ns of a full datagram's 390. The rest went to masking and summing the blocks, in loops that were unrolled by hand.
+
+**Options**, in ns a tag on one core of an EPYC, with the launcher's flags; the best of 500 rounds:
+
+| | 80 B | 208 B | 1,456 B |
+|---|--:|--:|--:|
+| mask while copying, unrolled by hand | 60 | 102 | 390 (257 in one run of nine) |
+| **copy, then mask in place in a plain loop** | 56 | 72 | 190 |
+| the same, compiled while only 16-byte inputs had been seen | 92 | 208 | 1,130 |
+
+**The trap in the last row.** The launcher has the compiler keep every branch, so a method is compiled once and for all. A call in a loop that had not run
+by then is not inlined ("low call site frequency"), not even Agrona's accessors of 9 or 10 bytes. `-XX:MinInlineFrequencyRatio=0` did not help. Raising
+`-XX:MaxTrivialSize` did, and the launcher now sets it to 12. A value of 35 made no difference to a whole cluster's median (440 against 401 µs, one run each),
+and neither did the compiler's usual flags (411).

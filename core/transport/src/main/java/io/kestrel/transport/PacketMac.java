@@ -20,9 +20,6 @@ public final class PacketMac {
     public static final int TAG_BYTES = 16;
 
     private static final int BLOCK = 16;
-    /** The loops take four blocks a round, as with the launcher's flags the compiler does not unroll them. */
-    private static final int GROUP = 4 * BLOCK;
-
     private static final int LEVELS = 13;
     /** A seal keeps the masks for this much, which covers the usual MTU. There is a seal for each session, so longer ones are shared. */
     private static final int OWN_MASK_BYTES = 1536;
@@ -99,49 +96,45 @@ public final class PacketMac {
         byte[] out = scratch.out;
         Objects.checkFromIndexSize(offset, length, buffer.capacity());
         Objects.checkFromIndexSize(body, BLOCK, in.length);
-        mask(buffer.byteArray(), buffer.addressOffset() + offset, masksFor(body, scratch), in, body);
+        UnsafeApi.copyMemory(buffer.byteArray(), buffer.addressOffset() + offset, in, ARRAY, body);
+        mask(in, masksFor(body, scratch), body);
         encrypt(scratch, body);
+
         int rest = length - body;
-        long sum0 = lastWord(buffer, offset + body, rest) ^ (rest == BLOCK ? full[0] : 0);
-        long sum1 = lastWord(buffer, offset + body + 8, rest - 8) ^ (rest == BLOCK ? full[1] : 0);
-        long at = ARRAY;
-        for (; at + GROUP <= ARRAY + body; at += GROUP) {
-            sum0 ^= sumOfGroup(out, at);
-            sum1 ^= sumOfGroup(out, at + 8);
-        }
-        for (; at < ARRAY + body; at += BLOCK) {
-            sum0 ^= UnsafeApi.getLong(out, at);
-            sum1 ^= UnsafeApi.getLong(out, at + 8);
-        }
-        WORD.set(in, 0, sum0);
-        WORD.set(in, Long.BYTES, sum1);
+        long last0 = lastWord(buffer, offset + body, rest) ^ (rest == BLOCK ? full[0] : 0);
+        long last1 = lastWord(buffer, offset + body + 8, rest - 8) ^ (rest == BLOCK ? full[1] : 0);
+        sum(out, body, last0, last1, in);
         encrypt(scratch, BLOCK);
     }
 
-    private static void mask(byte[] base, long address, byte[] masks, byte[] into, int bytes) {
-        int at = 0;
-        for (; at + GROUP <= bytes; at += GROUP) {
-            maskBlock(base, address, masks, into, at);
-            maskBlock(base, address, masks, into, at + BLOCK);
-            maskBlock(base, address, masks, into, at + 2 * BLOCK);
-            maskBlock(base, address, masks, into, at + 3 * BLOCK);
+    /**
+     * With the launcher's flags, the compiler unrolls this loop and the next only because the check shows that no array is null, and
+     * the shift that the counter cannot overflow. See journal/datagram-tags.md.
+     */
+    private static void mask(byte[] blocks, byte[] masks, int bytes) {
+        if (blocks.length < bytes || masks.length < bytes) {
+            throw new IndexOutOfBoundsException(bytes);
         }
-        for (; at < bytes; at += BLOCK) {
-            maskBlock(base, address, masks, into, at);
+        for (int word = 0; word < bytes >> 3; word++) {
+            long at = ARRAY + (long) Long.BYTES * word;
+            UnsafeApi.putLong(blocks, at, UnsafeApi.getLong(blocks, at) ^ UnsafeApi.getLong(masks, at));
         }
     }
 
-    private static void maskBlock(byte[] base, long address, byte[] masks, byte[] into, long at) {
-        long first = UnsafeApi.getLong(base, address + at) ^ UnsafeApi.getLong(masks, ARRAY + at);
-        long second = UnsafeApi.getLong(base, address + at + 8) ^ UnsafeApi.getLong(masks, ARRAY + at + 8);
-        UnsafeApi.putLong(into, ARRAY + at, first);
-        UnsafeApi.putLong(into, ARRAY + at + 8, second);
-    }
-
-    /** Of the same half of each block. */
-    private static long sumOfGroup(byte[] blocks, long at) {
-        return (UnsafeApi.getLong(blocks, at) ^ UnsafeApi.getLong(blocks, at + BLOCK))
-                ^ (UnsafeApi.getLong(blocks, at + 2 * BLOCK) ^ UnsafeApi.getLong(blocks, at + 3 * BLOCK));
+    /** Adds the blocks to the last one, whose halves are given, and puts the sum at the start of {@code into}. */
+    private static void sum(byte[] blocks, int bytes, long last0, long last1, byte[] into) {
+        if (blocks.length < bytes || into.length < BLOCK) {
+            throw new IndexOutOfBoundsException(bytes);
+        }
+        long sum0 = last0;
+        long sum1 = last1;
+        for (int block = 0; block < bytes >> 4; block++) {
+            long at = ARRAY + (long) BLOCK * block;
+            sum0 ^= UnsafeApi.getLong(blocks, at);
+            sum1 ^= UnsafeApi.getLong(blocks, at + Long.BYTES);
+        }
+        UnsafeApi.putLong(into, ARRAY, sum0);
+        UnsafeApi.putLong(into, ARRAY + Long.BYTES, sum1);
     }
 
     /** Half of the last block, which is padded with a one bit and then zeros. */

@@ -25,6 +25,8 @@ public final class Wire {
     /** At Ethernet's MTU. So much is taken whatever the setting, as an inquiry has no handshake in which to agree on less. */
     public static final int USUAL_DATAGRAM_BYTES = 1472;
 
+    private static final byte[] ZEROS = new byte[USUAL_DATAGRAM_BYTES];
+
     private final VersionRange versions;
     private final int datagramBytes;
     private final int maxReceivedBytes;
@@ -76,7 +78,8 @@ public final class Wire {
                 .schemaId(MessageHeaderEncoder.SCHEMA_ID)
                 .version(versions.newest())
                 .minVersion(versions.oldest());
-        out.setMemory(HEADER_BYTES, encoder.sbeBlockLength(), (byte) 0);
+        // A copy takes a few instructions, whereas setMemory loops.
+        System.arraycopy(ZEROS, 0, out.byteArray(), HEADER_BYTES, encoder.sbeBlockLength());
         encoder.wrap(out, HEADER_BYTES);
         outBytes = HEADER_BYTES + encoder.sbeBlockLength();
         return encoder;
