@@ -55,3 +55,21 @@ Checking fell from 38% of a reader's time to 10%. Unrolling took a full datagram
 **What is left.** `wide` still has a p99 of tens to hundreds of milliseconds. Its readers have a tenth to a half in hand, and
 half of their time goes to the bench's hash and audit, which were left alone. On the Xeon `prompt` is erratic with or
 without these changes: one run before had a delivery p99 of 289 ms, and three after the first steps 1.1 s, 393 ms and 7 ms.
+
+## A full host is no reason to sleep
+
+**Problem.** The rule above, in `RunQueue`, counted the spinning threads themselves, and threads on cores that the process may not use.
+The standard benchmark has about 28 busy threads on 32 cores, so it tripped the rule by itself, and every hop then paid for a wake-up.
+
+**Options**, at 2M msg/s on tmpfs, on 32 cores that ran nothing else; p50 / p99 in µs. The host took time from the first column's runs.
+
+| rule | run 1 | run 2 | beside six busy loops |
+|---|--:|--:|--:|
+| sleep when over 28 threads are runnable | 1,062 / 2,951 | 1,271 / 4,825 | 1,367 / 7,111 |
+| sleep when over 32 are, for 10 ms, in naps of 20 µs | | | 1,705 / 32,899 |
+| never spin | 1,633 / 9,462 | | |
+| always spin | 814 / 12,403 | 401 / 1,276 | 595 / 2,783 |
+
+**Choice.** Spin unless that does the harm for which the rule was made. `StarvationDetector` stops a process's spinning only while one of its
+threads has had no idle moment for 200 ms, and has waited for a core for a quarter of the last 100. The kernel counts that wait for each thread, so
+load on other cores does not enter into it.

@@ -13,18 +13,21 @@ public final class WorkerThread implements AutoCloseable {
     /** Keeps the word that is written in every cycle on a cache line of its own. */
     private static final int PADDING_WORDS = 16;
 
+    private static final int BUSY_CYCLES_PER_LOOK = 8;
+
     private final Worker worker;
     private final long spinNs;
-    private final RunQueue runQueue;
+    private final StarvationDetector.Shared starvation;
     private final Consumer<Throwable> onFailure;
     private final Thread thread;
     private final AtomicLongArray cycleUnderWay = new AtomicLongArray(2 * PADDING_WORDS);
     private volatile boolean running = true;
 
-    private WorkerThread(Worker worker, long spinNs, RunQueue runQueue, Consumer<Throwable> onFailure) {
+    private WorkerThread(
+            Worker worker, long spinNs, StarvationDetector.Shared starvation, Consumer<Throwable> onFailure) {
         this.worker = worker;
         this.spinNs = spinNs;
-        this.runQueue = runQueue;
+        this.starvation = starvation;
         this.onFailure = onFailure;
         thread = Thread.ofPlatform().name(worker.name()).unstarted(this::run);
     }
@@ -32,15 +35,16 @@ public final class WorkerThread implements AutoCloseable {
     /**
      * Starts the thread.
      *
-     * @param spinNs how long it keeps cycling after its last work before it sleeps, if the host has cores to spare
+     * @param spinNs how long it keeps cycling after its last work before it sleeps, unless a thread of this process is starved of a core
      * @param onFailure is told, on that thread, of whatever ended it
      */
     public static WorkerThread start(Worker worker, long spinNs, Consumer<Throwable> onFailure) {
-        return start(worker, spinNs, RunQueue.OF_HOST, onFailure);
+        return start(worker, spinNs, StarvationDetector.Shared.OF_PROCESS, onFailure);
     }
 
-    static WorkerThread start(Worker worker, long spinNs, RunQueue runQueue, Consumer<Throwable> onFailure) {
-        WorkerThread started = new WorkerThread(worker, spinNs, runQueue, onFailure);
+    static WorkerThread start(
+            Worker worker, long spinNs, StarvationDetector.Shared starvation, Consumer<Throwable> onFailure) {
+        WorkerThread started = new WorkerThread(worker, spinNs, starvation, onFailure);
         started.thread.start();
         return started;
     }
@@ -84,7 +88,7 @@ public final class WorkerThread implements AutoCloseable {
     }
 
     private void run() {
-        try {
+        try (StarvationDetector detector = new StarvationDetector(starvation, System.nanoTime())) {
             if (spinNs > 0 && worker.latencyMatters()) {
                 TimeSlice.shorten();
             }
@@ -96,15 +100,19 @@ public final class WorkerThread implements AutoCloseable {
                 cycleUnderWay.setOpaque(PADDING_WORDS, 0);
                 if (work > 0) {
                     worked = true;
+                    if (cycle % BUSY_CYCLES_PER_LOOK == 0 && worker.latencyMatters()) {
+                        detector.onBusy(System.nanoTime());
+                    }
                     continue;
                 }
                 long nowNs = System.nanoTime();
+                detector.onIdle(nowNs);
                 if (worked) {
                     worked = false;
                     spinEndNs = nowNs + spinNs;
                 }
                 boolean wouldSpin = nowNs - spinEndNs < 0 && worker.latencyMatters();
-                if (wouldSpin && !runQueue.isCrowded(nowNs)) {
+                if (wouldSpin && detector.allowsSpinning(nowNs)) {
                     worker.network().giveWay();
                 } else if (running) { // the cycle itself may have slept, and used up the wake-up from close()
                     long patienceNs = worker.patienceNs();

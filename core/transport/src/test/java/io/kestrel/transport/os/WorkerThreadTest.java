@@ -5,8 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class WorkerThreadTest implements Worker {
     private static final long HOUR_NS = TimeUnit.HOURS.toNanos(1);
-    private static final int CORES = 4;
 
     @TempDir
     private Path folder;
@@ -51,9 +48,9 @@ class WorkerThreadTest implements Worker {
     }
 
     @Test
-    void workerSpinsAfterWorkOnlyWhileLatencyMatters() throws IOException {
+    void workerSpinsAfterWorkOnlyWhileLatencyMatters() {
         tasks.add(() -> {});
-        try (WorkerThread _ = WorkerThread.start(this, HOUR_NS, queueOf(1), failure::complete)) {
+        try (WorkerThread _ = WorkerThread.start(this, HOUR_NS, noSpinningUntil(Long.MIN_VALUE), failure::complete)) {
             await().until(() -> cycles.get() > 1000);
             assertThat(sleeps).hasValue(0);
             latencyMatters = false;
@@ -62,9 +59,9 @@ class WorkerThreadTest implements Worker {
     }
 
     @Test
-    void workerStopsSpinningOnACrowdedHost() throws IOException {
+    void workerStopsSpinningWhileAnotherThreadIsStarved() {
         tasks.add(() -> {});
-        try (WorkerThread _ = WorkerThread.start(this, HOUR_NS, queueOf(CORES + 1), failure::complete)) {
+        try (WorkerThread _ = WorkerThread.start(this, HOUR_NS, noSpinningUntil(Long.MAX_VALUE), failure::complete)) {
             await().until(() -> sleeps.get() == 1);
         }
     }
@@ -113,7 +110,7 @@ class WorkerThreadTest implements Worker {
         return latencyMatters;
     }
 
-    private RunQueue queueOf(int runnable) throws IOException {
-        return new RunQueue(Files.writeString(folder.resolve("loadavg"), "0 0 0 " + runnable + "/99 1\n"), CORES);
+    private StarvationDetector.Shared noSpinningUntil(long untilNs) {
+        return new StarvationDetector.Shared(folder.resolve("schedstat"), new AtomicLong(untilNs));
     }
 }
