@@ -4,7 +4,9 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,12 +21,14 @@ final class QueuedLog extends OutputStream {
 
     private final PrintStream target;
     private final AtomicLong dropped = new AtomicLong();
+    private final Semaphore room = new Semaphore(MAX_LINES);
+    /** Its queue has no lock, which the writer might hold while it waits for a core. */
     private final ThreadPoolExecutor writer = new ThreadPoolExecutor(
             1,
             1,
             0,
             TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_LINES),
+            new LinkedTransferQueue<>(),
             Thread.ofPlatform().name("log").daemon().factory(),
             (_, _) -> dropped.incrementAndGet());
 
@@ -44,8 +48,22 @@ final class QueuedLog extends OutputStream {
     @Override
     public void write(byte[] bytes, int offset, int length) {
         byte[] line = Arrays.copyOfRange(bytes, offset, offset + length);
+        enqueue(() -> line);
+    }
+
+    /** The text is made on the log's thread. */
+    void writeLater(Supplier<String> text) {
+        enqueue(() -> text.get().getBytes(target.charset()));
+    }
+
+    private void enqueue(Supplier<byte[]> line) {
+        if (!room.tryAcquire()) {
+            dropped.incrementAndGet();
+            return;
+        }
         writer.execute(() -> {
-            target.writeBytes(line);
+            room.release();
+            target.writeBytes(line.get());
             if (writer.getQueue().isEmpty() && dropped.get() > reported) {
                 long unreported = dropped.get() - reported;
                 reported += unreported;

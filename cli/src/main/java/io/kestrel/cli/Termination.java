@@ -23,10 +23,18 @@ final class Termination {
     /** Null unless this process is a node or a relay. */
     private static volatile QueuedLog log;
 
+    private static volatile Thread startingThread;
+
     private Termination() {}
+
+    /** Null for the thread that starts the server. It has no deadline, and a {@link Rehearsal} mutes it at {@code System.err}. */
+    static QueuedLog logOfOtherThreads() {
+        return Thread.currentThread() == startingThread ? null : log;
+    }
 
     /** As {@link #intercept}, for a process whose threads must never wait for whoever reads its stderr. */
     static CompletableFuture<Void> interceptInServer() {
+        startingThread = Thread.currentThread();
         log = new QueuedLog(System.err);
         System.setErr(new PrintStream(log, true, System.err.charset()));
         return intercept();

@@ -2,6 +2,8 @@ package io.kestrel.server.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import io.kestrel.log.Counters;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +32,14 @@ class LinkSchedulerTest {
     private long busyUntilNs;
     private long sentBytes;
     private long mostQueuedBytes;
+
+    @Test
+    void sampleFromAPeerNeverWaitsForAFeedThatHasTheLock() {
+        synchronized (link) {
+            link.isLocked.set(true);
+            assertThat(CompletableFuture.runAsync(() -> link.onPeerQueue(0, nowNs))).succeedsWithin(Duration.ofSeconds(10));
+        }
+    }
 
     @Test
     void schedulerUsesMostOfTheLinkAndKeepsItsQueueShort() {
