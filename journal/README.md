@@ -6,6 +6,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 ## Elections, replication and fail-over
 
 - [How long a leader may be silent](election-timeout.md)
+- [Reconnect storms, and who has a place beyond max_sessions](reconnect-storms.md)
 - [Confirming a unanimous election](confirming-a-unanimous-election.md)
 - [A follower that is ready to lead](warm-followers.md)
 - [Who sends to the followers](replicator-threads.md)

@@ -37,6 +37,7 @@
     <field name="firstTopic" id="30" type="int64" description="With the next two, the key's ReadLimit"/>
     <field name="endTopic" id="31" type="int64"/>
     <field name="hasOwnClients" id="32" type="int8"/>
+    <field name="gateway" id="40" type="int32" description="A client ID that the connection publishes as, by which a lane finds its dead predecessor; or -1"/>
   </sbe:message>
   <sbe:message name="Challenge" id="2">
     <field name="session" id="1" type="int64"/>
@@ -54,9 +55,15 @@
     <field name="pass" id="6" type="int64" description="From a node's feed; otherwise 0"/>
     <field name="segmentBytes" id="7" type="int32" description="From a feed; otherwise 0"/>
   </sbe:message>
-  <sbe:message name="Reject" id="4" description="A hint for an error message; only a revocation is sealed and believed">
+  <sbe:message name="Reject" id="4" description="A hint for an error message; only a revocation and a lack of room are sealed and believed">
     <field name="session" id="1" type="int64"/>
     <field name="reason" id="2" type="int32"/>
+    <field name="attempt" id="3" type="int32"/>
+    <field name="fullEpoch" id="4" type="int32" description="The epoch that the node leads, if none of its lanes has room; otherwise 0"/>
+  </sbe:message>
+  <sbe:message name="Carrying" id="19" description="Replaces the gateway that the Hello named">
+    <field name="session" id="1" type="int64"/>
+    <field name="gateway" id="2" type="int32"/>
   </sbe:message>
   <sbe:message name="Bye" id="5">
     <field name="session" id="1" type="int64"/>

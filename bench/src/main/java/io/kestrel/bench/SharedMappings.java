@@ -29,6 +29,11 @@ final class SharedMappings implements Memory {
     }
 
     @Override
+    public UnsafeBuffer allocateForSession(int bytes) {
+        return memory.allocateForSession(bytes);
+    }
+
+    @Override
     public Region create(String name, int bytes) {
         return memory.create(name, bytes);
     }

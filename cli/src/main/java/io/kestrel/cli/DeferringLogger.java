@@ -19,7 +19,8 @@ import org.slf4j.helpers.MessageFormatter;
 @SuppressWarnings("serial")
 final class DeferringLogger extends LegacyAbstractLogger {
     /** As in simplelogger.properties. */
-    private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("yyyy-MM-dd'T'HH:mm:ss.SSSXXX").withZone(ZoneId.systemDefault());
+    private static final DateTimeFormatter TIME =
+            DateTimeFormatter.ofPattern("yyyy-MM-dd'T'HH:mm:ss.SSSXXX").withZone(ZoneId.systemDefault());
 
     private final Logger direct;
     private final Supplier<QueuedLog> logOfCaller;
@@ -62,7 +63,8 @@ final class DeferringLogger extends LegacyAbstractLogger {
     }
 
     @Override
-    protected void handleNormalizedLoggingCall(Level level, Marker marker, String pattern, Object[] arguments, Throwable thrown) {
+    protected void handleNormalizedLoggingCall(
+            Level level, Marker marker, String pattern, Object[] arguments, Throwable thrown) {
         QueuedLog log = logOfCaller.get();
         if (log == null) {
             direct.atLevel(level).setCause(thrown).log(MessageFormatter.basicArrayFormat(pattern, arguments));

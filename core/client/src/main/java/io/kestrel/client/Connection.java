@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.LivenessProber;
+import io.kestrel.client.publish.NodePlaces;
 import io.kestrel.client.publish.NodeSession;
 import io.kestrel.client.publish.Outbox;
 import io.kestrel.client.publish.UplinkLimit;
@@ -59,6 +60,7 @@ public final class Connection implements AutoCloseable {
     private final Socket socket;
     private final Wire wire;
     private final NodeSession[] lines;
+    private final NodePlaces places;
     private final RequestTracker requests;
     private final UplinkLimit uplink;
     private final PresenceSender presence;
@@ -100,6 +102,7 @@ public final class Connection implements AutoCloseable {
         this.uplink = new UplinkLimit(options.timeoutNs());
         this.lines = new NodeSession[cluster.size()];
         Arrays.setAll(lines, node -> new NodeSession(host, cluster, node, key, options.via(), wire, socket));
+        this.places = new NodePlaces(lines);
     }
 
     /** Starts to take over a client ID. Any earlier publisher of it, in any process, is fenced; if a later one has it by then, this one is. */
@@ -286,7 +289,21 @@ public final class Connection implements AutoCloseable {
 
     Publisher open(int client, boolean twin, FenceRequest opening, Publisher.Listener listener) {
         touch();
-        return requests.open(this, client, twin, opening, listener);
+        Publisher publisher = requests.open(this, client, twin, opening, listener);
+        onPublishersChanged();
+        return publisher;
+    }
+
+    /** Called when a publisher has been added, or has ended. */
+    void onPublishersChanged() {
+        for (NodeSession line : lines) {
+            line.carry(requests.firstGateway(), clock.nanoTime());
+        }
+    }
+
+    /** Whether the leader has just said that it has no room for this connection. */
+    boolean isRefusedAPlace() {
+        return places.isRefused(nowNs);
     }
 
     /** Called when a request times out. Only a node can say that the key is revoked, and it does so only once that is committed. */
@@ -361,7 +378,7 @@ public final class Connection implements AutoCloseable {
             if (type == Wire.MALFORMED) {
                 line.handshake.versionProbe().onRefused(buffer, offset, length);
             } else if (line.handshake.id() == wire.session()) {
-                line.onDatagram(type, nowNs);
+                places.onDatagram(line, type, epoch, nowNs);
             }
         }
     }

@@ -123,6 +123,15 @@ final class GatewayState implements Publisher.Listener {
         return true;
     }
 
+    /** Ends the wait for the client ID as if its time were up, so that nobody is fenced later. */
+    void stopOpening(String obstacle, long nowNs) {
+        if (publisher != null && wantedUntilNs > nowNs) {
+            wantedUntilNs = nowNs;
+            publisher.openUntil(nowNs);
+            endOpening(obstacle);
+        }
+    }
+
     void endOpening(String obstacle) {
         awaitingOpen.forEach(caller -> caller.complete(obstacle));
         awaitingOpen.clear();

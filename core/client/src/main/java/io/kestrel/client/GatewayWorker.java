@@ -255,7 +255,9 @@ final class GatewayWorker implements Worker {
             noteCause();
         }
         long nowNs = clock.nanoTime();
-
+        if (connection.isRefusedAPlace()) {
+            turnAwayUnsent(nowNs);
+        }
         if (connection.outbox().head() > answeredTo) {
             answeredTo = connection.outbox().head();
             drainingUntilNs = nowNs + timeoutNs / 2;
@@ -362,6 +364,17 @@ final class GatewayWorker implements Worker {
         } else {
             jammed |= pendingMessage.hold != null && movedNs <= pendingMessage.calledNs;
             turnAway(pendingMessage, diagnose(NOT_SENT));
+        }
+    }
+
+    /** Nobody should wait out a timeout for an answer that the leader has given already. */
+    private void turnAwayUnsent(long nowNs) {
+        String reason = diagnose(NOT_SENT);
+        opening.forEach(gatewayState -> gatewayState.stopOpening(NOT_SENT, nowNs));
+        for (GatewayState gatewayState : backlogged) {
+            while (!gatewayState.backlog.isEmpty()) {
+                turnAway(gatewayState.backlog.element(), reason);
+            }
         }
     }
 

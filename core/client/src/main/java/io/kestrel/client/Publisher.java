@@ -369,6 +369,7 @@ public final class Publisher {
         token = Request.NO_TOKEN;
         uncompared.removeThrough(Long.MAX_VALUE);
         endedBy = why;
+        connection.onPublishersChanged();
     }
 
     /** After a hole in the numbers, nothing more is taken until all that followed it has been answered. */

@@ -8,6 +8,7 @@ import io.kestrel.log.Ring;
 import io.kestrel.log.Topic;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Pipe;
@@ -50,6 +51,9 @@ final class RequestTracker {
     private final Queue<CompletableFuture<Long>> commands = new ArrayDeque<>();
     private final LongPredicate skipIfInStream = this::skipIfInStream;
 
+    /** Every publisher before this index is a twin or has ended. */
+    private int firstLive;
+
     RequestTracker(Host host, Grant grant, Connection.Options options, int maxPayloadBytes) {
         this.credit = new Credit(maxPayloadBytes);
         this.host = host;
@@ -68,6 +72,17 @@ final class RequestTracker {
 
     boolean isEmpty() {
         return outbox.isEmpty();
+    }
+
+    /** The client ID of the oldest publisher that has not ended. Twins do not count, as they live side by side. */
+    int firstGateway() {
+        for (; firstLive < publishers.size(); firstLive++) {
+            Publisher publisher = publishers.get(firstLive);
+            if (!publisher.twin && publisher.endedBy().isEmpty()) {
+                return publisher.client();
+            }
+        }
+        return Handshake.NO_GATEWAY;
     }
 
     long deadlineNs(long nowNs) {

@@ -94,6 +94,8 @@ public enum Counter {
             "On a leader: the p99 of the time from a request's arrival to its answer, in the last second; or 0."),
     DISK_P50_NS("The median time from an append to its sync, in the last second; or 0."),
     DISK_P99_NS("The p99 of the time from an append to its sync, in the last second; or 0."),
+    SESSIONS_REFUSED("Handshakes of publishers and subscribers that were refused because max_sessions was reached."),
+    SESSIONS_REPLACED("Dead sessions whose place went to the same gateway's next connection."),
     ;
 
     private final String help;

@@ -7,6 +7,11 @@ public interface Memory {
     /** Private memory: zeroed, touched, aligned for direct I/O if it is a page or more, and freed by the collector. */
     UnsafeBuffer allocate(int bytes);
 
+    /** As {@link #allocate}, but when thousands of sessions open at once, most get pages that are made only on first use. */
+    default UnsafeBuffer allocateForSession(int bytes) {
+        return allocate(bytes);
+    }
+
     /** A zeroed, touched region. It takes over the name; whoever has mapped an earlier region keeps that one. */
     Region create(String name, int bytes);
 

@@ -35,6 +35,7 @@ import io.kestrel.server.feed.Feed;
 import io.kestrel.server.feed.FeedGroup;
 import io.kestrel.server.freshness.CommitDater;
 import io.kestrel.server.ingress.Lane;
+import io.kestrel.server.ingress.LaneDirectory;
 import io.kestrel.server.ingress.SequencerPipe;
 import io.kestrel.server.integrity.Backfill;
 import io.kestrel.server.integrity.Scrubber;
@@ -401,12 +402,13 @@ public final class Node implements AutoCloseable {
     }
 
     private SequencerPipe[] addLanes(NodeContext node, Network coreNetwork, ReplicatedState replicatedState) {
-        Secret cookies = Secret.random(node.host().random());
+        LaneDirectory directory =
+                new LaneDirectory(node.settings(), Secret.random(node.host().random()));
         SequencerPipe[] sequencerPipes = new SequencerPipe[node.settings().lanes()];
         for (int index = 0; index < sequencerPipes.length; index++) {
             sequencerPipes[index] =
                     new SequencerPipe(index, node.host().memory(), node.settings(), resources.network());
-            Lane lane = new Lane(node, index, sequencerPipes[index], coreNetwork, replicatedState, cookies);
+            Lane lane = new Lane(node, index, sequencerPipes[index], coreNetwork, replicatedState, directory);
             resources.add(lane::close);
             workers.add(lane);
         }

@@ -17,15 +17,36 @@ import org.agrona.DirectBuffer;
 public final class Acceptor {
     private static final long COOKIE_PERIOD_NS = TimeUnit.SECONDS.toNanos(4);
 
+    /** Whether a server has a place for a new session. */
+    public enum Vacancy {
+        FREE,
+        /** A place may be about to come free. The client gets no answer, and so asks again soon. */
+        PENDING,
+        NONE
+    }
+
     /** The server behind the gate. */
     public interface Sessions {
         /** Null if the grant is welcome here. */
         Rejection screen(Grant grant);
 
         /** The port on which a new client should go on. */
-        int assignPort();
+        int assignPort(Grant grant, int gateway);
 
         Session find(long id);
+
+        /** Asked before a session with a new ID is built, so that a refusal costs little. It may close another session. */
+        default Vacancy makeRoom(Grant grant, int gateway, long nowNs) {
+            return Vacancy.FREE;
+        }
+
+        /** That session, which has been admitted, now carries that client ID, or {@link Handshake#NO_GATEWAY}. */
+        default void onCarrying(long id, int gateway) {}
+
+        /** The epoch that the server leads, if it has no place at any port; otherwise 0. */
+        default int fullEpoch() {
+            return 0;
+        }
 
         /** Replaces any session with that ID. Returns false if there is no room. */
         boolean admit(Session session, boolean offersSharedMemory, long nowNs);
@@ -67,6 +88,8 @@ public final class Acceptor {
     private final VersionsEncoder versions = new VersionsEncoder();
     /** Its tags mean nothing: one made with a claimed grant's secret would hand a stranger a sample. */
     private final PacketMac hintMac;
+    /** Takes the key of each Hello in turn. */
+    private final PacketMac helloMac;
 
     /** {@code proofs} is asked while the Hello's trailing bytes are next in the wire, and may return null. {@code cookies} is a secret of this process, shared by the gates that hand clients to each other. */
     public Acceptor(
@@ -85,6 +108,7 @@ public final class Acceptor {
         this.socket = socket;
         this.sessions = sessions;
         this.hintMac = new PacketMac(cookies.derive("reject"));
+        this.helloMac = new PacketMac(cookies.derive("reject"));
     }
 
     /** Takes the open datagram. Returns false if it is malformed or forged. */
@@ -105,25 +129,25 @@ public final class Acceptor {
             sessions.refer(hello.session(), from);
             return true;
         }
-        PacketMac mac = new PacketMac(proof);
-        if (hello.clusterId() != clusterId || !wire.bears(mac)) {
+        wire.rekey(helloMac, proof);
+        if (hello.clusterId() != clusterId || !wire.bears(helloMac)) {
             reject(from, hello.clusterId() != clusterId ? Rejection.OTHER_CLUSTER : Rejection.BAD_KEY);
             return false;
         }
         Rejection rejection = sessions.screen(grant);
         long period = Math.floorDiv(nowNs, COOKIE_PERIOD_NS);
         if (rejection != null) {
-            reject(from, rejection, mac);
+            reject(from, rejection, helloMac);
         } else if (hello.cookie() == cookie(from, period) || hello.cookie() == cookie(from, period - 1)) {
-            welcome(from, grant, proof, mac, nowNs);
+            welcome(from, grant, proof, nowNs);
         } else {
             wire.begin(new ChallengeEncoder())
                     .session(hello.session())
                     .cookie(cookie(from, period))
                     .attempt(hello.attempt())
-                    .port(sessions.assignPort())
+                    .port(sessions.assignPort(grant, hello.gateway()))
                     .windowBytes(sessions.windowBytes());
-            wire.send(socket, from, mac);
+            wire.send(socket, from, helloMac);
         }
         return true;
     }
@@ -138,13 +162,20 @@ public final class Acceptor {
         return isProbe;
     }
 
-    private void welcome(long from, Grant grant, Secret proof, PacketMac mac, long nowNs) {
+    private void welcome(long from, Grant grant, Secret proof, long nowNs) {
         Session session = sessions.find(hello.session());
         if (session != null && (!session.grant().equals(grant) || session.attempt() > hello.attempt())) {
             return;
         }
         if (session == null && !sessions.canVouchFor(grant, hello.pass())) {
             reject(from, Rejection.OUT_OF_TOUCH);
+            return;
+        }
+        Vacancy vacancy = session == null ? sessions.makeRoom(grant, hello.gateway(), nowNs) : Vacancy.FREE;
+        if (vacancy == Vacancy.NONE) {
+            reject(from, Rejection.FULL, helloMac);
+        }
+        if (vacancy != Vacancy.FREE) {
             return;
         }
         if (session == null || session.attempt() < hello.attempt()) {
@@ -158,9 +189,10 @@ public final class Acceptor {
                     wire.commonVersion(),
                     proof);
             if (!sessions.admit(session, hello.shared() != 0, nowNs)) {
-                reject(from, Rejection.FULL);
+                reject(from, Rejection.FULL, helloMac);
                 return;
             }
+            sessions.onCarrying(session.id(), hello.gateway());
         }
         wire.begin(new WelcomeEncoder())
                 .session(session.id())
@@ -170,7 +202,7 @@ public final class Acceptor {
                 .datagramBytes(session.datagramBytes())
                 .pass(sessions.passFor(grant))
                 .segmentBytes(sessions.segmentBytes());
-        wire.send(socket, from, mac);
+        wire.send(socket, from, helloMac);
     }
 
     private long cookie(long from, long period) {
@@ -183,7 +215,11 @@ public final class Acceptor {
     }
 
     private void reject(long from, Rejection rejection, PacketMac mac) {
-        wire.begin(new RejectEncoder()).session(hello.session()).reason(rejection.ordinal());
+        wire.begin(new RejectEncoder())
+                .session(hello.session())
+                .reason(rejection.ordinal())
+                .attempt(hello.attempt())
+                .fullEpoch(rejection == Rejection.FULL ? sessions.fullEpoch() : 0);
         wire.send(socket, from, mac);
     }
 }

@@ -8,6 +8,10 @@ import java.util.concurrent.TimeUnit;
 
 /** The client's half of the handshake with one server. It can be run again whenever a session falls silent. */
 public final class Handshake {
+    public static final int NO_GATEWAY = -1;
+    /** How often a client asks a leader that has no room. */
+    public static final long FULL_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final long FIRST_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MAX_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(160);
     /** A cookie is tried this often, and for twice as long as it took to get, which is at least two round trips. */
@@ -40,6 +44,11 @@ public final class Handshake {
     private long cookieEndsNs;
     private long dueNs;
     private Rejection rejection;
+    private int gateway = NO_GATEWAY;
+    /** The gateway was named after this attempt had begun, so its port was chosen without it. */
+    private boolean isGatewayLate;
+
+    private int fullEpoch;
 
     public Handshake(long id, Key key, Secret proof, long server, Wire wire, Socket socket) {
         this.id = id;
@@ -74,6 +83,7 @@ public final class Handshake {
     public void start(long nowNs) {
         if (!running) {
             running = true;
+            isGatewayLate = false;
             attempt++;
             cookie = 0;
             target = server;
@@ -94,6 +104,27 @@ public final class Handshake {
     /** For a reader: what a node has given it, to show to one that is out of touch. */
     public void showPass(long given) {
         pass = given;
+    }
+
+    /** The client ID that each Hello names, or {@link #NO_GATEWAY}. */
+    public int gateway() {
+        return gateway;
+    }
+
+    /** A node that had no room may have that gateway's dead session, so a refusal no longer stands. */
+    public void nameGateway(int client, long nowNs) {
+        gateway = client;
+        if (client != NO_GATEWAY) {
+            fullEpoch = 0;
+            isGatewayLate = cookie != 0 || tries > 0;
+            startedNs = Math.min(startedNs, nowNs);
+            dueNs = isGatewayLate ? dueNs : nowNs;
+        }
+    }
+
+    /** The epoch that the server leads, if its last answer was that it has no room; otherwise 0. */
+    public int fullEpoch() {
+        return fullEpoch;
     }
 
     /** The old session has spoken after all. Once a cookie has gone back it is too late: the server replaces it. */
@@ -130,8 +161,7 @@ public final class Handshake {
             return;
         }
         if (cookie != 0 && tries >= TRIES_PER_COOKIE && nowNs >= cookieEndsNs) {
-            running = false;
-            start(nowNs);
+            restart(nowNs);
         }
         Grant grant = key.grant();
         wire.begin(hello)
@@ -148,6 +178,7 @@ public final class Handshake {
                 .attempt(attempt)
                 .shared(Wire.flag(offersSharedMemory))
                 .datagramBytes(wire.datagramBytes())
+                .gateway(gateway)
                 .pass(pass);
         wire.out().putBytes(wire.extend(ticket.length), ticket);
         wire.send(socket, target, mac);
@@ -165,6 +196,9 @@ public final class Handshake {
             Rejection claimed = Rejection.of(reject.reason());
             boolean counts = claimed == Rejection.REVOKED ? wire.bears(mac) : rejection != Rejection.REVOKED;
             rejection = counts && claimed != null ? claimed : rejection;
+            if (claimed == Rejection.FULL && reject.attempt() == attempt && wire.bears(mac)) {
+                onFull(nowNs);
+            }
         } else if (type == ChallengeDecoder.TEMPLATE_ID && wire.read(challenge)) {
             if (challenge.attempt() == attempt && wire.bears(mac)) {
                 onChallenge(nowNs);
@@ -173,6 +207,7 @@ public final class Handshake {
             if (welcome.attempt() == attempt && wire.bears(mac)) {
                 running = false;
                 rejection = null;
+                fullEpoch = 0;
                 return Session.of(
                         id,
                         attempt,
@@ -200,6 +235,18 @@ public final class Handshake {
     /** Just after {@link #onDatagram} has returned a session: the pass that a node gave, or 0. */
     public long givenPass() {
         return ticket.length == 0 ? welcome.pass() : 0;
+    }
+
+    /** Only a new challenge can lead to another port, so the next try is a new attempt. */
+    private void onFull(long nowNs) {
+        fullEpoch = isGatewayLate ? 0 : reject.fullEpoch();
+        long pauseNs = fullEpoch == 0 ? MAX_RETRY_NS : FULL_RETRY_NS;
+        restart(isGatewayLate ? nowNs : nowNs + pauseNs);
+    }
+
+    private void restart(long atNs) {
+        running = false;
+        start(atNs);
     }
 
     /** A later challenge only renews the cookie, as after the server has restarted. Another port could open a second session. */

@@ -60,15 +60,34 @@ public final class PacketMac {
     private byte[] masks;
 
     public PacketMac(Secret secret) {
-        this(Arrays.copyOf(secret.derive("seal").bytes(), BLOCK));
+        this(aesKeyOf(secret));
     }
 
     PacketMac(byte[] aesKey) {
         try {
             aes = Cipher.getInstance("AES/ECB/NoPadding");
-            aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(aesKey, "AES"));
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("this JDK lacks AES", e);
+        }
+        setKey(aesKey);
+    }
+
+    /** Takes another key without making another cipher. {@code scratch} is the only one with which this may have been used. */
+    void rekey(Secret secret, Scratch scratch) {
+        setKey(aesKeyOf(secret));
+        masks = null;
+        scratch.masked = scratch.masked == this ? null : scratch.masked;
+    }
+
+    private static byte[] aesKeyOf(Secret secret) {
+        return Arrays.copyOf(secret.derive("seal").bytes(), BLOCK);
+    }
+
+    private void setKey(byte[] aesKey) {
+        try {
+            aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(aesKey, "AES"));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
         }
         Scratch zero = new Scratch(0);
         encrypt(zero, BLOCK);

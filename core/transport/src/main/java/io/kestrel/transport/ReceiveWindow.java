@@ -1,7 +1,6 @@
 package io.kestrel.transport;
 
 import io.kestrel.log.Ring;
-import java.util.Arrays;
 import org.agrona.DirectBuffer;
 
 /**
@@ -18,7 +17,7 @@ public final class ReceiveWindow {
     private static final long MAX_RETRY_NS = 200_000_000;
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** The first {@link #gapCount}, in order of position. The rest are spares. */
+    /** The first {@link #gapCount}, in order of position. The rest are spares, or null: most sessions never see a gap. */
     private final Gap[] gaps = new Gap[MAX_GAPS];
 
     private int gapCount;
@@ -33,10 +32,6 @@ public final class ReceiveWindow {
         long dueNs;
         long firstAskedNs;
         int asks;
-    }
-
-    public ReceiveWindow() {
-        Arrays.setAll(gaps, i -> new Gap());
     }
 
     public void restartAt(long position) {
@@ -96,7 +91,8 @@ public final class ReceiveWindow {
             if (gapCount == MAX_GAPS) {
                 return false;
             }
-            Gap gap = gaps[gapCount++];
+            Gap gap = spareGap();
+            gapCount++;
             gap.from = highest;
             gap.to = position;
             gap.dueNs = nowNs + nakDelayNs;
@@ -164,7 +160,7 @@ public final class ReceiveWindow {
 
     private void split(int index, long from, long to) {
         Gap lower = gaps[index];
-        Gap upper = gaps[gapCount];
+        Gap upper = spareGap();
         System.arraycopy(gaps, index + 1, gaps, index + 2, gapCount++ - index - 1);
         gaps[index + 1] = upper;
         upper.from = to;
@@ -173,5 +169,12 @@ public final class ReceiveWindow {
         upper.firstAskedNs = lower.firstAskedNs;
         upper.asks = lower.asks;
         lower.to = from;
+    }
+
+    private Gap spareGap() {
+        if (gaps[gapCount] == null) {
+            gaps[gapCount] = new Gap();
+        }
+        return gaps[gapCount];
     }
 }

@@ -14,6 +14,9 @@ public final class Secret {
     public static final int BYTES = 32;
     public static final int WRAPPED_BYTES = BYTES + Long.BYTES;
 
+    /** Looking the algorithm up costs several times as much time and garbage as using it, and a handshake derives many secrets. */
+    private static final ThreadLocal<Mac> HMAC = ThreadLocal.withInitial(Secret::newHmac);
+
     private final byte[] bytes;
 
     private Secret(byte[] bytes) {
@@ -46,9 +49,17 @@ public final class Secret {
             input.putLong(word);
         }
         try {
-            Mac mac = Mac.getInstance("HmacSHA256");
+            Mac mac = HMAC.get();
             mac.init(new SecretKeySpec(bytes, "HmacSHA256"));
             return new Secret(mac.doFinal(input.array()));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static Mac newHmac() {
+        try {
+            return Mac.getInstance("HmacSHA256");
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("this JDK lacks HMAC-SHA256", e);
         }

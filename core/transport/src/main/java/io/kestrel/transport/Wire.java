@@ -209,6 +209,11 @@ public final class Wire {
         return widenedBlock;
     }
 
+    /** Gives another key to a MAC that is used only with this wire. */
+    void rekey(PacketMac mac, Secret secret) {
+        mac.rekey(secret, scratch);
+    }
+
     public boolean bears(PacketMac mac) {
         mac.tag(in, inOffset, inBytes, scratch);
         int tag = inOffset + inBytes;

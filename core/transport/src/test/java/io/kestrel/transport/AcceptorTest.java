@@ -2,9 +2,12 @@ package io.kestrel.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import io.kestrel.log.Ring;
 import io.kestrel.transport.wire.ByeEncoder;
 import io.kestrel.transport.wire.HelloDecoder;
 import io.kestrel.transport.wire.WelcomeEncoder;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -137,6 +140,62 @@ class AcceptorTest {
         assertThat(toClient(welcome)).isNull();
     }
 
+    @Test
+    void helloThatOpensNoSessionLeavesLittleGarbage() {
+        byte[] first = hello();
+
+        assertThat(bytesAllocatedBy(() -> deliver(first, ADDRESS, 0))).isLessThan(3000);
+    }
+
+    @Test
+    void refusalForLackOfRoomBuildsNoSession() {
+        byte[] second = helloWithCookie();
+        table.isFull = true;
+
+        assertThat(bytesAllocatedBy(() -> deliver(second, ADDRESS, 0))).isLessThan(3000);
+        assertThat(toClient(toClient.last)).isNull();
+        assertThat(handshake.rejection()).isEqualTo(Rejection.FULL);
+    }
+
+    @Test
+    void onlyASealedRefusalOfThePresentAttemptIsBelieved() {
+        table.isFull = true;
+        byte[] refusal = toGate(helloWithCookie(), ADDRESS, 0);
+        byte[] forged = refusal.clone();
+        forged[forged.length - 1] ^= 1;
+
+        toClient(forged);
+        assertThat(handshake.fullEpoch()).isZero();
+        toClient(refusal);
+        assertThat(handshake.fullEpoch()).isEqualTo(Table.EPOCH);
+        toClient(refusal);
+        assertThat(handshake.attempt()).isEqualTo(2);
+    }
+
+    @Test
+    void pipeOfANewSessionIsSmall() {
+        Session session = toClient(toGate(helloWithCookie(), ADDRESS, 0));
+        Ring ring = new Ring(new UnsafeBuffer(new byte[1024]));
+        UdpPipe[] kept = new UdpPipe[1];
+
+        assertThat(bytesAllocatedBy(() -> kept[0] = new UdpPipe(session, wire, toClient, ring, ring, false)))
+                .isLessThan(1800);
+    }
+
+    /** The mean of many runs, after as many that load and link the classes. */
+    private static long bytesAllocatedBy(Runnable action) {
+        int runs = 200;
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        for (int i = 0; i < runs; i++) {
+            action.run();
+        }
+        long before = threads.getCurrentThreadAllocatedBytes();
+        for (int i = 0; i < runs; i++) {
+            action.run();
+        }
+        return (threads.getCurrentThreadAllocatedBytes() - before) / runs;
+    }
+
     private Handshake start(Key used) {
         Handshake started = new Handshake(5, used, used.write(), Address.of(2, 7002), wire, toServer);
         started.start(0);
@@ -156,11 +215,15 @@ class AcceptorTest {
     /** Returns the answer. Every test thereby checks that the gate sends no more than it was sent. */
     private byte[] toGate(byte[] datagram, long from, long nowNs) {
         long before = toClient.sentBytes;
+        deliver(datagram, from, nowNs);
+        assertThat(toClient.sentBytes - before).isLessThanOrEqualTo(datagram.length);
+        return toClient.last;
+    }
+
+    private void deliver(byte[] datagram, long from, long nowNs) {
         if (wire.open(new UnsafeBuffer(datagram), 0, datagram.length) == HelloDecoder.TEMPLATE_ID) {
             acceptor.onHello(from, nowNs);
         }
-        assertThat(toClient.sentBytes - before).isLessThanOrEqualTo(datagram.length);
-        return toClient.last;
     }
 
     private Session toClient(byte[] datagram) {
@@ -175,8 +238,21 @@ class AcceptorTest {
     }
 
     private static final class Table implements Acceptor.Sessions {
+        static final int EPOCH = 3;
+
         final Map<Long, Session> sessions = new HashMap<>();
         Rejection rejection;
+        boolean isFull;
+
+        @Override
+        public Acceptor.Vacancy makeRoom(Grant grant, int gateway, long nowNs) {
+            return isFull ? Acceptor.Vacancy.NONE : Acceptor.Vacancy.FREE;
+        }
+
+        @Override
+        public int fullEpoch() {
+            return EPOCH;
+        }
 
         @Override
         public Rejection screen(Grant grant) {
@@ -184,7 +260,7 @@ class AcceptorTest {
         }
 
         @Override
-        public int assignPort() {
+        public int assignPort(Grant grant, int gateway) {
             return 7002;
         }
 

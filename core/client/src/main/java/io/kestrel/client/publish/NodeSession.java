@@ -15,9 +15,11 @@ import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.UdpPipe;
 import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.CarryingEncoder;
 import io.kestrel.transport.wire.PieceDecoder;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A connection's session with one node, kept open whoever leads, so that a fail-over needs no handshake. Requests and
@@ -34,6 +36,9 @@ public final class NodeSession {
 
     private static final long ARRIVAL_LOOK_NS = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long OFFER_GAP_NS = TimeUnit.SECONDS.toNanos(1);
+    /** Nothing acknowledges a change of gateway, so it is told this many times. If all are lost, a successor only waits longer. */
+    private static final int GATEWAY_NOTICES = 3;
+
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
     public final Handshake handshake;
@@ -69,6 +74,9 @@ public final class NodeSession {
 
     private int offeredAttempt;
     private int offeredWindowBytes;
+    private long awayUntilNs = Long.MIN_VALUE;
+    private int noticesOwed;
+    private long noticeDueNs;
     private long probedNs;
     private long silentSinceNs = NOT_WAITING;
 
@@ -80,8 +88,9 @@ public final class NodeSession {
         this.via = via;
         this.proof = key.write();
         int windowBytes = cluster.settings().sessionWindowBytes();
-        this.out = new Ring(memory.allocate(windowBytes));
-        this.in = new Ring(memory.allocate(Answer.ringBytes(windowBytes)));
+        UnsafeBuffer rings = memory.allocateForSession(windowBytes + Answer.ringBytes(windowBytes));
+        this.out = new Ring(new UnsafeBuffer(rings, 0, windowBytes));
+        this.in = new Ring(new UnsafeBuffer(rings, windowBytes, Answer.ringBytes(windowBytes)));
         this.handshake =
                 new Handshake(host.random().nextLong(), key, key.write(), cluster.laneAddress(node, 0), wire, socket);
         handshake.start(host.clock().nanoTime());
@@ -121,7 +130,21 @@ public final class NodeSession {
         return region != null;
     }
 
-    public void onDatagram(int type, long nowNs) {
+    /** Tells the node a client ID of this connection, so that if it dies, that gateway's next connection can have its place. */
+    public void carry(int gateway, long nowNs) {
+        if (gateway != handshake.gateway()) {
+            noticesOwed = session != null || handshake.isChallenged() ? GATEWAY_NOTICES : 0;
+            noticeDueNs = Long.MIN_VALUE;
+            handshake.nameGateway(gateway, nowNs);
+        }
+    }
+
+    /** Until then it neither holds a place at the node nor asks for one. */
+    void stayAwayUntil(long untilNs) {
+        awayUntilNs = untilNs;
+    }
+
+    void onDatagram(int type, long nowNs) {
         if (Handshake.handles(type)) {
             Session opened = handshake.onDatagram(type, nowNs);
             if (opened != null) {
@@ -149,17 +172,30 @@ public final class NodeSession {
 
     /** Sends what is due, and returns when to call again at the latest. */
     public long poll(long nowNs) {
+        if (nowNs < awayUntilNs) {
+            // An offer of shared memory stands, as the node may be taking it up at this moment.
+            if (session != null) {
+                close();
+            }
+            return awayUntilNs;
+        }
         if (nowNs >= lookAgainNs) {
             lookAgainNs = nowNs + OFFER_GAP_NS;
             offerAgainNs = memory.hasInbox(Cluster.inboxName(host.current(session.address()))) ? nowNs : offerAgainNs;
         }
         boolean silent = silentSinceNs != NOT_WAITING;
-        if ((silent && nowNs - silentSinceNs >= SILENCE_NS) || nowNs >= offerAgainNs) {
+        if (session == null || (silent && nowNs - silentSinceNs >= SILENCE_NS) || nowNs >= offerAgainNs) {
             handshake.start(nowNs);
         }
         long handshakeDueNs = shakeHands(nowNs);
         if (session == null) {
             return handshakeDueNs;
+        }
+        if (noticesOwed > 0 && nowNs >= noticeDueNs) {
+            noticesOwed--;
+            noticeDueNs = nowNs + KEEP_ALIVE_NS;
+            wire.begin(new CarryingEncoder()).session(session.id()).gateway(handshake.gateway());
+            session.send(wire, socket);
         }
         long gapNs = silent && nowNs - silentSinceNs < SILENCE_NS ? MAX_PROBE_GAP_NS : KEEP_ALIVE_NS;
         probe(gapNs, nowNs);

@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToIntBiFunction;
 import org.agrona.BitUtil;
 import org.agrona.BufferUtil;
@@ -24,7 +25,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class HostMemory implements Memory {
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
+    /** So much of the first sessions' memory is touched. It covers 400 gateways, on a node or in one client. */
+    static final long TOUCH_BUDGET_BYTES = 512L << 20;
+
     private final SharedFolder folder;
+    private final AtomicLong touchedBytes = new AtomicLong();
 
     public HostMemory(Path folder) {
         this.folder = new SharedFolder(folder);
@@ -43,6 +48,17 @@ public final class HostMemory implements Memory {
         }
         int alignment = bytes >= Pages.PAGE_BYTES ? Pages.PAGE_BYTES : BitUtil.CACHE_LINE_LENGTH;
         return new UnsafeBuffer(BufferUtil.allocateDirectAligned(bytes, alignment));
+    }
+
+    /**
+     * Touching spares a busy session page faults in its first burst. For 4,000 sessions it would take seconds and
+     * gigabytes, and a quiet session only ever uses the first page of a ring.
+     */
+    @Override
+    public UnsafeBuffer allocateForSession(int bytes) {
+        return touchedBytes.addAndGet(bytes) <= TOUCH_BUDGET_BYTES
+                ? Pages.touch(Pages.sparse(bytes))
+                : Pages.sparse(bytes);
     }
 
     @Override

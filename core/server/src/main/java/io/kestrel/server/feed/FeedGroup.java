@@ -2,6 +2,7 @@ package io.kestrel.server.feed;
 
 import io.kestrel.client.Settings;
 import io.kestrel.server.runtime.SessionCounts;
+import io.kestrel.server.runtime.SessionRefusals;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
@@ -20,6 +21,7 @@ public final class FeedGroup {
     private static final int MAX_DISPLACING = 16;
 
     final Secret cookies;
+    final SessionRefusals refusals;
 
     private final List<Long> addresses;
     private final int maxSessions;
@@ -31,6 +33,7 @@ public final class FeedGroup {
 
     public FeedGroup(Host host, Settings settings, List<Long> addresses) {
         this.cookies = Secret.random(host.random());
+        this.refusals = new SessionRefusals("subscribers", settings.maxSessions());
         this.addresses = addresses;
         this.maxSessions = settings.maxSessions();
     }

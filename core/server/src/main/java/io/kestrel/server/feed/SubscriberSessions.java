@@ -242,7 +242,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
     }
 
     @Override
-    public int assignPort() {
+    public int assignPort(Grant grant, int gateway) {
         return feed.feedGroup.assignPort();
     }
 
@@ -258,6 +258,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
             close(byId.get(session.id()));
         }
         if (!feed.feedGroup.takePlace(session.grant())) {
+            feed.feedGroup.refusals.onRefused(feed.counters, nowNs);
             return false;
         }
         feed.auth.onAdmitted(session);

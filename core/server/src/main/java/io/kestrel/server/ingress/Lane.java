@@ -12,11 +12,11 @@ import io.kestrel.transport.Acceptor;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Pipe;
-import io.kestrel.transport.Secret;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.ByeDecoder;
+import io.kestrel.transport.wire.CarryingDecoder;
 import io.kestrel.transport.wire.HelloDecoder;
 import io.kestrel.transport.wire.PieceDecoder;
 import io.kestrel.transport.wire.PresenceDecoder;
@@ -48,6 +48,7 @@ public final class Lane implements Worker, AutoCloseable {
     private final PublisherSessions publisherSessions;
     private final Acceptor acceptor;
     private final PresenceReceiver presence;
+    private final CarryingDecoder carrying = new CarryingDecoder();
     private final VersionMismatchLog mismatches = new VersionMismatchLog();
     private final CoalescingDelay coalescingDelay;
     private final StageTrace.Stamper releaseStage;
@@ -68,7 +69,7 @@ public final class Lane implements Worker, AutoCloseable {
             SequencerPipe sequencerPipe,
             Network coreNetwork,
             ReplicatedState replicatedState,
-            Secret cookies) {
+            LaneDirectory directory) {
         this.node = node;
         this.name = "lane-" + index;
         this.sequencerPipe = sequencerPipe;
@@ -77,11 +78,11 @@ public final class Lane implements Worker, AutoCloseable {
         this.wire = new Wire(node.settings().datagramBytes());
         long address = node.cluster().laneAddress(node.id(), index);
         this.socket = node.open(sequencerPipe.laneNetwork, address);
-        this.publisherSessions = new PublisherSessions(node, this, address, replicatedState);
+        this.publisherSessions = new PublisherSessions(node, this, index, directory, replicatedState);
         this.acceptor = new Acceptor(
                 node.cluster().id(),
                 grant -> Key.proof(node.key().root(), grant),
-                cookies,
+                directory.cookies,
                 node.host().random(),
                 wire,
                 socket,
@@ -166,6 +167,12 @@ public final class Lane implements Worker, AutoCloseable {
         }
     }
 
+    /** Asks that client for a sign of life. */
+    void probe(PublisherSession publisherSession) {
+        publisherSession.udp.probe();
+        markDirty(publisherSession);
+    }
+
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
         if (type == Wire.MALFORMED) {
@@ -188,6 +195,10 @@ public final class Lane implements Worker, AutoCloseable {
         }
         if (type == ByeDecoder.TEMPLATE_ID) {
             publisherSessions.close(publisherSession);
+            return true;
+        }
+        if (type == CarryingDecoder.TEMPLATE_ID && wire.read(carrying)) {
+            publisherSessions.onCarrying(carrying.session(), carrying.gateway());
             return true;
         }
         if (type != PieceDecoder.TEMPLATE_ID) {

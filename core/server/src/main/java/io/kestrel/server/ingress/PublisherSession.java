@@ -49,6 +49,9 @@ final class PublisherSession {
 
     final UnsafeBuffer rings;
 
+    /** Null unless the connection has named a gateway. */
+    GatewayPlace place;
+
     long heardNs;
     long presenceSerial;
     boolean isReady;

@@ -4,13 +4,17 @@ import io.kestrel.client.Cluster;
 import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Memory;
+import io.kestrel.server.ingress.LaneDirectory.Gateway;
+import io.kestrel.server.runtime.Leadership;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.SessionCounts;
 import io.kestrel.transport.Acceptor;
+import io.kestrel.transport.Acceptor.Vacancy;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Rejection;
@@ -46,22 +50,29 @@ final class PublisherSessions implements Acceptor.Sessions {
     private final Memory.Inbox inbox;
 
     private final int windowBytes;
-    private final int maxSessions;
+    private final int laneIndex;
+    private final LaneDirectory directory;
     private final Long2ObjectHashMap<PublisherSession> byId = new Long2ObjectHashMap<>();
     private final SessionCounts counts = new SessionCounts();
     private final Queue<UnsafeBuffer> spareRings = new ArrayDeque<>();
 
-    private int assigned;
+    /** No session was last heard before this. */
+    private long oldestHeardNs;
+
     private String loggedTrouble;
 
-    PublisherSessions(NodeContext node, Lane lane, long address, ReplicatedState replicatedState) {
+    PublisherSessions(
+            NodeContext node, Lane lane, int laneIndex, LaneDirectory directory, ReplicatedState replicatedState) {
+        long address = node.cluster().laneAddress(node.id(), laneIndex);
         this.node = node;
         this.lane = lane;
         this.replicatedState = replicatedState;
         this.inbox = openInbox(node.host().memory(), address, node.settings().sessionWindowBytes());
         this.windowBytes = node.settings().sessionWindowBytes();
-        this.maxSessions =
-                Math.ceilDiv(node.settings().maxSessions(), node.settings().lanes());
+        this.laneIndex = laneIndex;
+        this.directory = directory;
+        this.oldestHeardNs = node.nowNs();
+        publishRoom();
     }
 
     PublisherSession get(long id) {
@@ -79,9 +90,9 @@ final class PublisherSessions implements Acceptor.Sessions {
     }
 
     @Override
-    public int assignPort() {
-        assigned = (assigned + 1) % node.settings().lanes();
-        return Address.port(node.cluster().laneAddress(node.id(), assigned));
+    public int assignPort(Grant grant, int gateway) {
+        return Address.port(node.cluster()
+                .laneAddress(node.id(), directory.chooseLane(new Gateway(grant.keyId(), gateway), node.nowNs())));
     }
 
     @Override
@@ -95,23 +106,59 @@ final class PublisherSessions implements Acceptor.Sessions {
         return publisherSession == null ? null : publisherSession.session;
     }
 
+    /** In a full lane, the first to give way are sessions that have long been silent, then the gateway's own dead one, then one of the key with the most. */
     @Override
-    public boolean admit(Session session, boolean offersSharedMemory, long nowNs) {
-        if (byId.containsKey(session.id())) {
-            close(byId.get(session.id()));
-        }
-        if (byId.size() >= maxSessions) {
+    public Vacancy makeRoom(Grant grant, int gateway, long nowNs) {
+        if (isFull() && nowNs - oldestHeardNs > CROWDED_TIMEOUT_NS) {
             sweep(nowNs, CROWDED_TIMEOUT_NS);
         }
-        if (byId.size() >= maxSessions) {
-            if (!counts.isOwedAPlace(session.grant().keyId())) {
-                return false;
+        GatewayPlace last = isFull() ? directory.placeOf(new Gateway(grant.keyId(), gateway)) : null;
+        if (last != null && last.lane == laneIndex) {
+            switch (last.contest(nowNs)) {
+                case ALIVE -> {}
+                case UNDECIDED -> {
+                    lane.probe(last.holder);
+                    return Vacancy.PENDING;
+                }
+                case DEAD -> {
+                    node.counters().increment(Counter.SESSIONS_REPLACED);
+                    close(last.holder);
+                }
             }
+        }
+        if (isFull() && counts.isOwedAPlace(grant.keyId())) {
             long greediest = counts.greediestKey();
             close(slots.reversed().stream()
                     .filter(it -> it.keyId() == greediest)
                     .findFirst()
                     .orElseThrow());
+        }
+        if (isFull() && directory.isFull(nowNs)) {
+            directory.refusals.onRefused(node.counters(), nowNs);
+        }
+        return isFull() ? Vacancy.NONE : Vacancy.FREE;
+    }
+
+    @Override
+    public int fullEpoch() {
+        Leadership leadership = lane.sequencerPipe.leadership;
+        return leadership != null && directory.isFull(node.nowNs()) ? leadership.epoch : 0;
+    }
+
+    @Override
+    public void onCarrying(long id, int gateway) {
+        PublisherSession holder = byId.get(id);
+        forgetPlace(holder);
+        if (gateway != Handshake.NO_GATEWAY) {
+            holder.place = new GatewayPlace(new Gateway(holder.keyId(), gateway), laneIndex, holder);
+            directory.add(holder.place);
+        }
+    }
+
+    @Override
+    public boolean admit(Session session, boolean offersSharedMemory, long nowNs) {
+        if (byId.containsKey(session.id())) {
+            close(byId.get(session.id()));
         }
         int slot = slots.indexOf(null);
         if (slot < 0) {
@@ -124,6 +171,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         slots.set(slot, publisherSession);
         byId.put(session.id(), publisherSession);
         counts.add(publisherSession.keyId());
+        publishRoom();
         if (region != null) {
             inMemory.add(publisherSession);
         }
@@ -148,14 +196,18 @@ final class PublisherSessions implements Acceptor.Sessions {
     }
 
     private void sweep(long nowNs, long timeoutNs) {
+        oldestHeardNs = nowNs;
         for (int slot = 0; slot < slots.size(); slot++) {
             PublisherSession publisherSession = slots.get(slot);
             if (publisherSession != null
                     && (nowNs - publisherSession.heardNs > timeoutNs
                             || replicatedState.isRevoked(publisherSession.keyId()))) {
                 close(publisherSession);
+            } else if (publisherSession != null) {
+                oldestHeardNs = Math.min(oldestHeardNs, publisherSession.heardNs);
             }
         }
+        publishRoom();
     }
 
     void noteKeysInTouch(ConnectedKeys keys, long nowNs) {
@@ -180,6 +232,8 @@ final class PublisherSessions implements Acceptor.Sessions {
     void close(PublisherSession publisherSession) {
         publisherSession.isClosed = true;
         byId.remove(publisherSession.session.id());
+        publishRoom();
+        forgetPlace(publisherSession);
         slots.set(publisherSession.slot, null);
         counts.remove(publisherSession.keyId());
         lane.sequencerPipe.queue(publisherSession.slot).account.onSessionEnded();
@@ -199,9 +253,26 @@ final class PublisherSessions implements Acceptor.Sessions {
         }
     }
 
+    private boolean isFull() {
+        return byId.size() >= directory.placesPerLane;
+    }
+
+    private void publishRoom() {
+        directory.setRoomFrom(laneIndex, isFull() ? oldestHeardNs + CROWDED_TIMEOUT_NS : Long.MIN_VALUE);
+    }
+
+    private void forgetPlace(PublisherSession holder) {
+        if (holder.place != null) {
+            directory.remove(holder.place);
+            holder.place = null;
+        }
+    }
+
     private UnsafeBuffer takeRings() {
         UnsafeBuffer rings = spareRings.poll();
-        return rings != null ? rings : node.host().memory().allocate(windowBytes + Answer.ringBytes(windowBytes));
+        return rings != null
+                ? rings
+                : node.host().memory().allocateForSession(windowBytes + Answer.ringBytes(windowBytes));
     }
 
     private Memory.Region takeRegion(Session session) {

@@ -52,7 +52,7 @@ final class SessionQueue {
     SessionQueue(int lane, Memory memory, int queueBytes) {
         this.account = new SessionAccount(queueBytes, new ClientTags(memory));
         this.lane = lane;
-        this.ring = new Ring(memory.allocate(queueBytes));
+        this.ring = new Ring(memory.allocateForSession(queueBytes));
     }
 
     int lane() {

@@ -1,10 +1,10 @@
 package io.kestrel.server.link;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -104,13 +104,13 @@ public final class LinkScheduler {
 
     /** How much that class may send now. The caller says with {@link #onServed} what it made of that. */
     public synchronized int available(TrafficClass traffic, long nowNs) {
- isLocked.setOpaque(true);
- int bytes = allowance(traffic, nowNs);
- isLocked.setOpaque(false);
- return bytes;
- }
+        isLocked.setOpaque(true);
+        int bytes = allowance(traffic, nowNs);
+        isLocked.setOpaque(false);
+        return bytes;
+    }
 
- private int allowance(TrafficClass traffic, long nowNs) {
+    private int allowance(TrafficClass traffic, long nowNs) {
         refill(nowNs);
         if (traffic == TrafficClass.LIVE && !rate.limitsLive()) {
             return Integer.MAX_VALUE;
@@ -125,7 +125,7 @@ public final class LinkScheduler {
 
     /** @param wantsMore whether it stopped for lack of what was {@link #available} */
     public synchronized void onServed(TrafficClass traffic, int bytes, boolean wantsMore, long nowNs) {
- isLocked.setOpaque(true);
+        isLocked.setOpaque(true);
         waitingUntilNs[traffic.ordinal()] = wantsMore ? nowNs + WAITING_NS : Long.MIN_VALUE;
         floorBytes[traffic.ordinal()] = Math.max(0, floorBytes[traffic.ordinal()] - bytes);
         roundPacedBytes += bytes;
@@ -134,7 +134,7 @@ public final class LinkScheduler {
             tokens -= bytes;
         }
         wasLimited |= wantsMore;
- isLocked.setOpaque(false);
+        isLocked.setOpaque(false);
     }
 
     /** For an upload, which leaves by another way than the node's sockets: returns how much of that it may send now. */
@@ -153,50 +153,50 @@ public final class LinkScheduler {
      * The sample is dropped if a feed has the lock, as heartbeats must not wait for a thread that may have lost its core.
      */
     public void onPeerQueue(long queueNs, long nowNs) {
- if (isLocked.getOpaque()) {
- return;
- }
- synchronized (this) {
-        peerQueueNs = Math.min(peerQueueNs, queueNs);
-        latestPeerQueueNs = queueNs;
-        peersHeardUntilNs = nowNs + PEER_SILENCE_NS;
-        refill(nowNs);
-}
+        if (isLocked.getOpaque()) {
+            return;
+        }
+        synchronized (this) {
+            peerQueueNs = Math.min(peerQueueNs, queueNs);
+            latestPeerQueueNs = queueNs;
+            peersHeardUntilNs = nowNs + PEER_SILENCE_NS;
+            refill(nowNs);
+        }
     }
 
     /** A reader has acknowledged a turn, and may have chosen to wait for up to {@code heldNs} first. */
     public synchronized void onReaderRoundTrip(ReaderDelay.Path path, long roundTripNs, long heldNs, long nowNs) {
- isLocked.setOpaque(true);
+        isLocked.setOpaque(true);
         readers.onRoundTrip(path, roundTripNs, heldNs, nowNs);
- isLocked.setOpaque(false);
+        isLocked.setOpaque(false);
     }
 
     /** A reader has acknowledged a turn after a pause of its own. On a node that hears no peer, that must still end rounds. */
     public synchronized void onUntimedAnswer() {
- isLocked.setOpaque(true);
+        isLocked.setOpaque(true);
         readers.onUntimedAnswer();
- isLocked.setOpaque(false);
+        isLocked.setOpaque(false);
     }
 
     /** A reader has been sent that much again. */
     public synchronized void onReaderLoss(ReaderDelay.Path path, int bytes, long nowNs) {
- isLocked.setOpaque(true);
+        isLocked.setOpaque(true);
         readers.onLost(path, bytes, nowNs);
- isLocked.setOpaque(false);
+        isLocked.setOpaque(false);
     }
 
     /** That much has gone to a reader without being paced. Losses are a share of all that was sent, paced or not. */
     public synchronized void onRepairedOutOfTurn(int bytes) {
- isLocked.setOpaque(true);
+        isLocked.setOpaque(true);
         readers.onUnpaced(bytes);
- isLocked.setOpaque(false);
+        isLocked.setOpaque(false);
     }
 
     /** How fast the committed stream is growing. A link that carries one copy in is taken to carry one out. */
     public synchronized void onStreamRate(double bytesPerNs) {
- isLocked.setOpaque(true);
+        isLocked.setOpaque(true);
         rate.onStreamRate(bytesPerNs);
- isLocked.setOpaque(false);
+        isLocked.setOpaque(false);
     }
 
     /** While a leader holds publishers back for slow commits, a queue that stands is not to be learned as jitter. */

@@ -2,14 +2,14 @@ package io.kestrel.server.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.kestrel.log.Counters;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,7 +37,8 @@ class LinkSchedulerTest {
     void sampleFromAPeerNeverWaitsForAFeedThatHasTheLock() {
         synchronized (link) {
             link.isLocked.set(true);
-            assertThat(CompletableFuture.runAsync(() -> link.onPeerQueue(0, nowNs))).succeedsWithin(Duration.ofSeconds(10));
+            assertThat(CompletableFuture.runAsync(() -> link.onPeerQueue(0, nowNs)))
+                    .succeedsWithin(Duration.ofSeconds(10));
         }
     }
 

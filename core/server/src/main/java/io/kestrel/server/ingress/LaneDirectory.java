@@ -1,0 +1,79 @@
+package io.kestrel.server.ingress;
+
+import io.kestrel.client.Settings;
+import io.kestrel.server.runtime.SessionRefusals;
+import io.kestrel.transport.Secret;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** What a node's lanes share in order to send a new client to the right one: how full each is, and where each gateway has its place. */
+public final class LaneDirectory {
+    /** The key is part of a gateway's identity, so that no key can take another's place by naming its client ID. */
+    record Gateway(long keyId, int client) {}
+
+    final Secret cookies;
+    final SessionRefusals refusals;
+    final int placesPerLane;
+
+    /** By lane: the time from which it has a place to give. */
+    private final AtomicLongArray roomFromNs;
+
+    private final AtomicInteger turn = new AtomicInteger();
+    private final Map<Gateway, GatewayPlace> places = new ConcurrentHashMap<>();
+
+    public LaneDirectory(Settings settings, Secret cookies) {
+        this.cookies = cookies;
+        this.refusals = new SessionRefusals("publishers", settings.maxSessions());
+        this.placesPerLane = Math.ceilDiv(settings.maxSessions(), settings.lanes());
+        this.roomFromNs = new AtomicLongArray(settings.lanes());
+    }
+
+    /** A gateway goes back to the lane of its last session, unless that lives and there is room elsewhere. Others go round robin. */
+    int chooseLane(Gateway gateway, long nowNs) {
+        GatewayPlace last = places.get(gateway);
+        if (last != null && (!last.isKnownToLive(nowNs) || isFull(nowNs))) {
+            return last.lane;
+        }
+        int lane = nextLane();
+        for (int tried = 0; tried < roomFromNs.length() && isFull(lane, nowNs); tried++) {
+            lane = nextLane();
+        }
+        return lane;
+    }
+
+    boolean isFull(long nowNs) {
+        for (int lane = 0; lane < roomFromNs.length(); lane++) {
+            if (!isFull(lane, nowNs)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void setRoomFrom(int lane, long timeNs) {
+        roomFromNs.set(lane, timeNs);
+    }
+
+    /** That of the gateway's latest session, or null. */
+    GatewayPlace placeOf(Gateway gateway) {
+        return places.get(gateway);
+    }
+
+    void add(GatewayPlace place) {
+        places.put(place.gateway, place);
+    }
+
+    void remove(GatewayPlace place) {
+        places.remove(place.gateway, place);
+    }
+
+    private boolean isFull(int lane, long nowNs) {
+        return nowNs <= roomFromNs.get(lane);
+    }
+
+    private int nextLane() {
+        return Math.floorMod(turn.incrementAndGet(), roomFromNs.length());
+    }
+}
