@@ -259,6 +259,7 @@
     <field name="clockMaxOffsetNs" id="64" type="int64" description="The most that the log's clock is ahead of the receiver's boot clock; the least int64 if unknown"/>
     <field name="clockIncarnation" id="69" type="int64" description="The incarnation of the follower that clockMaxOffsetNs holds for"/>
     <field name="bootNs" id="65" type="int64" description="The sender's boot clock"/>
+    <field name="roundTripNs" id="70" type="int64" description="The smoothed time from a heartbeat to the receiver's report of it; 0 if unknown"/>
   </sbe:message>
   <sbe:message name="Report" id="32" description="To the core: what is synced">
     <field name="sender" id="1" type="int32"/>
@@ -279,6 +280,7 @@
     <field name="bootNs" id="60" type="int64" description="The sender's boot clock"/>
     <field name="bootEchoNs" id="61" type="int64" description="The boot clock in the last heartbeat"/>
     <field name="clockCountNs" id="62" type="int64" description="How far the sender's own clock bears the log's clock out; the least int64 if unknown"/>
+    <field name="wantsHeartbeat" id="70" type="int8" description="The sender has had a death notice, and asks for a heartbeat at once"/>
   </sbe:message>
   <sbe:message name="Want" id="38" description="To a replicator: what has arrived. Followed by the gaps">
     <field name="sender" id="1" type="int32"/>

@@ -35,6 +35,7 @@ final class Metrics {
             Counter.ARCHIVE_ROOM_BYTES,
             Counter.ARCHIVE_ROOM_SECONDS,
             Counter.UPLOAD_LEASE_HELD,
+            Counter.LIFELINES_CONNECTED,
             Counter.VOUCHED_UNCONFIRMED,
             Counter.CUT_OFF_BYTES,
             Counter.EXPIRY_DELAY_SECONDS,

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.transport.Host;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.Store;
@@ -181,17 +182,19 @@ final class NodeCommand implements Runnable {
         CompletableFuture<?> end = CompletableFuture.anyOf(stop, again);
         // What starting has left alive would otherwise be copied by the first collection, while messages wait.
         System.gc();
+        Host host = Hosts.of(cluster);
         Store store = ColdStores.open(cluster, id);
         // The store closes first, or a thread that waits for it would hold up the rest.
         try (TraceFile traceFile = trace.open();
                 FolderDisk disk = new FolderDisk(data);
-                Node node = new Node(Hosts.of(cluster), cluster, key, id, impaired(disk, cluster), store, mode);
+                Node node = new Node(host, cluster, key, id, impaired(disk, cluster), store, mode);
                 StageCollector stages = new StageCollector(id, node.counters(), traceFile);
                 Watchdog watchdog = new Watchdog();
                 MetricsServer metrics = new MetricsServer(
                         address,
                         Metrics.of(node, watchdog, stages.histograms),
                         () -> watchdog.stuckThreads() == 0 && node.state().isReady(cluster.settings()));
+                DeathNotices _ = new DeathNotices(host, cluster, id, node);
                 Crew crew = Crew.ofNode(workers(node, revoked), cluster.settings(), again);
                 store) {
             Shortage.waitFromNowOn(LoggerFactory.getLogger(Shortage.class)::warn);

@@ -121,6 +121,11 @@ public record Cluster(
         return peerAddress(node) + 2 + lane;
     }
 
+    /** The two TCP ports by which a node's kernel tells its peers that its process has died. */
+    public List<Long> lifelineAddresses(int node) {
+        return List.of(peerAddress(node) + 1, peerAddress(node) + 2);
+    }
+
     /** Where a node answers for its archive. */
     public long notaryAddress(int node) {
         return peerAddress(node) + 1 + MAX_LANES + MAX_FEEDS;

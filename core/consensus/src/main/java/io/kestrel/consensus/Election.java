@@ -51,6 +51,7 @@ public final class Election {
 
     private final long timeoutNs;
     private final ElectionTimer timer;
+    private final FailureDetector detector;
     private final Member member;
     private final Counters counters;
     private final Tally tally;
@@ -77,7 +78,8 @@ public final class Election {
         this.members = start.members;
         this.voter = new VoterState(start, random, member);
         this.timeoutNs = timeoutNs;
-        this.timer = new ElectionTimer(id, members, timeoutNs, random);
+        this.detector = new FailureDetector(timeoutNs);
+        this.timer = new ElectionTimer(id, members, timeoutNs, detector, random);
         this.member = member;
         this.counters = counters;
         this.tally = new Tally(id, members);
@@ -94,8 +96,7 @@ public final class Election {
 
     /** Whether this node leads, or has just heard from a leader. */
     public boolean hasLiveLeader(long nowNs) {
-        long toleratedNs = timeoutNs * 3 / 4 + timer.leniencyNs(nowNs);
-        return phase == Phase.LEADER || (leader != Ballot.NOBODY && nowNs - leaderHeardNs < toleratedNs);
+        return phase == Phase.LEADER || hasHeardLeader(timeoutNs, nowNs);
     }
 
     public Phase phase() {
@@ -172,9 +173,29 @@ public final class Election {
         mayStillWin = false;
         leaderHeardNs = nowNs;
         isLeaderFailing = false;
+        detector.onSignOfLife(nowNs);
         timer.onLeader(sender);
         timer.onEstablished();
         timer.waitForLeader(nowNs);
+    }
+
+    /** The leader is said to be dead, and has been asked for a sign of life. Until it answers, it may be silent only for that long. */
+    public void suspectLeader(long answerWithinNs, long nowNs) {
+        detector.suspect(answerWithinNs, nowNs);
+        if (phase == Phase.FOLLOWER) {
+            leaderHeardNs = nowNs;
+            timer.waitForLeader(nowNs);
+        }
+    }
+
+    /** The leader has answered. {@link #onLeader} follows. */
+    public void clearSuspicion() {
+        detector.clearSuspicion();
+    }
+
+    /** How long the leader may be silent at present. It is the election timeout at most. */
+    public long silenceLimitNs(long nowNs) {
+        return detector.limitNs(nowNs);
     }
 
     /** The leader that this node follows is alive, but does not serve. So it holds back no trial, of this node or another. */
@@ -315,11 +336,28 @@ public final class Election {
     }
 
     private void onTrial(VoteRequest voteRequest, boolean upToDate, long nowNs) {
-        boolean leaderLives = phase == Phase.LEADER || (hasLiveLeader(nowNs) && !isLeaderFailing);
-        voter.answer(voteRequest, voter.isSaved() && upToDate && !leaderLives && voteRequest.epoch() > epoch());
+        boolean leaderLives = phase == Phase.LEADER || (hasHeardLeader(detector.limitNs(nowNs), nowNs) && !isLeaderFailing);
+        boolean grants = voter.isSaved() && upToDate && !leaderLives && voteRequest.epoch() > epoch();
+        voter.answer(voteRequest, grants);
         if (phase == Phase.FOLLOWER && !leaderLives && leader != Ballot.NOBODY) {
             timer.onRival(upToDate, nowNs);
+        } else if (phase == Phase.TRIAL && grants && isOutrankedBy(voteRequest) && timer.withdraw(nowNs)) {
+            // Two trials have crossed. If both went on, they would split the vote.
+            phase = Phase.FOLLOWER;
+        } else if (phase == Phase.TRIAL && voteRequest.log().isBehind(member.logEnd()) && !tally.has(voteRequest.candidate())) {
+            // The rival cannot have this vote, but it misses the leader too, so by now it would grant its own.
+            requestDueNs = nowNs;
         }
+    }
+
+    /** The longer log ranks higher, and of two equal logs the one whose turn is earlier. A vote that may still be won is not given up. */
+    private boolean isOutrankedBy(VoteRequest rival) {
+        return !mayStillWin && (member.logEnd().isBehind(rival.log()) || timer.turnOf(rival.candidate()) < timer.turnOf(id));
+    }
+
+    /** A voter gives up on the leader a little sooner than a candidate does, as the two did not hear it at the same moment. */
+    private boolean hasHeardLeader(long limitNs, long nowNs) {
+        return leader != Ballot.NOBODY && nowNs - leaderHeardNs < limitNs * 3 / 4 + timer.leniencyNs(nowNs);
     }
 
     private void learn(CrashVector heard, long nowNs) {

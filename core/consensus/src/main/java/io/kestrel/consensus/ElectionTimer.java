@@ -17,6 +17,7 @@ final class ElectionTimer {
     private final Membership members;
     private final long timeoutNs;
     private final RandomGenerator random;
+    private final FailureDetector detector;
 
     private int lastLeader;
     private int epochsWithoutLeader;
@@ -24,8 +25,10 @@ final class ElectionTimer {
     private long nearMissesEndNs = Long.MIN_VALUE;
     private long stalledNs = Long.MIN_VALUE;
     private boolean hasYielded;
+    private boolean hasWithdrawn;
 
-    ElectionTimer(int id, Membership members, long timeoutNs, RandomGenerator random) {
+    ElectionTimer(int id, Membership members, long timeoutNs, FailureDetector detector, RandomGenerator random) {
+        this.detector = detector;
         this.id = id;
         this.members = members;
         this.timeoutNs = timeoutNs;
@@ -41,7 +44,13 @@ final class ElectionTimer {
         return timeoutNs << Math.clamp(epochsWithoutLeader - 1, 0, MAX_BACKOFF_SHIFT);
     }
 
+    /** How long the leader may be silent; or, in an epoch that has none yet, how long one may take to appear. */
+    long silenceLimitNs(long nowNs) {
+        return epochsWithoutLeader == 0 ? detector.limitNs(nowNs) : patienceNs();
+    }
+
     void onNewEpoch() {
+        detector.reset();
         epochsWithoutLeader++;
     }
 
@@ -72,18 +81,20 @@ final class ElectionTimer {
     long leniencyNs(long nowNs) {
         boolean isErratic = nearMissesEndNs > nowNs + NEAR_MISSES_FORGIVEN * NEAR_MISS_TIMEOUTS * timeoutNs;
         boolean sharesTrouble = stalledNs > nowNs - NEAR_MISSES_REMEMBERED * NEAR_MISS_TIMEOUTS * timeoutNs;
-        return isErratic && sharesTrouble ? ERRATIC_EXTRA_TIMEOUTS * timeoutNs : 0;
+        return isErratic && sharesTrouble && !detector.isSuspected(nowNs) ? ERRATIC_EXTRA_TIMEOUTS * timeoutNs : 0;
     }
 
     /** Followers fall silent together, so they stand in turn, starting after the leader that they lost. */
     void waitForLeader(long nowNs) {
-        int turn = Math.floorMod(members.rankOf(id) - members.rankOf(lastLeader + 1), members.voterCount());
-        deadlineNs = nowNs
-                + leniencyNs(nowNs)
-                + patienceNs()
-                + turn * patienceNs() / 8
-                + random.nextLong(patienceNs() / 16 + 1);
+        long limitNs = silenceLimitNs(nowNs);
+        deadlineNs = nowNs + leniencyNs(nowNs) + limitNs + turnOf(id) * limitNs / 8 + random.nextLong(limitNs / 16 + 1);
         hasYielded = false;
+        hasWithdrawn = false;
+    }
+
+    /** The node with the lowest turn stands first. */
+    int turnOf(int node) {
+        return Math.floorMod(members.rankOf(node) - members.rankOf(lastLeader + 1), members.voterCount());
     }
 
     void waitForVotes(long nowNs) {
@@ -104,5 +115,16 @@ final class ElectionTimer {
             hasYielded = true;
             deadlineNs = canWin ? Math.max(deadlineNs, nowNs + timeoutNs / 8) : nowNs;
         }
+    }
+
+    /** Returns whether this node calls its own trial off for a better rival's. As with {@link #onRival}, it does so only once. */
+    boolean withdraw(long nowNs) {
+        if (hasWithdrawn) {
+            return false;
+        }
+        hasWithdrawn = true;
+        hasYielded = true;
+        deadlineNs = nowNs + timeoutNs / 4;
+        return true;
     }
 }

@@ -96,6 +96,9 @@ public enum Counter {
     DISK_P99_NS("The p99 of the time from an append to its sync, in the last second; or 0."),
     SESSIONS_REFUSED("Handshakes of publishers and subscribers that were refused because max_sessions was reached."),
     SESSIONS_REPLACED("Dead sessions whose place went to the same gateway's next connection."),
+    DEATH_NOTICES("Notices, true or false, that the process of this node's leader had died."),
+    FALSE_DEATH_NOTICES("Death notices that the leader refuted by answering."),
+    LIFELINES_CONNECTED("TCP connections by which this node would learn of a peer's death at once; two for each running peer."),
     ;
 
     private final String help;

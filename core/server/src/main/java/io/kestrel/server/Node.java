@@ -170,6 +170,11 @@ public final class Node implements AutoCloseable {
         revoked.remember(keyIds);
     }
 
+    /** For any thread: a hint that the process of that peer has died. It may be false, and unseats no leader that still answers. */
+    public void onDeathNotice(int peer) {
+        consensusWorker.onDeathNotice(peer);
+    }
+
     /** For any thread: hands over if this node leads, and keeps it from standing again. */
     public void retire() {
         consensusWorker.retire();

@@ -129,7 +129,30 @@ final class Member {
         return memory;
     }
 
+    /** Kills the process. Its kernel lives on, and tells the peers. */
     void kill() {
+        if (isRunning()) {
+            sendDeathNotices();
+        }
+        killSilently();
+    }
+
+    /** Tells each peer that this node's process has died, whether or not it has. */
+    void sendDeathNotices() {
+        for (Member peer : venue.members) {
+            if (peer.id != id && peer.isRunning()) {
+                Program watcher = peer.program;
+                Node told = peer.node;
+                venue.fabric.sendReset(machine, peer.machine, () -> {
+                    if (watcher.isAlive()) {
+                        told.onDeathNotice(id);
+                    }
+                });
+            }
+        }
+    }
+
+    private void killSilently() {
         if (isRunning()) {
             world.note("%s is killed", this);
             if (!hasStanding()) {
@@ -140,7 +163,7 @@ final class Member {
     }
 
     void losePower() {
-        kill();
+        killSilently();
         world.note("%s loses power", this);
         machine.losePower();
         drive.folder().losePower();

@@ -26,6 +26,8 @@ final class Strikes {
     private static final int MAX_DISK_STEPS = 60;
     /** A node has about ten workers, so a strike holds one or two. */
     private static final double HELD_SHARE = 0.15;
+    /** So many strikes come with a false notice of the leader's death, as from a firewall that resets connections. */
+    private static final double FALSE_NOTICE_SHARE = 0.2;
 
     private final Venue venue;
     private final World world;
@@ -59,6 +61,9 @@ final class Strikes {
     /** @param random the stream of this one fault, so that its severity does not depend on the faults before it */
     void strike(Fault kind, Member member, RandomStream random) {
         new Strike(random).hit(kind, member);
+        if (world.stream("false death notices").chance(FALSE_NOTICE_SHARE)) {
+            venue.leader().ifPresent(Member::sendDeathNotices);
+        }
     }
 
     /** Some faults go on from one moment to the next. */

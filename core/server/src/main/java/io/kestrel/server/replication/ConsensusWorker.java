@@ -1,5 +1,7 @@
 package io.kestrel.server.replication;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.kestrel.consensus.Membership;
 import io.kestrel.archive.Retention;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
@@ -50,7 +52,8 @@ public final class ConsensusWorker implements Worker {
     private final Election election;
     private final CatchUp catchUp;
     private final StatusService statusService;
-    private final long timeoutNs;
+    /** The set of nodes for which a death notice waits. */
+    private final AtomicInteger deathNotices = new AtomicInteger();
 
     private volatile boolean retiring;
 
@@ -73,7 +76,6 @@ public final class ConsensusWorker implements Worker {
         this.peers = peers;
         this.peerHandshake =
                 new PeerHandshake(node, peers, parts.nodeStatus::setDifferences, replica.replicatedState::streamId);
-        this.timeoutNs = node.settings().electionTimeoutNs();
         this.catchUp = new CatchUp(node, replica, archives, network);
         this.statusService = new StatusService(node, peers, parts.nodeStatus, replica.replicatedState);
         this.nowNs = node.nowNs();
@@ -86,6 +88,16 @@ public final class ConsensusWorker implements Worker {
 
     public void retire() {
         retiring = true;
+        network.wake();
+    }
+
+    /** For any thread. */
+    public void onDeathNotice(int peer) {
+        int waiting;
+        do {
+            waiting = deathNotices.get();
+            // Not getAndUpdate: linking its lambda at the first notice would take longer than the election.
+        } while (!deathNotices.compareAndSet(waiting, waiting | Membership.setOf(peer)));
         network.wake();
     }
 
@@ -104,6 +116,9 @@ public final class ConsensusWorker implements Worker {
         nowNs = node.nowNs();
         roles.beginCycle(nowNs);
         int dataReceived = dispatcher.poll(nowNs);
+        if (deathNotices.get() != 0) {
+            roles.onDeathNotices(deathNotices.getAndSet(0));
+        }
         if (replica.poll()) {
             election.onSaved(nowNs);
         }
@@ -132,7 +147,7 @@ public final class ConsensusWorker implements Worker {
 
     @Override
     public long patienceNs() {
-        long dueNs = Math.min(Math.min(roles.dueNs(), election.dueNs()), nowNs + timeoutNs / 4);
+        long dueNs = Math.min(Math.min(roles.dueNs(), election.dueNs()), nowNs + election.silenceLimitNs(nowNs) / 4);
         return dueNs <= nowNs ? 0 : dueNs - nowNs;
     }
 

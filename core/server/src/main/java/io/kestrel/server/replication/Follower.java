@@ -52,6 +52,7 @@ final class Follower {
     private final CatchUp catchUp;
     private final IntSupplier peersHeard;
     private final LeaderHealth watch;
+    private final DeathNoticeCheck deathNotice;
     private final LinkDelay linkDelay;
     private final FollowerRoom room;
     private final FollowerColdCheck coldCheck;
@@ -102,6 +103,7 @@ final class Follower {
         this.leader = election.leader();
         this.epoch = election.epoch();
         this.watch = new LeaderHealth(node, election, parts.sequencerPipes());
+        this.deathNotice = new DeathNoticeCheck(election, node.counters());
         this.linkDelay = new LinkDelay(node, leader);
         this.room = new FollowerRoom(node, replica, parts.retention(), parts.custody());
         this.coldCheck = new FollowerColdCheck(replica, coldTierCheck);
@@ -125,6 +127,7 @@ final class Follower {
         }
         election.onHeartbeatGap(echoNs == Long.MIN_VALUE ? 0 : heartbeat.timeNs() - echoNs, nowNs);
         boolean isHeldUp = !replica.isSettled() || replica.durable() < replica.end() || received() >= room.end();
+        deathNotice.onHeartbeat(heartbeat);
         watch.onHeartbeat(heartbeat, received(), isHeldUp, nowNs);
         echoNs = heartbeat.timeNs();
         followLog(heartbeat);
@@ -140,6 +143,10 @@ final class Follower {
         if (heartbeat.incarnation() == incarnation) {
             lease.onHeartbeat(heartbeat);
         }
+    }
+
+    void onDeathNotice(long nowNs) {
+        reportOwed |= deathNotice.onNotice(nowNs);
     }
 
     private void followLog(HeartbeatDecoder heartbeat) {
@@ -315,6 +322,7 @@ final class Follower {
                 .heartbeatQueueNs(linkDelay.takeQueueNs())
                 .peersHeard(peersHeard.getAsInt());
         room.write(report);
+        deathNotice.write(report);
         coldCheck.write(report);
         admission.write(report);
         clockSync.write(report);

@@ -198,7 +198,10 @@ final class Leader implements StatusService.ReadIndex {
         }
         boolean isOfPresentIncarnation = report.incarnation() == progress.incarnation();
         if (isOfPresentIncarnation) {
-            link.onReport(report.timeNs(), nowNs);
+            link.onReport(report.timeNs(), report.echoNs(), nowNs);
+        }
+        if (report.wantsHeartbeat() != 0) {
+            heartbeatDueNs = Math.min(heartbeatDueNs, nowNs);
         }
         clockSync.onReport(report, isOfPresentIncarnation);
         admissions.onReport(report);
@@ -369,6 +372,7 @@ final class Leader implements StatusService.ReadIndex {
                 .end(replica.end())
                 .incarnation(quorum.incarnation(follower))
                 .keysInTouch((short) keysInTouch)
+                .roundTripNs(links[follower].roundTripNs())
                 .reportQueueNs(links[follower].delay.takeQueueNs())
                 .mayOverdraw(Wire.flag(room.mustOverdraw(follower, replica.end())))
                 .owesComparison(Wire.flag(coldTierCheck.isOwed()));

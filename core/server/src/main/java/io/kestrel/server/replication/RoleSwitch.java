@@ -1,5 +1,6 @@
 package io.kestrel.server.replication;
 
+import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.HardState;
@@ -43,7 +44,6 @@ final class RoleSwitch implements Election.Member {
     private final PeerChannel peers;
     private final CatchUp catchUp;
     private final ComparisonDuty comparisonDuty;
-    private final long timeoutNs;
     private final MajorityClock clock;
     private final VoterClocks voterClocks;
 
@@ -73,7 +73,7 @@ final class RoleSwitch implements Election.Member {
         this.replica = parts.replica();
         this.peers = peers;
         this.catchUp = catchUp;
-        this.timeoutNs = node.settings().electionTimeoutNs();
+        long timeoutNs = node.settings().electionTimeoutNs();
         this.nowNs = nowNs;
         RandomGenerator random = node.host().random();
         Election.Start start = new Election.Start(
@@ -123,17 +123,25 @@ final class RoleSwitch implements Election.Member {
     }
 
     /**
-     * The worker sleeps for a quarter of a timeout at most, so a much longer gap means that it was not allowed to run.
+     * The worker sleeps for a quarter of the limit on the leader's silence at most, so a much longer gap means that it was not allowed to run.
      * That quarter still counts, or a node that is held up in every cycle would never miss its leader.
      */
     void beginCycle(long atNs) {
         previousNs = nowNs;
         nowNs = atNs;
-        if (nowNs - previousNs > timeoutNs / 2) {
-            election.onStall(nowNs - previousNs - timeoutNs / 4, nowNs);
+        long limitNs = election.silenceLimitNs(previousNs);
+        if (nowNs - previousNs > limitNs / 2) {
+            election.onStall(nowNs - previousNs - limitNs / 4, nowNs);
             if (leader != null) {
                 leader.onStall(nowNs - previousNs);
             }
+        }
+    }
+
+    /** Takes the set of nodes whose processes are said to have died. Only the leader's death is urgent. */
+    void onDeathNotices(int nodes) {
+        if (follower != null && (nodes & Membership.setOf(election.leader())) != 0) {
+            follower.onDeathNotice(nowNs);
         }
     }
 

@@ -17,6 +17,10 @@ public final class Fabric {
     private static final int HEADER_BYTES = 42;
 
     private static final long LOOPBACK_NS = 5 * World.US;
+    /** The range of the time that one kernel takes to close a dead process's socket, and the other to wake the watcher. */
+    private static final long MIN_RESET_NS = 200 * World.US;
+
+    private static final long MAX_RESET_NS = World.MS;
     private static final long MAX_STRAGGLE_NS = 2 * World.SECOND;
 
     private final World world;
@@ -94,6 +98,14 @@ public final class Fabric {
                 socket.deliver(datagram);
             }
         });
+    }
+
+    /** Runs that once a TCP reset from one host has reached the other. The reset is sent once, so a cut or a loss swallows it. */
+    public void sendReset(Machine from, Machine to, Runnable onArrival) {
+        RandomStream random = world.stream("resets");
+        if (link(from.index, to.index).cuts == 0 && !random.chance(weather.loss())) {
+            world.after(latencyNs + jitterNs(random) + random.spread(MIN_RESET_NS, MAX_RESET_NS), onArrival);
+        }
     }
 
     void bind(SimSocket socket) {

@@ -1,0 +1,50 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.os.ClusterFile;
+import io.kestrel.transport.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A real node's kernel tells its peers that the node has died. */
+class DeathNoticeIT {
+    private static final String CONNECTED = "kestrel_lifelines_connected";
+
+    @Test
+    void killedLeadersAreReplacedLongBeforeTheTimeoutAlsoAfterTheyHaveRestarted() {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "election_timeout=5s")) {
+            // There are three nodes, so at least one of four victims has restarted before.
+            for (int kill = 0; kill < 4; kill++) {
+                cluster.publish(1, "before\n");
+                Run.until("each node watches the two others", () -> cluster.metric(CONNECTED) == 12);
+                int old = cluster.leader();
+                List<Integer> others = cluster.ids().stream().filter(id -> id != old).toList();
+                double won = electionsWon(cluster, others);
+                long killedNs = System.nanoTime();
+                cluster.kill(List.of(old));
+                Run.until("another node leads", () -> electionsWon(cluster, others) > won);
+                assertThat(Duration.ofNanos(System.nanoTime() - killedNs)).isLessThan(Duration.ofSeconds(3));
+                cluster.start(old);
+                cluster.awaitHealthy();
+            }
+            assertThat(cluster.replay()).hasSize(4);
+        }
+    }
+
+    @Test
+    void nodeWhoseLifelinePortIsTakenWarnsAndServes() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.planned(3)) {
+            long address = ClusterFile.read(cluster.file).lifelineAddresses(0).getFirst();
+            try (ServerSocket _ = new ServerSocket(Address.port(address), 1, InetAddress.getLoopbackAddress())) {
+                cluster.found();
+                cluster.publish(1, "served\n");
+                assertThat(cluster.node(0).stderr()).contains("only by their timeout", Address.toString(address));
+            }
+        }
+    }
+}
