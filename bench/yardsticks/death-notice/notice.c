@@ -20,14 +20,19 @@
 enum { PIDFD, PIPE, RESET, ICMP, FUTEX, THREAD_A, THREAD_B, EITHER, KINDS };
 enum { THREADS = 60, SPINNERS = 2, MAX_ROUNDS = 1000 };
 
-static const char *const NAMES[KINDS] = {
-    "pidfd",        "end of a pipe",           "TCP reset",               "ICMP port unreachable",
-    "robust futex", "TCP reset, thread A's own", "TCP reset, thread B's own", "the first of A and B"};
+static const char *const NAMES[KINDS] = {"pidfd",
+                                         "end of a pipe",
+                                         "TCP reset",
+                                         "ICMP port unreachable",
+                                         "robust futex",
+                                         "TCP reset, thread A's own",
+                                         "TCP reset, thread B's own",
+                                         "the first of A and B"};
 
 static struct {
     pthread_mutex_t mutex;
     _Atomic int ready;
-} *shared;
+} * shared;
 static int victims[KINDS], observers[KINDS];
 static double noticed_ms[KINDS];
 

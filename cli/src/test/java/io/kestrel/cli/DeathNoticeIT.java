@@ -47,4 +47,8 @@ class DeathNoticeIT {
             }
         }
     }
+
+    private static double electionsWon(ProcessCluster cluster, List<Integer> nodes) {
+        return nodes.stream().mapToDouble(id -> cluster.metric(id, "kestrel_elections_won_total")).sum();
+    }
 }
