@@ -22,11 +22,14 @@ A robust futex is released as its own thread exits, but only a process on the sa
 JVM, and whatever kills a whole cgroup would kill it too.
 
 A descriptor table is also closed as its last thread exits. So one idle thread takes a table of its own (`close_range` with `CLOSE_RANGE_UNSHARE`), and
-keeps one listening socket in it. That is as quick as the futex, crosses the network by itself, and needs no other process. The last thread to exit frees the memory
+only that table has the listening socket. That is as quick as the futex, crosses the network by itself, and needs no other process. The last thread to exit frees the memory
 first, and it might be ours, so there are two such threads. They cost two TCP ports between the nodes. Where a firewall blocks those, the timeout still works.
 
 **A wrong first result.** At first every notice came within 2 ms, even with 4 GiB, and we nearly chose the plain TCP reset. A single-threaded victim of 500 MiB took 99 ms, which did not fit.
 Our victim had started its threads 20 ms before the kill. Once it started them first and then waited, we got the table above. We suppose that the kernel still held a reference to the address space, and so freed it in the background.
+
+**A crash.** The thread first closed every other descriptor in its table. One start in ten to thirty then died of a silent SIGSEGV. The core file showed the JVM failing to load one of the JDK's own classes, on a thread that no longer had the file open.
+Now the thread keeps its copies, and the lifelines are opened before the node opens anything else.
 
 ## A notice is only a hint
 

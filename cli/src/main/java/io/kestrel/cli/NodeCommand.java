@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.transport.os.LifelineWatcher;
 import io.kestrel.transport.Host;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
@@ -162,19 +163,21 @@ final class NodeCommand implements Runnable {
         HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         Key key = options.nodeKey(keyFile);
         CompletableFuture<Void> stop = Termination.interceptInServer();
-        boolean wantsSampleUpload = cluster.settings().spinNs() > 0;
+        DeathNotices deathNotices = new DeathNotices(cluster, id);
+        boolean rehearses = cluster.settings().spinNs() > 0;
         // A node that returns is missed, and falls further behind with each moment, so it rehearses once it is level.
         boolean returns = !isFreshlyFormatted();
-        if (wantsSampleUpload && !returns) {
+        if (rehearses && !returns) {
             Rehearsal.run(cluster, id, stop::isDone);
         }
-        while (serve(cluster, key, mode, wantsSampleUpload && returns, stop)) {
+        try (deathNotices) {
+        while (serve(cluster, key, mode, rehearses && returns, deathNotices, stop)) {
             mode = mode.importing();
-        }
+        }}
     }
 
     /** Returns whether the node must start again, to copy from the cold tier. */
-    private boolean serve(Cluster cluster, Key key, StartMode mode, boolean rehearses, CompletableFuture<Void> stop) {
+    private boolean serve(Cluster cluster, Key key, StartMode mode, boolean rehearses, DeathNotices deathNotices, CompletableFuture<Void> stop) {
         long address = cluster.peerAddress(id);
         long[] revoked =
                 mode.acceptsLoss() ? RevokedKeysFile.beside(options.file()).read() : new long[0];
@@ -194,7 +197,7 @@ final class NodeCommand implements Runnable {
                         address,
                         Metrics.of(node, watchdog, stages.histograms),
                         () -> watchdog.stuckThreads() == 0 && node.state().isReady(cluster.settings()));
-                DeathNotices _ = new DeathNotices(host, cluster, id, node);
+                LifelineWatcher _ = deathNotices.watchPeersOf(node, host);
                 Crew crew = Crew.ofNode(workers(node, revoked), cluster.settings(), again);
                 store) {
             Shortage.waitFromNowOn(LoggerFactory.getLogger(Shortage.class)::warn);

@@ -39,7 +39,7 @@ class DeathNoticeIT {
     @Test
     void nodeWhoseLifelinePortIsTakenWarnsAndServes() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.planned(3)) {
-            long address = ClusterFile.read(cluster.file).lifelineAddresses(0).getFirst();
+            long address = ClusterFile.read(cluster.file).lifelineAddress(0, 0);
             try (ServerSocket _ = new ServerSocket(Address.port(address), 1, InetAddress.getLoopbackAddress())) {
                 cluster.found();
                 cluster.publish(1, "served\n");

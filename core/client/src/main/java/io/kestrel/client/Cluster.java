@@ -32,6 +32,9 @@ public record Cluster(
     /** How many ports a node may use, from its own upward: peers (and metrics, over TCP), the feed, lanes, further feeds, the digest worker, replicators. */
     public static final int PORTS = 20;
 
+    /** How many TCP ports a node has for {@link #lifelineAddress}. */
+    public static final int LIFELINES = 2;
+
     /** The replicators for later slots take the ports of the last lanes. */
     private static final int REPLICATOR_PORTS = 5;
 
@@ -121,9 +124,9 @@ public record Cluster(
         return peerAddress(node) + 2 + lane;
     }
 
-    /** The two TCP ports by which a node's kernel tells its peers that its process has died. */
-    public List<Long> lifelineAddresses(int node) {
-        return List.of(peerAddress(node) + 1, peerAddress(node) + 2);
+    /** One of the TCP ports by which a node's kernel tells its peers that its process has died. */
+    public long lifelineAddress(int node, int lifeline) {
+        return peerAddress(node) + 1 + lifeline;
     }
 
     /** Where a node answers for its archive. */

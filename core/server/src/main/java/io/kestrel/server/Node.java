@@ -87,6 +87,7 @@ public final class Node implements AutoCloseable {
     private final Counters counters = new Counters();
     private final List<Worker> workers = new ArrayList<>();
     private final Resources resources;
+    private final NodeContext context;
 
     private ConsensusWorker consensusWorker;
     private NodeStatus nodeStatus;
@@ -104,9 +105,10 @@ public final class Node implements AutoCloseable {
         if (nodeKey.grant().role() != Grant.Role.NODE || nodeKey.clusterId() != cluster.id()) {
             throw new KestrelException("A node needs this cluster's node key; copy it beside the cluster file.");
         }
+        this.context = new NodeContext(host, cluster, nodeKey, id, counters);
         this.resources = new Resources(host);
         try {
-            assemble(new NodeContext(host, cluster, nodeKey, id, counters), disk, store, mode);
+            assemble(context, disk, store, mode);
         } catch (RuntimeException e) {
             resources.close();
             throw e;
@@ -134,6 +136,11 @@ public final class Node implements AutoCloseable {
 
     public List<Worker> workers() {
         return List.copyOf(workers);
+    }
+
+    /** For any thread: the cluster, with the members as they are now. */
+    public Cluster cluster() {
+        return context.cluster();
     }
 
     public Counters counters() {

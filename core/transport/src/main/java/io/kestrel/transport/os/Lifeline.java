@@ -16,6 +16,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <p>Linux frees a dead process's memory before it closes its descriptors, which takes a node far longer than an election timeout. So
  * the socket is moved to an idle thread with a descriptor table of its own, which closes as soon as that one thread has gone. Only the
  * last thread to go frees the memory, so of two lifelines at least one is prompt. See journal/death-notices.md.
+ *
+ * <p>That table starts as a copy, so whatever the process has open stays open until the lifeline is closed. Open a lifeline before any
+ * data file or socket. The thread must keep the copies, because the JVM loads classes through them.
  */
 public final class Lifeline implements AutoCloseable {
     private static final int SOCK_STREAM = 1;
@@ -24,7 +27,6 @@ public final class Lifeline implements AutoCloseable {
     private static final int SO_RCVBUF = 8;
     private static final int SYS_CLOSE_RANGE = 436;
     private static final int CLOSE_RANGE_UNSHARE = 2;
-    private static final int FIRST_AFTER_STDERR = 3;
 
     /** Each start of a peer takes one place for good. When none is left, later peers fall back on the timeout. */
     private static final int BACKLOG = 4096;
@@ -71,10 +73,9 @@ public final class Lifeline implements AutoCloseable {
         }
     }
 
-    /** This thread gives up the process's other descriptors, the jar's too. So it may use no class of ours that is not yet loaded. */
+    /** The range to close is empty. Containers commonly allow this call, and refuse {@code unshare} itself. */
     private void hold() {
-        if (SYSCALL.call(SYS_CLOSE_RANGE, descriptor + 1L, Integer.MAX_VALUE, CLOSE_RANGE_UNSHARE, 0, 0) == 0) {
-            SYSCALL.call(SYS_CLOSE_RANGE, FIRST_AFTER_STDERR, descriptor - 1L);
+        if (SYSCALL.call(SYS_CLOSE_RANGE, Integer.MAX_VALUE, Integer.MAX_VALUE, CLOSE_RANGE_UNSHARE, 0, 0) == 0) {
             hasOwnTable = true;
         }
         stepDone.release();

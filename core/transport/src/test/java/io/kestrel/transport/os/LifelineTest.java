@@ -1,5 +1,10 @@
 package io.kestrel.transport.os;
 
+import java.util.ArrayList;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.File;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class LifelineTest {
     private static final int LOOPBACK = 0x7F000001;
+    private static final int INODE_COLUMN = 9;
 
     @Test
     void watcherIsToldEachTimeThatALifelineClosesAndConnectsToTheNext() throws IOException, InterruptedException {
@@ -32,15 +38,30 @@ class LifelineTest {
     }
 
     @Test
-    void lifelineHasItsOwnDescriptorsAndKeepsNoOtherSocketOpen() throws IOException {
-        ServerSocket other = listen(0);
-        try (Lifeline lifeline = new Lifeline(freeAddress())) {
+    void lifelinesSocketIsNotAmongTheDescriptorsThatTheOtherThreadsShare() throws IOException {
+        long address = freeAddress();
+        try (Lifeline lifeline = new Lifeline(address)) {
             assertThat(lifeline.isPrompt()).isTrue();
-            other.close();
-            try (ServerSocket again = listen(other.getLocalPort())) {
-                assertThat(again.isBound()).isTrue();
+            String listening = ":%04X 00000000:0000 0A ".formatted(Address.port(address));
+            String inode = Files.readAllLines(Path.of("/proc/self/net/tcp")).stream()
+                    .filter(row -> row.contains(listening))
+                    .map(row -> row.strip().split(" +", -1)[INODE_COLUMN])
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(sharedDescriptors()).isNotEmpty().doesNotContain("socket:[" + inode + "]");
+        }
+    }
+
+    private static List<String> sharedDescriptors() throws IOException {
+        List<String> targets = new ArrayList<>();
+        for (File descriptor : new File("/proc/self/fd").listFiles()) {
+            try {
+                targets.add(Files.readSymbolicLink(descriptor.toPath()).toString());
+            } catch (NoSuchFileException _) {
+                // The listing's own descriptor has been closed.
             }
         }
+        return targets;
     }
 
     private static long freeAddress() throws IOException {
