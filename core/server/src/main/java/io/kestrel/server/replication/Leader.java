@@ -76,6 +76,7 @@ final class Leader implements StatusService.ReadIndex {
 
     private long wantedStampNs = Long.MIN_VALUE;
     private long stampDueNs = Long.MIN_VALUE;
+    private boolean isOpen;
     private long heartbeatNs;
     private long heartbeatDueNs = Long.MIN_VALUE;
     private long eventDueNs = Long.MAX_VALUE;
@@ -131,7 +132,6 @@ final class Leader implements StatusService.ReadIndex {
         this.clockSync = new LeaderClockSync(node, replica, clock, logClock, nowNs);
         clock.compare(replica.chain.timeNs());
         replica.commitTo(replica.commit());
-        LOG.info("Node {} leads epoch {} from position {}", node.id(), epoch, replica.end());
         sequencer.setTimestampsUncertain(!clock.isBorneOut(replica.chain.timeNs()));
         announce(leadership);
     }
@@ -213,36 +213,70 @@ final class Leader implements StatusService.ReadIndex {
         link.delay.onFeedback(report.heartbeatQueueNs(), nowNs);
     }
 
-    /** The oldest segment is the next to be recycled, so a fresh copy skips a few that the cold tier holds. */
     void onProbe(ProbeDecoder probe) {
+        sendMatch(MemberList.slotOf(probe.sender()), probe.token(), probe.lastEpoch());
+    }
+
+    /**
+     * Says where this log parts from one that ends in that epoch. The oldest segment is the next to be recycled, so a fresh copy
+     * skips a few that the cold tier holds.
+     */
+    private void sendMatch(int follower, long token, int lastEpoch) {
         long oldest = replica.oldest();
         long skippedEnd = Math.max(oldest, retention.soonDueEnd());
-        LogEnd shared = replica.replicatedState.epochs().through(probe.lastEpoch(), replica.end());
+        LogEnd shared = replica.replicatedState.epochs().through(lastEpoch, replica.end());
         long knownFrom = Math.min(replica.replicatedState.epochs().table().start(), replica.end());
         peers.wire
                 .begin(new MatchEncoder())
                 .streamId(replica.replicatedState.streamId())
                 .sender(node.id())
                 .epoch(leadership.epoch)
-                .token(probe.token())
+                .token(token)
                 .sharedEnd(shared.epoch() == 0 ? knownFrom : shared.position())
                 .oldest(oldest)
                 .freshStart(oldest > 0 ? custody.skippableEnd(oldest, skippedEnd) : 0)
                 .sharedEpoch(shared.epoch())
                 .anchored(Wire.flag(custody.sealedEnd() >= oldest));
-        peers.send(MemberList.slotOf(probe.sender()));
+        peers.send(follower);
     }
 
-    /** Answers come first, as they have waited longest. */
-    int doWork(long nowNs) {
-        int work = advanceCommit(nowNs);
-        boolean committed = work > 0;
-        eventDueNs = Long.MAX_VALUE;
+    /**
+     * The epoch's first cycle. It calls the followers before it takes any request, because nothing can be committed until one has
+     * asked for the log. It also answers the probe that most of them would send, which saves them a round trip.
+     */
+    private void openEpoch(long nowNs) {
+        isOpen = true;
+        LogEnd inherited = new LogEnd(replica.replicatedState.epochs().last(), replica.end());
+        appendMarkerIfNeeded();
+        leadership.onAppended(replica.end());
+        beat(nowNs);
+        for (int peer = 0; peer < Membership.SLOTS; peer++) {
+            if (peer != node.slot() && node.members().isMember(peer)) {
+                sendMatch(peer, LogMatcher.UNASKED, inherited.epoch());
+            }
+        }
+        peers.socket.flush();
+        LOG.info("Node {} leads epoch {} from position {}", node.id(), leadership.epoch, inherited.position());
+    }
+
+    private void appendMarkerIfNeeded() {
         if (quorum.needsMarker() && sequencer.appendMarker()) {
             quorum.onMarker(replica.end());
         } else if (logClock.owesGap() && !quorum.needsMarker() && !handover.isUnderWay()) {
             sequencer.appendMarker();
         }
+    }
+
+    /** Answers come first, as they have waited longest. */
+    int doWork(long nowNs) {
+        int work = advanceCommit(nowNs);
+        if (!isOpen) {
+            openEpoch(nowNs);
+            return 1;
+        }
+        boolean committed = work > 0;
+        eventDueNs = Long.MAX_VALUE;
+        appendMarkerIfNeeded();
         if (!handover.isUnderWay() && replica.replicatedState.epochs().last() == leadership.epoch) {
             if (coldTierCheck.letsClientsIn(replica.end())) {
                 work += sequencer.restoreRevocation();

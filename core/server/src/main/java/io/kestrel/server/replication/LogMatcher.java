@@ -12,6 +12,9 @@ import org.slf4j.LoggerFactory;
 
 /** Makes a follower's log a prefix of its leader's, by asking where the two part. Only the latest answer counts. */
 final class LogMatcher {
+    /** The token of the answer that a new leader sends without a probe, for a log that ends in the same epoch as its own did. */
+    static final long UNASKED = 0;
+
     private static final Logger LOG = LoggerFactory.getLogger(LogMatcher.class);
     /** Time for a leader whose own copy is damaged to find that out, and for other sources to be tried. */
     private static final long UNJOINED_NS = TimeUnit.SECONDS.toNanos(2);
@@ -25,6 +28,7 @@ final class LogMatcher {
 
     private long token;
     private boolean probeOwed = true;
+    private boolean hasTakenAnswer;
     /** Where the log ended when it was taken to match without the leader's word; negative if it was not. */
     private long assumedEnd = -1;
 
@@ -67,7 +71,7 @@ final class LogMatcher {
      * @param leaderMayBeOld its log has yet to be compared with the cold tier, so nothing committed is given up on its word
      */
     boolean cutTo(MatchDecoder match, boolean leaderMayBeOld, long nowNs) {
-        if (!replica.isSettled() || match.token() != token) {
+        if (!replica.isSettled() || !isCurrent(match)) {
             return false;
         }
         catchUp.keepToStream(match.streamId());
@@ -148,10 +152,18 @@ final class LogMatcher {
         hasRefused = true;
     }
 
+    /** An answer that was not asked for counts only if it is the one that the first probe would get. */
+    private boolean isCurrent(MatchDecoder match) {
+        int lastEpoch = replica.replicatedState.epochs().last();
+        return match.token() == token
+                || (match.token() == UNASKED && !hasTakenAnswer && lastEpoch != 0 && match.sharedEpoch() == lastEpoch);
+    }
+
     private boolean take(MatchDecoder match) {
-        if (match.token() != token) {
+        if (!isCurrent(match)) {
             return false;
         }
+        hasTakenAnswer = true;
         token++;
         probeOwed = true;
         return true;
