@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.client.status.NodeState;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
@@ -43,7 +44,12 @@ import org.slf4j.LoggerFactory;
  */
 final class Rehearsal implements Publisher.Listener, AutoCloseable {
     private static final Duration LENGTH = Duration.ofMillis(1500);
-    private static final Duration BETWEEN_HANDOVERS = Duration.ofMillis(300);
+    private static final int MESSAGES_PER_EPOCH = 2000;
+    private static final int MAX_BACKLOG = 600;
+    /** Most workers are not on a message's path, and would take most of the time. */
+    private static final int STEPS_PER_BACKGROUND_CYCLE = 16;
+
+    private static final int NOBODY = -1;
     private static final int NODES = 3;
     private static final int CONNECTIONS = 6;
     private static final int MAX_BURST = 24;
@@ -53,9 +59,12 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
     private final UnsafeBuffer payload = new UnsafeBuffer(new byte[200]);
     private final ArrayDeque<Runnable> closers = new ArrayDeque<>();
     private final List<Node> nodes = new ArrayList<>();
-    private final List<Worker> workers = new ArrayList<>();
+    private final List<List<Worker>> workers = new ArrayList<>();
     private final List<Connection> connections = new ArrayList<>();
     private final List<Publisher> publishers = new ArrayList<>();
+
+    private long acknowledged;
+    private long steps;
 
     private Rehearsal() {}
 
@@ -84,7 +93,9 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
     }
 
     @Override
-    public void onSequenced(long seq, long position, boolean duplicate) {}
+    public void onSequenced(long seq, long position, boolean duplicate) {
+        acknowledged++;
+    }
 
     @Override
     public void onFailed(long seq, Failure failure) {}
@@ -139,7 +150,7 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
             Node.format(cluster, node, disk, host.memory());
             nodes.add(new Node(host, cluster, key, node, disk, null, StartMode.NORMAL));
             closers.push(nodes.getLast()::close);
-            workers.addAll(nodes.getLast().workers());
+            workers.add(nodes.getLast().workers());
         }
         connect(host, cluster, key.issue(new Grant(1, Grant.Role.ADMIN, 0, CONNECTIONS)));
     }
@@ -156,19 +167,47 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
         }
     }
 
+    /** The leader changes many times, by turns with a hand-over and with a death, as the JIT compiles only what has run often. */
     private void play(BooleanSupplier isCalledOff) {
-        Deadline handover = new Deadline(BETWEEN_HANDOVERS);
-        for (Deadline end = new Deadline(LENGTH); !end.hasPassed() && !isCalledOff.getAsBoolean(); ) {
-            Publisher publisher = publishers.get(random.nextInt(CONNECTIONS));
-            for (int left = 1 + random.nextInt(1 + random.nextInt(MAX_BURST)); left > 0; left--) {
-                publisher.offer(payload, 0, 1 + random.nextInt(payload.capacity()));
+        Deadline end = new Deadline(LENGTH);
+        BooleanSupplier isOver = () -> end.hasPassed() || isCalledOff.getAsBoolean();
+        for (int change = 0; !isOver.getAsBoolean(); change++) {
+            long wanted = acknowledged + MESSAGES_PER_EPOCH;
+            while (acknowledged < wanted && !isOver.getAsBoolean()) {
+                step(NOBODY);
             }
-            connections.forEach(Connection::poll);
-            workers.forEach(Worker::doWork);
-            if (handover.hasPassed() && publisher.state() == Publisher.State.OPEN && publisher.lastSequenced() > 0) {
-                handover = new Deadline(BETWEEN_HANDOVERS);
-                var _ = connections.getLast().stepDown(nodes.getFirst().state().epoch(), -1);
+            NodeState state = nodes.getFirst().state();
+            boolean dies = change % 2 == 0 && state.leader() != NOBODY;
+            if (dies) {
+                nodes.forEach(node -> node.onDeathNotice(state.leader()));
+            } else {
+                var _ = connections.getLast().stepDown(state.epoch(), NOBODY);
             }
+            while (nodes.stream().allMatch(node -> node.state().epoch() <= state.epoch()) && !isOver.getAsBoolean()) {
+                step(dies ? state.leader() : NOBODY);
+            }
+            // The next leader meets a backlog, as a real one does.
+            publishers.forEach(publisher -> offer(publisher, dies ? random.nextInt(MAX_BACKLOG) : 0));
+        }
+    }
+
+    /** Runs one cycle of the clients, and of every node but that one. */
+    private void step(int deadNode) {
+        offer(publishers.get(random.nextInt(CONNECTIONS)), 1 + random.nextInt(1 + random.nextInt(MAX_BURST)));
+        connections.forEach(Connection::poll);
+        boolean isBackgroundsTurn = steps++ % STEPS_PER_BACKGROUND_CYCLE == 0;
+        for (int node = 0; node < NODES; node++) {
+            for (Worker worker : workers.get(node)) {
+                if (node != deadNode && (isBackgroundsTurn || worker.latencyMatters())) {
+                    worker.doWork();
+                }
+            }
+        }
+    }
+
+    private void offer(Publisher publisher, int messages) {
+        for (int left = messages; left > 0; left--) {
+            publisher.offer(payload, 0, 1 + random.nextInt(payload.capacity()));
         }
     }
 }
