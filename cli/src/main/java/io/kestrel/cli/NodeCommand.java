@@ -1,7 +1,5 @@
 package io.kestrel.cli;
 
-import io.kestrel.transport.os.LifelineWatcher;
-import io.kestrel.transport.Host;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.Store;
@@ -19,9 +17,11 @@ import io.kestrel.server.disaster.ImportNeededException;
 import io.kestrel.server.replica.HardStateFile;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.transport.Address;
+import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.os.IsolationSwitch;
+import io.kestrel.transport.os.LifelineWatcher;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -171,13 +171,20 @@ final class NodeCommand implements Runnable {
             Rehearsal.run(cluster, id, stop::isDone);
         }
         try (deathNotices) {
-        while (serve(cluster, key, mode, rehearses && returns, deathNotices, stop)) {
-            mode = mode.importing();
-        }}
+            while (serve(cluster, key, mode, rehearses && returns, deathNotices, stop)) {
+                mode = mode.importing();
+            }
+        }
     }
 
     /** Returns whether the node must start again, to copy from the cold tier. */
-    private boolean serve(Cluster cluster, Key key, StartMode mode, boolean rehearses, DeathNotices deathNotices, CompletableFuture<Void> stop) {
+    private boolean serve(
+            Cluster cluster,
+            Key key,
+            StartMode mode,
+            boolean rehearses,
+            DeathNotices deathNotices,
+            CompletableFuture<Void> stop) {
         long address = cluster.peerAddress(id);
         long[] revoked =
                 mode.acceptsLoss() ? RevokedKeysFile.beside(options.file()).read() : new long[0];

@@ -1,6 +1,5 @@
 package io.kestrel.cli;
 
-import io.kestrel.client.status.NodeState;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
@@ -9,6 +8,8 @@ import io.kestrel.client.Publisher;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.client.status.NodeState;
+import io.kestrel.log.Counter;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.server.Node;
 import io.kestrel.server.replica.StartMode;
@@ -44,7 +45,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Rehearsal implements Publisher.Listener, AutoCloseable {
     private static final Duration LENGTH = Duration.ofMillis(1500);
-    private static final int MESSAGES_PER_EPOCH = 2000;
+    private static final int MESSAGES_PER_EPOCH = 1000;
     private static final int MAX_BACKLOG = 600;
     /** Most workers are not on a message's path, and would take most of the time. */
     private static final int STEPS_PER_BACKGROUND_CYCLE = 16;
@@ -183,12 +184,19 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
             } else {
                 var _ = connections.getLast().stepDown(state.epoch(), NOBODY);
             }
-            while (nodes.stream().allMatch(node -> node.state().epoch() <= state.epoch()) && !isOver.getAsBoolean()) {
+            long won = electionsWon();
+            while (electionsWon() == won && !isOver.getAsBoolean()) {
                 step(dies ? state.leader() : NOBODY);
             }
             // The next leader meets a backlog, as a real one does.
             publishers.forEach(publisher -> offer(publisher, dies ? random.nextInt(MAX_BACKLOG) : 0));
         }
+    }
+
+    private long electionsWon() {
+        return nodes.stream()
+                .mapToLong(node -> node.counters().get(Counter.ELECTIONS_WON))
+                .sum();
     }
 
     /** Runs one cycle of the clients, and of every node but that one. */

@@ -23,7 +23,8 @@ class DeathNoticeIT {
                 cluster.publish(1, "before\n");
                 Run.until("each node watches the two others", () -> cluster.metric(CONNECTED) == 12);
                 int old = cluster.leader();
-                List<Integer> others = cluster.ids().stream().filter(id -> id != old).toList();
+                List<Integer> others =
+                        cluster.ids().stream().filter(id -> id != old).toList();
                 double won = electionsWon(cluster, others);
                 long killedNs = System.nanoTime();
                 cluster.kill(List.of(old));
@@ -49,6 +50,8 @@ class DeathNoticeIT {
     }
 
     private static double electionsWon(ProcessCluster cluster, List<Integer> nodes) {
-        return nodes.stream().mapToDouble(id -> cluster.metric(id, "kestrel_elections_won_total")).sum();
+        return nodes.stream()
+                .mapToDouble(id -> cluster.metric(id, "kestrel_elections_won_total"))
+                .sum();
     }
 }

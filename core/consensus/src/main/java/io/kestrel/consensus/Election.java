@@ -336,7 +336,8 @@ public final class Election {
     }
 
     private void onTrial(VoteRequest voteRequest, boolean upToDate, long nowNs) {
-        boolean leaderLives = phase == Phase.LEADER || (hasHeardLeader(detector.limitNs(nowNs), nowNs) && !isLeaderFailing);
+        boolean leaderLives =
+                phase == Phase.LEADER || (hasHeardLeader(detector.limitNs(nowNs), nowNs) && !isLeaderFailing);
         boolean grants = voter.isSaved() && upToDate && !leaderLives && voteRequest.epoch() > epoch();
         voter.answer(voteRequest, grants);
         if (phase == Phase.FOLLOWER && !leaderLives && leader != Ballot.NOBODY) {
@@ -344,7 +345,9 @@ public final class Election {
         } else if (phase == Phase.TRIAL && grants && isOutrankedBy(voteRequest) && timer.withdraw(nowNs)) {
             // Two trials have crossed. If both went on, they would split the vote.
             phase = Phase.FOLLOWER;
-        } else if (phase == Phase.TRIAL && voteRequest.log().isBehind(member.logEnd()) && !tally.has(voteRequest.candidate())) {
+        } else if (phase == Phase.TRIAL
+                && voteRequest.log().isBehind(member.logEnd())
+                && !tally.has(voteRequest.candidate())) {
             // The rival cannot have this vote, but it misses the leader too, so by now it would grant its own.
             requestDueNs = nowNs;
         }
@@ -352,7 +355,8 @@ public final class Election {
 
     /** The longer log ranks higher, and of two equal logs the one whose turn is earlier. A vote that may still be won is not given up. */
     private boolean isOutrankedBy(VoteRequest rival) {
-        return !mayStillWin && (member.logEnd().isBehind(rival.log()) || timer.turnOf(rival.candidate()) < timer.turnOf(id));
+        return !mayStillWin
+                && (member.logEnd().isBehind(rival.log()) || timer.turnOf(rival.candidate()) < timer.turnOf(id));
     }
 
     /** A voter gives up on the leader a little sooner than a candidate does, as the two did not hear it at the same moment. */

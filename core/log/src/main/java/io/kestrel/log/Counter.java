@@ -98,7 +98,8 @@ public enum Counter {
     SESSIONS_REPLACED("Dead sessions whose place went to the same gateway's next connection."),
     DEATH_NOTICES("Notices, true or false, that the process of this node's leader had died."),
     FALSE_DEATH_NOTICES("Death notices that the leader refuted by answering."),
-    LIFELINES_CONNECTED("TCP connections by which this node would learn of a peer's death at once; two for each running peer."),
+    LIFELINES_CONNECTED(
+            "TCP connections by which this node would learn of a peer's death at once; two for each running peer."),
     ;
 
     private final String help;

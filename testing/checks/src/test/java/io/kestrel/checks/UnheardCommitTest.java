@@ -150,8 +150,9 @@ class UnheardCommitTest {
         assertThat(tied.seen).startsWith("behind");
     }
 
-    @Test
-    void oldMessageComesWithANoticeIfADeposedLeaderFindsItsFollowersReportsAfterAPause() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oldMessageComesWithANoticeIfADeposedLeaderFindsItsFollowersReportsAfterAPause(boolean hearsOfSuccessor) {
         Machine host = rig.hosts.get(leader);
         Events local = readerOf(leader, false);
         rig.drives.get(first).delayWritesBy(5 * MS);
@@ -160,6 +161,11 @@ class UnheardCommitTest {
         rig.world.runFor(2 * MS);
         long commit = rig.nodes[leader].state().commit();
         host.pause();
+        if (!hearsOfSuccessor) {
+            // The followers cannot elect before the cut, so only their reports wait in the leader's socket.
+            rig.fabric.cut(rig.hosts.get(first), rig.hosts.get(second));
+            rig.world.after(20 * MS, () -> rig.fabric.mend(rig.hosts.get(first), rig.hosts.get(second)));
+        }
         rig.world.runFor(20 * MS);
         rig.fabric.machines().forEach(other -> rig.fabric.cut(other, host));
         requireEach("message");
@@ -167,7 +173,9 @@ class UnheardCommitTest {
 
         host.wake(true);
         rig.world.runFor(500 * MS);
-        assertThat(rig.nodes[leader].state().commit()).isGreaterThan(commit);
+        if (!hearsOfSuccessor) {
+            assertThat(rig.nodes[leader].state().commit()).isGreaterThan(commit);
+        }
         rig.fabric.machines().forEach(other -> rig.fabric.mend(other, host));
 
         rig.await("it has the message", () -> local.seen.contains("message"));

@@ -107,6 +107,8 @@ class FailureDetectionTest {
     }
 
     private static long total(Stage stage, Counter counter) {
-        return stage.venue.members.stream().mapToLong(member -> member.count(counter)).sum();
+        return stage.venue.members.stream()
+                .mapToLong(member -> member.count(counter))
+                .sum();
     }
 }

@@ -30,7 +30,8 @@ public record SettingHelp(String name, String defaultValue, String limits, Strin
             case "terms" ->
                 "How many segments of the newest stream a node or relay keeps in memory. Together they may take up to 1GiB. Readers that are further behind are served from the archive.";
             case "mtu" -> "The largest IP packet to send, in bytes. Where two ends differ, the lesser counts.";
-            case "election_timeout" -> "The longest that a leader may be silent before the others replace it. If this is 30ms or less, a leader that has been steady for some seconds gets only 15ms. A leader whose process dies is replaced at once.";
+            case "election_timeout" ->
+                "The longest that a leader may be silent before the others replace it. If this is 30ms or less, a leader that has been steady for some seconds gets only 15ms. A leader whose process dies is replaced at once.";
             case "lanes" -> "How many of a node's threads take in publishers' datagrams.";
             case "spin" ->
                 "How long a thread that has just moved messages spins before it sleeps, unless the host's cores are all busy. A longer time costs processor time and lowers the latency after a lull.";

@@ -1,10 +1,9 @@
 package io.kestrel.server.replication;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.kestrel.consensus.Membership;
 import io.kestrel.archive.Retention;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
+import io.kestrel.consensus.Membership;
 import io.kestrel.server.dedup.RetryLookups;
 import io.kestrel.server.ingress.SequencerPipe;
 import io.kestrel.server.peer.PeerChannel;
@@ -21,6 +20,7 @@ import io.kestrel.server.status.StatusService;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The duty cycle of the one thread that owns the log. In each cycle the {@link PeerDispatcher} reads what the other nodes have sent, and
@@ -60,6 +60,7 @@ public final class ConsensusWorker implements Worker {
     private long nowNs;
 
     private long statusDueNs = Long.MIN_VALUE;
+    private int leaderInStatus;
 
     public ConsensusWorker(
             NodeContext node,
@@ -138,7 +139,7 @@ public final class ConsensusWorker implements Worker {
         roles.lossAcceptance.poll(nowNs);
         int work = roles.doWork();
         election.tick(nowNs);
-        if (nowNs >= statusDueNs || !statusService.isEmpty()) {
+        if (nowNs >= statusDueNs || election.leader() != leaderInStatus || !statusService.isEmpty()) {
             attendToOperator();
         }
         peers.socket.flush();
@@ -153,6 +154,7 @@ public final class ConsensusWorker implements Worker {
 
     private void attendToOperator() {
         statusDueNs = nowNs + STATUS_GAP_NS;
+        leaderInStatus = election.leader();
         Follower follower = roles.follower();
         parts.nodeStatus.update(election, replica, follower == null ? 0 : follower.behindBytes(), catchUp.timeLeftNs());
         statusService.answer(roles.leader(), nowNs);

@@ -1,12 +1,12 @@
 package io.kestrel.server.replication;
 
-import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.MajorityClock;
+import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.Vote;
 import io.kestrel.consensus.VoteRequest;
 import io.kestrel.consensus.VoterClocks;

@@ -1,17 +1,17 @@
 package io.kestrel.transport.os;
 
-import java.util.ArrayList;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.File;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.transport.Address;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
