@@ -286,6 +286,7 @@ public final class Feed implements Worker {
         subscriberSession.heardNs = nowNs;
         if (type == DemandDecoder.TEMPLATE_ID && wire.read(demand)) {
             subscriberSession.onDemand(demand, nowNs);
+            subscriberSessions.onDemand(subscriberSession);
             if (demand.wantsOffer() != 0) {
                 sendOffer(subscriberSession, demand.timeNs());
             }

@@ -37,6 +37,9 @@ final class SubscriberSession implements SendWindow.Source {
     private static final long MAX_POSITION = Long.MAX_VALUE / 2;
 
     final Session session;
+    /** Its number in the feed's {@link TurnSchedule}. */
+    int index;
+
     long heardNs;
     int flow;
     /** It has asked where the stream ends, and has had no answer yet. */
@@ -217,7 +220,7 @@ final class SubscriberSession implements SendWindow.Source {
         }
         nowNs = atNs;
         int repaired = sendWindow.needsRepair() ? repair(Math.min(maxBytes, REPAIR_TURN_BYTES)) : 0;
-        if (atNs < turnDueNs && commit - sendWindow.sent() < GATHER_BYTES) {
+        if (isGathering(commit)) {
             return repaired;
         }
         long position = sendWindow.sent();
@@ -232,6 +235,25 @@ final class SubscriberSession implements SendWindow.Source {
             }
         }
         return repaired + fresh;
+    }
+
+    /** Just after a turn: says when another could send anything, if no demand comes first. */
+    void scheduleNextTurn(TurnSchedule schedule, long commit) {
+        long dueCommit = TurnSchedule.NEVER;
+        long dueNs = TurnSchedule.NEVER;
+        if (flowing && sendWindow.needsRepair()) {
+            dueCommit = TurnSchedule.AT_ONCE;
+        } else if (flowing && isGathering(commit)) {
+            dueCommit = sendWindow.sent() + GATHER_BYTES;
+            dueNs = turnDueNs;
+        } else if (flowing && (commit <= sendWindow.sent() || sendWindow.sendable(commit) > 0)) {
+            dueCommit = sendWindow.sent() + 1;
+        }
+        schedule.set(index, dueCommit, dueNs);
+    }
+
+    private boolean isGathering(long commit) {
+        return nowNs < turnDueNs && commit - sendWindow.sent() < GATHER_BYTES;
     }
 
     /**

@@ -43,6 +43,8 @@ final class SubscriberSessions implements Acceptor.Sessions {
     private final int segmentBytes;
     private final Long2ObjectHashMap<SubscriberSession> byId = new Long2ObjectHashMap<>();
     private final List<SubscriberSession> inTurn = new ArrayList<>();
+    /** By the index in {@link #inTurn}. */
+    private final TurnSchedule schedule = new TurnSchedule();
     /** For each class: the last reader that sent, and whether any has been of that class since the last sweep. */
     private final int[] lastTurns = new int[CLASSES.length];
 
@@ -121,10 +123,10 @@ final class SubscriberSessions implements Acceptor.Sessions {
         int allowedBytes = traffic == null ? Integer.MAX_VALUE : feed.link.available(traffic, nowNs);
         int bytes = 0;
         boolean wantsMore = false;
-        for (int seen = 0, turns = 0, turn = lastTurns[index];
-                seen < inTurn.size() && turns < TURNS_PER_CYCLE;
-                seen++) {
-            turn = turn + 1 >= inTurn.size() ? 0 : turn + 1;
+        int first = lastTurns[index] + 1;
+        for (int turns = 0, turn = firstDue(first, commit, nowNs);
+                turn != TurnSchedule.NONE && turns < TURNS_PER_CYCLE;
+                turn = nextDue(turn, first, commit, nowNs)) {
             SubscriberSession subscriberSession = inTurn.get(turn);
             if (subscriberSession.trafficClass() != traffic) {
                 noteClassOf(subscriberSession);
@@ -137,6 +139,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
                     lastTurns[index] = turn;
                 }
                 wantsMore |= sent >= wholeBytes;
+                subscriberSession.scheduleNextTurn(schedule, commit);
             } else if (subscriberSession.isWaiting(commit)) {
                 // Otherwise the disk would be read for a whole stride at each short turn.
                 subscriberSession.keepStride(nowNs);
@@ -151,8 +154,29 @@ final class SubscriberSessions implements Acceptor.Sessions {
         return bytes;
     }
 
+    /** The first due reader of a round that starts at that index, and wraps around. */
+    private int firstDue(int first, long commit, long nowNs) {
+        int due = schedule.nextDue(first, commit, nowNs);
+        return due != TurnSchedule.NONE ? due : schedule.nextDue(0, commit, nowNs);
+    }
+
+    /** The due reader that follows {@code turn} in the round that started at {@code first}. */
+    private int nextDue(int turn, int first, long commit, long nowNs) {
+        int due = firstDue(turn + 1, commit, nowNs);
+        boolean isLater = Math.floorMod(due - first, inTurn.size()) > Math.floorMod(turn - first, inTurn.size());
+        return isLater ? due : TurnSchedule.NONE;
+    }
+
+    /** That reader has said what it wants, which may have given it work. */
+    void onDemand(SubscriberSession subscriberSession) {
+        if (subscriberSession.isFlowing()) {
+            schedule.set(subscriberSession.index, TurnSchedule.AT_ONCE, TurnSchedule.NEVER);
+        }
+    }
+
     boolean anyIsWaiting(long commit) {
-        for (int i = 0; i < inTurn.size(); i++) {
+        long anyTimeNs = TurnSchedule.NEVER - 1;
+        for (int i = -1; (i = schedule.nextDue(i + 1, commit, anyTimeNs)) != TurnSchedule.NONE; ) {
             if (inTurn.get(i).isWaiting(commit)) {
                 return true;
             }
@@ -204,7 +228,11 @@ final class SubscriberSessions implements Acceptor.Sessions {
 
     void close(SubscriberSession subscriberSession) {
         byId.remove(subscriberSession.session.id());
-        inTurn.remove(subscriberSession);
+        inTurn.remove(subscriberSession.index);
+        for (int i = subscriberSession.index; i < inTurn.size(); i++) {
+            inTurn.get(i).index = i;
+        }
+        schedule.reset(inTurn.size());
         subscriberSession.leaveQueues();
         feed.feedGroup.leavePlace(subscriberSession.session.grant());
         onChanged();
@@ -264,7 +292,9 @@ final class SubscriberSessions implements Acceptor.Sessions {
         feed.auth.onAdmitted(session);
         SubscriberSession subscriberSession = new SubscriberSession(session, feed, nowNs);
         byId.put(session.id(), subscriberSession);
+        subscriberSession.index = inTurn.size();
         inTurn.add(subscriberSession);
+        schedule.add(subscriberSession.index);
         noteClassOf(subscriberSession);
         onChanged();
         return true;
