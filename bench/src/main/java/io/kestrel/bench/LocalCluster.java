@@ -157,6 +157,8 @@ final class LocalCluster implements AutoCloseable {
     private Program launchRelay(int relay) {
         List<Long> addresses = cluster().relays();
         List<String> flags = new ArrayList<>(List.of("--listen", Address.toString(addresses.get(relay))));
+        // The relays share this host with each other, and with the nodes and all the clients.
+        flags.addAll(List.of("--threads", Integer.toString(Math.clamp(Rig.CORES / 4 / addresses.size(), 1, 8))));
         int parent = relay / wanted.relayFanOut() - 1;
         if (parent >= 0) {
             flags.addAll(List.of("--upstream", Address.toString(addresses.get(parent))));

@@ -36,6 +36,7 @@ import picocli.CommandLine.Option;
 final class RelayCommand implements Runnable {
     private static final String RELAY_KEY = "relay.key";
     private static final String USERS = "users";
+    private static final int MAX_THREADS = 64;
 
     @Mixin
     ClusterOption options;
@@ -55,6 +56,9 @@ final class RelayCommand implements Runnable {
             description = "A relay's key. Default: " + RELAY_KEY + ", or else the nodes' key, beside the cluster file.")
     Path keyFile;
 
+    @Option(names = "--threads", paramLabel = "N", description = "How many threads send to readers over UDP. Default: half of the cores, and at most 8.")
+    int threads = Relay.Options.defaultThreads(Runtime.getRuntime().availableProcessors());
+
     @Option(names = "--soup", paramLabel = "HOST:PORT", description = "Also serve SoupBinTCP, at this TCP address.")
     Endpoint soupAddress;
 
@@ -70,13 +74,16 @@ final class RelayCommand implements Runnable {
 
     @Override
     public void run() {
+        if (threads < 1 || threads > MAX_THREADS) {
+            throw new UsageException("--threads must be from 1 to " + MAX_THREADS + ".");
+        }
         Cluster cluster = options.cluster();
         HeapNeed.RELAY.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         long address = listen.resolve();
         AddressCheck.onThisHost(cluster.nodes()).ofRelay(listen, address).require();
         List<Long> feeds = options.feeds(upstreams);
         CompletableFuture<Void> stop = Termination.interceptInServer();
-        try (Relay relay = new Relay(Hosts.of(cluster, feeds), cluster, key(), address, feeds);
+        try (Relay relay = new Relay(Hosts.of(cluster, feeds), cluster, key(), address, feeds, new Relay.Options(threads));
                 SoupServer soup = soupAddress == null ? null : serveSoup(cluster, address, relay::isRevoked);
                 Watchdog watchdog = new Watchdog();
                 MetricsServer metrics = new MetricsServer(

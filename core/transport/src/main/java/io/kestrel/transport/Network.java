@@ -10,6 +10,14 @@ public interface Network extends AutoCloseable {
     Socket open(long address);
 
     /**
+     * Lets a socket that is later opened on that port have the same address as those of other networks that share the port ({@code SO_REUSEPORT}).
+     * A hash of the sender's address then decides which of them gets a datagram.
+     */
+    default void sharePort(int port) {
+        throw new UnsupportedOperationException("this network cannot share a port");
+    }
+
+    /**
      * For a thread with many sockets: asks once which of them have datagrams. After the first call, receiving from a
      * socket that neither this nor {@link #await} found ready costs nothing and yields nothing.
      */

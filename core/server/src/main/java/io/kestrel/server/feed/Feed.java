@@ -65,7 +65,7 @@ public final class Feed implements Worker {
     /** The link's bucket holds little, so a feed that waits for it must look often. */
     private static final long LINK_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
-    /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. Only a relay needs {@code nodeFeeds}. */
+    /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. Only a relay's first feed is given {@code nodeFeeds}. */
     public record Station(
             Key key,
             List<Long> nodeFeeds,
@@ -164,7 +164,7 @@ public final class Feed implements Worker {
         Key key = station.key;
         this.hintMac = new PacketMac(feedGroup.cookies.derive("reject"));
         this.auth = isRelay()
-                ? new RelayAuth(this, station, network.open(0), host.random().nextLong(), nowNs)
+                ? new RelayAuth(this, station, network.open(0), host.random().nextLong())
                 : new NodeAuth(this, key, station.replicatedState.revokedKeys());
         this.acceptor = new Acceptor(
                 key.clusterId(), auth::proofOf, feedGroup.cookies, host.random(), wire, socket, subscriberSessions);
@@ -183,13 +183,8 @@ public final class Feed implements Worker {
     }
 
     /** For the relay receiver's thread, which must not change the array afterwards. */
-    public void setRelays(int[] path) {
+    void setRelays(int[] path) {
         relays = path;
-    }
-
-    /** For the relay receiver's thread: the feed from which the relay takes the stream. */
-    public void setSource(long address) {
-        ((RelayAuth) auth).setSource(address);
     }
 
     /** After its thread and the readers' have stopped. */

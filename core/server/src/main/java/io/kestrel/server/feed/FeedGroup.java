@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * What the feeds of one node or relay share. The first has the well-known port and deals new readers out, as one
- * thread sends only about a gigabyte a second. It deals a crowd at a time, so that a few readers keep one thread busy.
+ * What the feeds of one node or relay share. A node's first feed has the well-known port, and deals new readers out to the others'
+ * ports. It deals a crowd at a time, so that a few readers keep one thread busy. A relay's feeds all have one address, and the kernel deals.
  */
 public final class FeedGroup {
     private static final int CROWD = 64;
@@ -22,6 +22,7 @@ public final class FeedGroup {
 
     final Secret cookies;
     final SessionRefusals refusals;
+    final ForwardingLimit forwardingLimit;
 
     private final List<Long> addresses;
     private final int maxSessions;
@@ -34,6 +35,7 @@ public final class FeedGroup {
     public FeedGroup(Host host, Settings settings, List<Long> addresses) {
         this.cookies = Secret.random(host.random());
         this.refusals = new SessionRefusals("subscribers", settings.maxSessions());
+        this.forwardingLimit = new ForwardingLimit(host.clock().nanoTime());
         this.addresses = addresses;
         this.maxSessions = settings.maxSessions();
     }

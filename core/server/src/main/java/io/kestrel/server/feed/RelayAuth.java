@@ -1,13 +1,11 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
-import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ReceiptDecoder;
 import io.kestrel.transport.wire.RejectEncoder;
@@ -15,7 +13,6 @@ import io.kestrel.transport.wire.TicketRequestDecoder;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Hashing;
-import org.agrona.collections.IntHashSet;
 
 /**
  * Checks readers' keys on a relay, whose own key reveals none of theirs. A reader shows a ticket from a node. It may reach no
@@ -26,10 +23,6 @@ final class RelayAuth implements ReaderAuth {
     /** A request whose route is overwritten before its answer comes is sent again by its reader. */
     private static final int ROUTES = 1 << 14;
 
-    /** Anyone can send requests, and a flood of them must neither reach the nodes nor keep readers from renewing their tickets. */
-    private static final int STRANGERS_PER_SECOND = 5000;
-
-    private static final int MAX_RELAY_HOSTS = 4096;
     private static final long BUSY_POLL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Feed feed;
@@ -39,9 +32,8 @@ final class RelayAuth implements ReaderAuth {
     private final Socket uplink;
 
     private final RevocationReceipts receipts;
-    private final TokenBucket strangers;
-    /** Those of the relays that have been let in, which limit their own strangers. */
-    private final IntHashSet relayHosts = new IntHashSet();
+    /** One of a relay's feeds is enough for that. */
+    private final boolean keepsReceipts;
 
     private final long[] routedSessions = new long[ROUTES];
     /** Where each request came from; 0 once it has been answered. */
@@ -52,14 +44,14 @@ final class RelayAuth implements ReaderAuth {
     private volatile long source;
     private long pollDueNs = Long.MIN_VALUE;
 
-    RelayAuth(Feed feed, Feed.Station station, Socket uplink, long nonce, long nowNs) {
+    RelayAuth(Feed feed, Feed.Station station, Socket uplink, long nonce) {
         this.feed = feed;
         this.wire = feed.wire;
         this.key = station.key();
         this.receipts = new RevocationReceipts(
                 key, station.replicatedState().revokedKeys(), station.nodeFeeds(), wire, uplink, nonce);
         this.uplink = uplink;
-        this.strangers = new TokenBucket(STRANGERS_PER_SECOND, STRANGERS_PER_SECOND, nowNs);
+        this.keepsReceipts = !station.nodeFeeds().isEmpty();
     }
 
     /** For the relay receiver's thread: the feed from which the relay takes the stream. */
@@ -98,10 +90,7 @@ final class RelayAuth implements ReaderAuth {
     @Override
     public void onAdmitted(Session session) {
         if (session.grant().role() == Grant.Role.RELAY) {
-            if (relayHosts.size() == MAX_RELAY_HOSTS) {
-                relayHosts.clear();
-            }
-            relayHosts.add(Address.ip(session.address()));
+            feed.feedGroup.forwardingLimit.onRelayAdmitted(session.address());
         }
     }
 
@@ -133,18 +122,13 @@ final class RelayAuth implements ReaderAuth {
         if (isIdle || nowNs >= pollDueNs) {
             pollDueNs = nowNs + BUSY_POLL_NS;
             uplink.receive(answers);
-            receipts.poll(source, feed.revocationGuard.isInTouch(), nowNs);
+if (keepsReceipts) { receipts.poll(source, feed.revocationGuard.isInTouch(), nowNs); }
         }
     }
 
     private boolean mayForward(long session, long from, long nowNs) {
         Session open = feed.subscriberSessions.find(session);
-        if ((open != null && open.address() == from) || relayHosts.contains(Address.ip(from))) {
-            return true;
-        }
-        boolean may = strangers.available(nowNs) > 0;
-        strangers.spend(may ? 1 : 0);
-        return may;
+        return (open != null && open.address() == from) || feed.feedGroup.forwardingLimit.tryForward(from, nowNs);
     }
 
     /** One answer to a request, and no longer than it. */

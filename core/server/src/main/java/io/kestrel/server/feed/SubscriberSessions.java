@@ -212,7 +212,9 @@ final class SubscriberSessions implements Acceptor.Sessions {
         readers = flowing;
         readersOfMemory = reporting;
         readersBehind = behind;
-        gatherNs = readers > PROMPT_READERS ? TimeUnit.MICROSECONDS.toNanos(spreadUs()) : 0;
+        // A relay's readers are spread over all its feeds from the first one on, so they count together.
+        long crowd = feed.isRelay() ? feed.counters.get(Counter.SUBSCRIBERS) : readers;
+        gatherNs = crowd > PROMPT_READERS ? TimeUnit.MICROSECONDS.toNanos(spreadUs()) : 0;
         onChanged();
     }
 

@@ -1,5 +1,9 @@
 package io.kestrel.server.relay;
 
+import io.kestrel.server.feed.RelayFeeds;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import io.kestrel.transport.Address;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
@@ -36,7 +40,19 @@ public final class Relay implements AutoCloseable {
     private final Resources resources;
     private final NanoClock clock;
     private final TermBuffers terms;
-    private final List<Worker> workers;
+    private final List<Worker> workers = new ArrayList<>();
+
+    /** @param threads how many feeds send to the relay's readers */
+    public record Options(int threads) {
+        /** So many fill a link of 100 Gbit/s at half their capacity. */
+        private static final int MAX_DEFAULT_THREADS = 8;
+
+        /** Leaves half of the cores to the kernel's network stack, the receiving thread and the host's subscribers. */
+        public static int defaultThreads(int cores) {
+            return Math.clamp(cores / 2, 1, MAX_DEFAULT_THREADS);
+        }
+    }
+
 
     /**
      * How long after the revocation of a relay's key is committed some reader may still believe that relay. A node that has not
@@ -46,8 +62,13 @@ public final class Relay implements AutoCloseable {
         return SharedStream.leaseNs(settings) + RevocationGuard.MAX_WAIT_NS + Feeds.TICKET_LIFETIME_NS;
     }
 
+    /** With one sending thread. */
+    public Relay(Host host, Cluster cluster, Key key, long listenAddress, List<Long> upstreams) {
+        this(host, cluster, key, listenAddress, upstreams, new Options(1));
+    }
+
     /** {@code upstreams} are feeds in order of preference. The nodes' own are tried after them. */
-    public Relay(Host host, Cluster cluster, Key givenKey, long listenAddress, List<Long> upstreams) {
+    public Relay(Host host, Cluster cluster, Key givenKey, long listenAddress, List<Long> upstreams, Options options) {
         if (!givenKey.grant().keepsCopy() || givenKey.clusterId() != cluster.id()) {
             throw new KestrelException("A relay needs a relay key of this cluster; make one with `kestrel key add`.");
         }
@@ -57,8 +78,7 @@ public final class Relay implements AutoCloseable {
         this.resources = new Resources(host);
         Settings settings = cluster.settings();
         try {
-            Network feedNetwork = resources.network();
-            Socket socket = feedNetwork.open(listenAddress);
+            Map<Network, Socket> sockets = listen(listenAddress, options.threads);
             SharedStream stream = new SharedStream(host.memory(), settings, listenAddress);
             resources.add(stream::close);
             this.terms = stream.terms;
@@ -67,34 +87,47 @@ public final class Relay implements AutoCloseable {
             ArchiveReader archive =
                     new ArchiveReader(host, terms, StrideSource.NONE, settings.geometry(), scheduler, null, _ -> -1);
             List<Long> ofTheNodes = cluster.feeds(0, host.random());
-            Feed.Station station = new Feed.Station(
-                    key,
-                    ofTheNodes,
-                    new FeedGroup(host, settings, List.of(listenAddress)),
-                    terms,
-                    StrideSource.NONE,
-                    replicatedState,
-                    () -> false,
-                    null);
-            Feed feed = new Feed(host, settings, feedNetwork, socket, station, archive, counters);
+            FeedGroup group = new FeedGroup(host, settings, List.of(listenAddress));
+            List<Feed> senders = new ArrayList<>();
+            for (Map.Entry<Network, Socket> bound : sockets.entrySet()) {
+                List<Long> nodeFeeds = senders.isEmpty() ? ofTheNodes : List.of();
+                Feed.Station station = new Feed.Station(key, nodeFeeds, group, terms, StrideSource.NONE, replicatedState, () -> false, null);
+                senders.add(new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters));
+            }
             List<Long> feeds = new ArrayList<>(upstreams);
             ofTheNodes.stream().filter(node -> !upstreams.contains(node)).forEach(feeds::add);
             Network network = resources.network();
             // Or a relay that started before its parent would stay on a node, and the tree would flatten.
             boolean wantsRelay = !ofTheNodes.containsAll(upstreams);
             Upstream upstream = new Upstream(host, network, settings, key, feeds, wantsRelay);
-            this.workers = List.of(
-                    archive.addThread(resources.network()),
-                    feed,
-                    new RelayReceiver(host, settings, network, upstream, terms, replicatedState, feed));
+            workers.add(archive.addThread(resources.network()));
+            workers.addAll(senders);
+            workers.add(new RelayReceiver(host, settings, network, upstream, terms, replicatedState, new RelayFeeds(senders)));
         } catch (RuntimeException e) {
             resources.close();
             throw e;
         }
     }
 
+    /** Opens a socket for each thread, all on one port, so that readers and firewalls need to know only that. */
+    private Map<Network, Socket> listen(long address, int threads) {
+        Map<Network, Socket> sockets = new LinkedHashMap<>();
+        for (int i = 0; i < threads; i++) {
+            Network network = resources.network();
+            if (threads > 1) {
+                if (i == 0) {
+                    // This fails if another relay has the port. A shared socket would silently take some of its readers.
+                    network.open(address).close();
+                }
+                network.sharePort(Address.port(address));
+            }
+            sockets.put(network, network.open(address));
+        }
+        return sockets;
+    }
+
     public List<Worker> workers() {
-        return workers;
+        return List.copyOf(workers);
     }
 
     public Counters counters() {

@@ -11,7 +11,7 @@ import io.kestrel.log.History;
 import io.kestrel.log.Ring;
 import io.kestrel.log.StreamId;
 import io.kestrel.log.TermBuffers;
-import io.kestrel.server.feed.Feed;
+import io.kestrel.server.feed.RelayFeeds;
 import io.kestrel.server.freshness.CommitTimeCache;
 import io.kestrel.server.freshness.ReadLease;
 import io.kestrel.server.runtime.SharedStream;
@@ -45,7 +45,7 @@ final class RelayReceiver implements Worker {
     private final Upstream upstream;
     private final TermBuffers terms;
     private final ReplicatedState replicatedState;
-    private final Feed feed;
+    private final RelayFeeds feeds;
     private final Geometry geometry;
     private final Chain chain;
     private final CommitTimeCache commitTimes;
@@ -73,16 +73,16 @@ final class RelayReceiver implements Worker {
             Upstream upstream,
             TermBuffers terms,
             ReplicatedState replicatedState,
-            Feed feed) {
+            RelayFeeds feeds) {
         this.clock = host.clock();
         this.relays[0] = host.random().nextInt() | 1;
-        feed.setRelays(relays);
+        feeds.setRelays(relays);
         upstream.avoidRelay(relays[0]);
         this.network = network;
         this.upstream = upstream;
         this.terms = terms;
         this.replicatedState = replicatedState;
-        this.feed = feed;
+        this.feeds = feeds;
         this.geometry = settings.geometry();
         this.chain = new Chain(geometry);
         this.commitTimes = new CommitTimeCache(upstream.commitTimes());
@@ -115,14 +115,14 @@ final class RelayReceiver implements Worker {
         }
         int work = located ? copy() : locate();
         passOnPath();
-        feed.setSource(upstream.sourceAddress());
+        feeds.setSource(upstream.sourceAddress());
         warnIfTurnedAway();
         return work;
     }
 
     @Override
     public boolean latencyMatters() {
-        return !feed.gathers();
+        return !feeds.gather();
     }
 
     @Override
@@ -159,7 +159,7 @@ final class RelayReceiver implements Worker {
             if (relays[hop] != upstream.relayAt(hop - 1)) {
                 relays = relays.clone();
                 relays[hop] = upstream.relayAt(hop - 1);
-                feed.setRelays(relays);
+                feeds.setRelays(relays);
             }
         }
     }
@@ -242,7 +242,7 @@ final class RelayReceiver implements Worker {
         }
         if (chain.position() > before) {
             terms.publish(chain.position());
-            feed.onPublished();
+            feeds.onPublished();
             grewNs = clock.nanoTime();
             unjoinedSinceNs = NEVER;
         }
@@ -256,7 +256,7 @@ final class RelayReceiver implements Worker {
             lease.offer(upstream.commit(), upstream.currentUntilNs(leaseNs), upstream.confirmedNs());
         }
         lease.passOn(terms, nowNs);
-        feed.revocationGuard.setSourceIsInTouch(upstream.isInTouch());
+        feeds.setSourceIsInTouch(upstream.isInTouch());
         // A source that has more and supplies none of it serves nobody, and the readers on this host may do better.
         boolean getsOn = work > 0 || upstream.commit() <= chain.position();
         hopefulUntilNs = getsOn && upstream.isServed() ? nowNs + SEARCH_NS : hopefulUntilNs;

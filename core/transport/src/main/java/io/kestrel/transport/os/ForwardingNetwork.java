@@ -19,6 +19,11 @@ public record ForwardingNetwork(Network network, LongFunction<Socket> opener) im
     }
 
     @Override
+    public void sharePort(int port) {
+        network.sharePort(port);
+    }
+
+    @Override
     public void select() {
         network.select();
     }

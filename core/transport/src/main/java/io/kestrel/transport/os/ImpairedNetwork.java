@@ -51,6 +51,11 @@ public final class ImpairedNetwork implements Network {
     }
 
     @Override
+    public void sharePort(int port) {
+        network.sharePort(port);
+    }
+
+    @Override
     public void select() {
         sendWhatIsDue();
         network.select();

@@ -1,5 +1,6 @@
 package io.kestrel.transport.os;
 
+import io.kestrel.transport.Address;
 import io.kestrel.log.os.Descriptors;
 import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Network;
@@ -25,6 +26,7 @@ public final class UdpNetwork implements Network {
     private SendBatch sendBatch;
     private Epoll epoll;
     private long givesWayFromNs = Long.MIN_VALUE;
+    private int sharedPort = -1;
     private long sleptNs;
     private boolean closed;
 
@@ -33,7 +35,7 @@ public final class UdpNetwork implements Network {
     @Override
     public Socket open(long address) {
         beginCall();
-        UdpSocket socket = new UdpSocket(this, address);
+        UdpSocket socket = new UdpSocket(this, address, Address.port(address) == sharedPort);
         if (sendBatch == null) {
             sendBatch = new SendBatch(socket.canSegment());
             receiveBatch = new ReceiveBatch();
@@ -45,6 +47,11 @@ public final class UdpNetwork implements Network {
             watchSockets();
         }
         return socket;
+    }
+
+    @Override
+    public void sharePort(int port) {
+        sharedPort = port;
     }
 
     @Override

@@ -17,6 +17,7 @@ final class UdpSocket implements Socket {
     private static final int SOL_SOCKET = 1;
     private static final int SO_SNDBUF = 7;
     private static final int SO_RCVBUF = 8;
+    private static final int SO_REUSEPORT = 15;
     private static final int SO_SNDBUFFORCE = 32;
     private static final int SO_RCVBUFFORCE = 33;
     private static final int EADDRNOTAVAIL = 99;
@@ -32,7 +33,7 @@ final class UdpSocket implements Socket {
     private boolean ready;
     private boolean closed;
 
-    UdpSocket(UdpNetwork network, long wanted) {
+    UdpSocket(UdpNetwork network, long wanted, boolean sharesPort) {
         this.network = network;
         int type = SOCK_DGRAM | Descriptors.O_NONBLOCK | Descriptors.O_CLOEXEC;
         descriptor =
@@ -43,6 +44,9 @@ final class UdpSocket implements Socket {
             set(SOL_SOCKET, SO_SNDBUF, BUFFER_BYTES);
         }
         set(Structs.SOL_UDP, Structs.UDP_GRO, 1);
+        if (sharesPort) {
+            set(SOL_SOCKET, SO_REUSEPORT, 1);
+        }
         address = bind(wanted);
     }
 

@@ -1,5 +1,9 @@
 package io.kestrel.transport.os;
 
+import java.util.Map;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,6 +72,33 @@ class UdpNetworkTest {
             thread.join();
         }
         assertThat(allHaveRun).isTrue();
+    }
+
+    @Test
+    void socketsThatShareAPortDivideTheSendersAndKeepOthersOut() {
+        long address = receiver.address();
+        receiver.close();
+        network.sharePort(Address.port(address));
+        List<Socket> shared = List.of(network.open(address), network.open(address));
+        Map<Long, Set<Socket>> receiversBySender = new HashMap<>();
+        for (int i = 0; i < 64; i++) {
+            Socket each = network.open(LOOPBACK);
+            for (int copy = 0; copy < 2; copy++) {
+                each.send(address, bytes, 0, 8);
+                each.flush();
+            }
+        }
+
+        for (int count = 0; count < 128; ) {
+            for (Socket socket : shared) {
+                count += socket.receive((from, _, _, _) -> receiversBySender.computeIfAbsent(from, _ -> new HashSet<>()).add(socket));
+            }
+        }
+
+        assertThat(receiversBySender.values()).containsOnly(Set.of(shared.getFirst()), Set.of(shared.getLast()));
+        try (Network other = new UdpNetwork()) {
+            assertThatThrownBy(() -> other.open(address)).isInstanceOf(UncheckedIOException.class);
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.kestrel.sim.world;
 
+import org.agrona.collections.Hashing;
 import io.kestrel.transport.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,7 +28,7 @@ public final class Fabric {
     private final long latencyNs;
     private final List<Machine> machines = new ArrayList<>();
     private final Link[] links = new Link[MAX_MACHINES * MAX_MACHINES];
-    private final Long2ObjectHashMap<SimSocket> sockets = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<List<SimSocket>> sockets = new Long2ObjectHashMap<>();
     private Weather weather = Weather.CALM;
     private Consumer<Datagram> tap = datagram -> {};
 
@@ -93,9 +94,9 @@ public final class Fabric {
     /** Hands a datagram to whoever has its address by then, whatever is cut. */
     public void deliver(Datagram datagram, long delayNs) {
         world.after(delayNs, () -> {
-            SimSocket socket = sockets.get(datagram.to());
-            if (socket != null) {
-                socket.deliver(datagram);
+            List<SimSocket> bound = sockets.get(datagram.to());
+            if (bound != null) {
+                bound.get(Math.floorMod(Hashing.hash(datagram.from()), bound.size())).deliver(datagram);
             }
         });
     }
@@ -109,14 +110,17 @@ public final class Fabric {
     }
 
     void bind(SimSocket socket) {
-        if (sockets.containsKey(socket.address())) {
+        List<SimSocket> bound = sockets.computeIfAbsent(socket.address(), (long _) -> new ArrayList<>());
+        if (!bound.isEmpty() && !(socket.sharesPort && bound.getFirst().sharesPort)) {
             throw new UncheckedIOException(new IOException(Address.toString(socket.address()) + " is in use"));
         }
-        sockets.put(socket.address(), socket);
+        bound.add(socket);
     }
 
     void unbind(SimSocket socket) {
-        sockets.remove(socket.address());
+List<SimSocket> bound = sockets.get(socket.address());
+bound.remove(socket);
+if (bound.isEmpty()) { sockets.remove(socket.address()); }
     }
 
     void send(Datagram datagram) {

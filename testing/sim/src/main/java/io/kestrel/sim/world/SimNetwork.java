@@ -16,6 +16,7 @@ final class SimNetwork implements Network {
     boolean selects;
 
     private boolean asleep;
+    private int sharedPort = -1;
     private long sleptNs;
     /** Negative unless the owner sleeps and no datagram has come since. */
     private long sleepsSinceNs = -1;
@@ -28,10 +29,15 @@ final class SimNetwork implements Network {
     public Socket open(long address) {
         Machine machine = program.machine;
         int port = Address.port(address) != 0 ? Address.port(address) : machine.freePort();
-        SimSocket socket = new SimSocket(this, machine.address(port));
+        SimSocket socket = new SimSocket(this, machine.address(port), port == sharedPort);
         machine.fabric.bind(socket);
         sockets.add(socket);
         return socket;
+    }
+
+    @Override
+    public void sharePort(int port) {
+        sharedPort = port;
     }
 
     @Override

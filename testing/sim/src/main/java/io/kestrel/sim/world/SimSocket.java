@@ -11,6 +11,7 @@ final class SimSocket implements Socket {
     private static final int BUFFER_DATAGRAMS = 256;
     private static final int BATCH_DATAGRAMS = 16;
 
+    final boolean sharesPort;
     boolean ready;
 
     private final SimNetwork network;
@@ -21,7 +22,8 @@ final class SimSocket implements Socket {
     private final UnsafeBuffer view = new UnsafeBuffer(new byte[0]);
     private boolean closed;
 
-    SimSocket(SimNetwork network, long address) {
+    SimSocket(SimNetwork network, long address, boolean sharesPort) {
+        this.sharesPort = sharesPort;
         this.network = network;
         this.fabric = network.program.machine.fabric;
         this.address = address;
