@@ -248,7 +248,8 @@ public final class Node implements AutoCloseable {
                 segments,
                 storage.replicatedState,
                 nodeStatus::leads,
-                node.link());
+                node.link(),
+                null);
         Feed[] feeds = feedSockets.entrySet().stream()
                 .map(bound -> new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters))
                 .toArray(Feed[]::new);

@@ -74,7 +74,8 @@ public final class Feed implements Worker {
             StrideSource strideSource,
             ReplicatedState replicatedState,
             BooleanSupplier leads,
-            LinkScheduler link) {}
+            LinkScheduler link,
+ ChunkDigests digests) {}
 
     final Wire wire;
     /** How much of the stream fills a datagram. */
@@ -88,6 +89,9 @@ public final class Feed implements Worker {
     final StrideCache strides;
     final StrideIndexes indexes;
     final LinkScheduler link;
+    /** Null on a node. */
+    final ChunkDigests digests;
+
     final TokenBucket repairs;
     final FeedGroup feedGroup;
     final SubscriberSessions subscriberSessions;
@@ -157,6 +161,7 @@ public final class Feed implements Worker {
         this.repairs = new TokenBucket(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.feedGroup = station.feedGroup;
         this.link = station.link;
+        this.digests = station.digests;
         this.revocationGuard = new RevocationGuard(SharedStream.leaseNs(settings));
         this.seekService = new SeekService(this, archive);
         this.subscriberSessions = new SubscriberSessions(

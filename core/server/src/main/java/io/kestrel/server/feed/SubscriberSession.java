@@ -1,5 +1,6 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.transport.DigestTag;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Filter;
@@ -25,6 +26,9 @@ final class SubscriberSession implements SendWindow.Source {
     private static final Logger LOG = LoggerFactory.getLogger(SubscriberSession.class);
     private static final int TURN_BYTES = 62_000;
     private static final int GATHER_BYTES = TURN_BYTES / 2;
+    /** A shorter turn would waste too much of the link on the half chunk that it repeats on average. */
+    private static final int MIN_CHUNKS = 6;
+
     private static final int REPAIR_TURN_BYTES = 16 << 10;
     private static final long FREE_REPAIR_BYTES_PER_SECOND = 256 << 10;
     private static final long REPAIR_BURST_BYTES = 2 << 20;
@@ -54,6 +58,7 @@ final class SubscriberSession implements SendWindow.Source {
     private final ReaderDelay.Path path = new ReaderDelay.Path();
     private final boolean isPeer;
     private final boolean takesLink;
+    private final boolean takesChunks;
 
     /** The ID of the history whose bytes the reader expects. */
     private long history;
@@ -93,6 +98,7 @@ final class SubscriberSession implements SendWindow.Source {
         this.isPeer = session.grant().role() == Grant.Role.NODE;
         this.strides = feed.strides.ticket(session.grant());
         this.takesLink = feed.takesLink(session);
+        this.takesChunks = feed.digests != null && session.datagramBytes() == feed.wire.datagramBytes() && MIN_CHUNKS * feed.supplyBytes <= TURN_BYTES;
         sendWindow.setDatagramBytes(session.datagramBytes());
         this.repairs = new TokenBucket(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
     }
@@ -224,7 +230,9 @@ final class SubscriberSession implements SendWindow.Source {
             return repaired;
         }
         long position = sendWindow.sent();
-        int turnBytes = Math.min(maxBytes - repaired, TURN_BYTES);
+        // A full turn ends with a chunk, so that the next repeats nothing.
+        long turnEnd = takesChunks ? feed.digests.chunkStart(position + TURN_BYTES) : position + TURN_BYTES;
+        int turnBytes = (int) Math.min(maxBytes - repaired, turnEnd - position);
         int fresh = isFiltered ? advanceFiltered(commit, turnBytes) : sendWindow.advance(commit, turnBytes, this);
         if (fresh > 0) {
             turnDueNs = atNs + gatherNs;
@@ -277,12 +285,15 @@ final class SubscriberSession implements SendWindow.Source {
             return sendFiltered(position, maxBytes);
         }
         CommitTimes.Sample committed = feed.commitTimes.covering(position);
-        Wire wire = beginSupply(position, false, committed.timeNs);
         // A datagram has one commit time, so old bytes and new ones do not share it.
+        int chunkedBytes = sendChunks(position, Math.min(position + maxBytes, committed.end), committed.timeNs);
+        if (chunkedBytes > 0) {
+            return chunkedBytes;
+        }
+        Wire wire = beginSupply(position, false, committed.timeNs);
         int bytes =
                 (int) Math.min(Math.min(maxBytes, wire.roomWithin(session.datagramBytes())), committed.end - position);
-        // In this order: the replicated state knows of a revocation before anything after it is published.
-        if (position + bytes > feed.terms.commit() || feed.subscriberSessions.isRevoked(session.grant())) {
+        if (!mayHave(position + bytes)) {
             return 0;
         }
         boolean inMemory = feed.terms.copy(position, wire.out(), wire.extend(0), bytes);
@@ -297,6 +308,40 @@ final class SubscriberSession implements SendWindow.Source {
         return bytes;
     }
 
+    /** In this order, because the replicated state knows of a revocation before anything after it is published. */
+    private boolean mayHave(long end) {
+        return end <= feed.terms.commit() && !feed.subscriberSessions.isRevoked(session.grant());
+    }
+
+    /**
+     * Sends new bytes as whole chunks, whose digests all readers share, and returns how far that got beyond {@code position}; or 0 if it cannot.
+     * The first chunk may repeat what the reader has, because a short datagram would make the kernel send the rest as a second message.
+     */
+    private int sendChunks(long position, long limit, long committedNs) {
+        if (!takesChunks || position != sendWindow.sent()) {
+            return 0;
+        }
+        ChunkDigests digests = feed.digests;
+        long start = digests.chunkStart(position);
+        long end = digests.chunkStart(limit);
+        if (limit - position < (long) MIN_CHUNKS * digests.chunkBytes || !digests.covers(start, end) || !mayHave(end)) {
+            return 0;
+        }
+        Wire wire = beginSupply(start, false, committedNs);
+        feed.supply.hasDigestTag(Wire.flag(true));
+        int trailingAt = wire.extend(DigestTag.DIGEST_BYTES);
+        for (; start < end; start += digests.chunkBytes) {
+            feed.supply.position(start);
+            digests.copyDigest(start, wire.out(), trailingAt);
+            int length = DigestTag.finish(wire, session.seal(), digests.chunkBytes);
+            if (!feed.terms.copy(start, wire.out(), trailingAt, digests.chunkBytes) || history != feed.terms.historyId()) {
+                break;
+            }
+            feed.socket.send(session.address(), wire.out(), 0, length);
+        }
+        return (int) Math.max(0, start - position);
+    }
+
     /** A filtered reader's turn is measured in what its datagrams hold, which this returns, and not in how much of the stream they cover. */
     private int advanceFiltered(long commit, int turnBytes) {
         long before = extracts.sentBytes();
@@ -309,7 +354,7 @@ final class SubscriberSession implements SendWindow.Source {
     private int sendFiltered(long position, int maxBytes) {
         // As for any reader, the revocation is looked up after the commit position was read, and the history after the
         // copy.
-        if (position + maxBytes > feed.terms.commit() || feed.subscriberSessions.isRevoked(session.grant())) {
+        if (!mayHave(position + maxBytes)) {
             return 0;
         }
         StrideIndex index = position < feed.terms.floor() ? null : feed.indexes.fromMemory(position);

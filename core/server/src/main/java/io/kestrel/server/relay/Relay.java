@@ -1,5 +1,6 @@
 package io.kestrel.server.relay;
 
+import io.kestrel.server.feed.ChunkDigests;
 import io.kestrel.server.feed.RelayFeeds;
 import java.util.Map;
 import java.util.LinkedHashMap;
@@ -42,10 +43,22 @@ public final class Relay implements AutoCloseable {
     private final TermBuffers terms;
     private final List<Worker> workers = new ArrayList<>();
 
-    /** @param threads how many feeds send to the relay's readers */
-    public record Options(int threads) {
+    /**
+     * How a relay sends.
+     *
+     * @param threads how many feeds serve its readers
+     * @param readersToShareDigests from this many readers on, it hashes the stream once for all of them
+     */
+    public record Options(int threads, int readersToShareDigests) {
+        /** A hash costs as much as three or four tags, here and at each reader. See journal/sharing-a-datagrams-digest.md. */
+        private static final int READERS_TO_SHARE_DIGESTS = 8;
+
         /** So many fill a link of 100 Gbit/s at half their capacity. */
         private static final int MAX_DEFAULT_THREADS = 8;
+
+        public Options(int threads) {
+            this(threads, READERS_TO_SHARE_DIGESTS);
+        }
 
         /** Leaves half of the cores to the kernel's network stack, the receiving thread and the host's subscribers. */
         public static int defaultThreads(int cores) {
@@ -88,10 +101,11 @@ public final class Relay implements AutoCloseable {
                     new ArchiveReader(host, terms, StrideSource.NONE, settings.geometry(), scheduler, null, _ -> -1);
             List<Long> ofTheNodes = cluster.feeds(0, host.random());
             FeedGroup group = new FeedGroup(host, settings, List.of(listenAddress));
+            ChunkDigests digests = new ChunkDigests(host.memory(), terms.ring(), settings.datagramBytes());
             List<Feed> senders = new ArrayList<>();
             for (Map.Entry<Network, Socket> bound : sockets.entrySet()) {
                 List<Long> nodeFeeds = senders.isEmpty() ? ofTheNodes : List.of();
-                Feed.Station station = new Feed.Station(key, nodeFeeds, group, terms, StrideSource.NONE, replicatedState, () -> false, null);
+                Feed.Station station = new Feed.Station(key, nodeFeeds, group, terms, StrideSource.NONE, replicatedState, () -> false, null, digests);
                 senders.add(new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters));
             }
             List<Long> feeds = new ArrayList<>(upstreams);
@@ -102,7 +116,7 @@ public final class Relay implements AutoCloseable {
             Upstream upstream = new Upstream(host, network, settings, key, feeds, wantsRelay);
             workers.add(archive.addThread(resources.network()));
             workers.addAll(senders);
-            workers.add(new RelayReceiver(host, settings, network, upstream, terms, replicatedState, new RelayFeeds(senders)));
+            workers.add(new RelayReceiver(host, settings, network, upstream, terms, replicatedState, new RelayFeeds(senders, options.readersToShareDigests)));
         } catch (RuntimeException e) {
             resources.close();
             throw e;
