@@ -75,7 +75,7 @@ public final class Subscriber implements AutoCloseable {
     /**
      * @param feeds where to read, such as {@link Cluster#feedAddress}, in order of preference; if empty, anywhere in
      *     the cluster. Relays have no archive, so if only relays are named, the nodes stand in for them whenever they
-     *     cannot serve.
+     *     cannot serve. If only one relay is named, the cluster's other relays are tried before the nodes.
      * @param needsFirstFeed the others then supply only what is too old for the first, and only while it answers and is current.
      *     That shows a dead feed. It is off because the subscriber then cannot fail over. Turn it on to probe one feed. See
      *     journal/bugs/wrong-17-all-is-well-when-it-is-not.md.

@@ -1,5 +1,7 @@
 package io.kestrel.checks;
 
+import java.util.Set;
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -152,6 +154,40 @@ class BusyRelayTest {
         assertThatThrownBy(() -> startRelay(relayHost.start("second"))).isInstanceOf(UncheckedIOException.class);
     }
 
+    @Test
+    void subscribersWhoseHostsRelayDiesTurnToAnotherRelayAndTakeNothingFromTheNodes() {
+        killRelayOfSubscribersHost(Subscriber.Options.DEFAULTS);
+    }
+
+    @Test
+    void subscribersThatNameOnlyTheDeadRelayTakeNothingFromTheNodesEither() {
+        killRelayOfSubscribersHost(new Subscriber.Options(Via.AUTO, List.of(addressOn(rig.outside))));
+    }
+
+    private void killRelayOfSubscribersHost(Subscriber.Options options) {
+        Program ownRelay = rig.outside.start("relay");
+        startRelay(ownRelay);
+        // The nodes then answer a subscriber long before the other relay does.
+        rig.moveAway(relayHost, 4 * World.MS);
+        startRelay(relayHost.start("relay"));
+        List<Reader> readers = startReaders(READERS, options, rig.outside, relayHost);
+        assertThat(readers).allMatch(reader -> reader.subscriber.via() == Via.SHM);
+        Set<Long> suppliedByNodes = new HashSet<>();
+        rig.tap(datagram -> {
+            if (isSupply(datagram) && datagram.from() != addressOn(relayHost)) {
+                suppliedByNodes.add(datagram.to());
+            }
+        });
+        publishBursts(1);
+        Set<Long> relays = Set.copyOf(suppliedByNodes);
+
+        ownRelay.kill();
+        publishBursts(80);
+
+        assertAllHaveTheStream(readers);
+        assertThat(suppliedByNodes).hasSize(2).isEqualTo(relays);
+    }
+
     private Relay startRelay(Program program) {
         Key key = rig.key(Grant.Role.RELAY, 0);
         Relay relay = new Relay(program.host(), rig.cluster, key, addressOn(program.machine()), List.of(), new Relay.Options(THREADS));
@@ -194,7 +230,11 @@ class BusyRelayTest {
     }
 
     private boolean hasDigestTag(Datagram datagram) {
-        return wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length) == SupplyDecoder.TEMPLATE_ID && wire.read(supply) && supply.hasDigestTag() != 0;
+ return isSupply(datagram) && supply.hasDigestTag() != 0;
+}
+
+    private boolean isSupply(Datagram datagram) {
+        return wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length) == SupplyDecoder.TEMPLATE_ID && wire.read(supply);
     }
 
     private long bytesSentByNodes() {

@@ -249,6 +249,11 @@ final class FeedSource {
         return oldest <= position && position < commit;
     }
 
+    /** True too for a source that has not said what it is. */
+    boolean mayBeRelay() {
+        return flags == 0 || has(Feeds.RELAY);
+    }
+
     boolean has(int flag) {
         return (flags & flag) != 0;
     }

@@ -41,6 +41,7 @@ final class SourceSelector {
     private long nowNs;
     private long lackingSinceNs = NEVER;
     private long outOfReachSinceNs = NEVER;
+    private long nodeIsBestSinceNs = NEVER;
     private long choseNs;
     /** A clock that stands still while the reader pauses, as no source is then asked anything. The next two times are by it. */
     private long attentiveNs;
@@ -142,6 +143,7 @@ final class SourceSelector {
             int order = isRecent(source) ? fitness(source).compareTo(fitness(best)) : -1;
             best = order > 0 || (order == 0 && mayReplace(source, best)) ? source : best;
         }
+        best = waitsForRelay(best) ? active : best;
         // Otherwise all would stay with whichever relay answered first, and a restarted one would get no readers back.
         boolean firstIsIdeal = ideal == Fitness.RELAY && isRecent(sources[0]) && fitness(sources[0]) == ideal;
         boolean mayLeaveFirst =
@@ -164,8 +166,7 @@ final class SourceSelector {
         if (fitness.compareTo(ideal) < 0 && !(justStarted && fitness == Fitness.SILENT)) {
             return fitness.compareTo(Fitness.USEFUL) < 0 ? urgentGapNs : GAP_NS;
         }
-        boolean mayBeRelay = other.flags == 0 || other.has(Feeds.RELAY);
-        return other == sources[0] && ideal == Fitness.RELAY && mayBeRelay ? GAP_NS : -1;
+        return other == sources[0] && ideal == Fitness.RELAY && other.mayBeRelay() ? GAP_NS : -1;
     }
 
     /** If the position needed has long been gone from every node that got past it: the oldest kept. Otherwise -1. */
@@ -219,6 +220,24 @@ final class SourceSelector {
                 .flatMap(source -> source.handshake.versionProbe().otherVersions().stream()
                         .map(theirs -> theirs.describeMismatch("the source at " + Address.toString(source.address))))
                 .findFirst();
+    }
+
+    /**
+     * A relay takes longer to let a reader in than a node does, as it needs a ticket. So the readers of a relay that has died give the
+     * other relays a moment, instead of all fetching what they have missed from the first node that answers.
+     */
+    private boolean waitsForRelay(FeedSource best) {
+        boolean hasLostRelay = ideal == Fitness.RELAY && needed >= 0 && active.mayBeRelay() && fitness() == Fitness.SILENT;
+        if (!hasLostRelay || best.mayBeRelay()) {
+            nodeIsBestSinceNs = NEVER;
+            return false;
+        }
+        nodeIsBestSinceNs = Math.min(nodeIsBestSinceNs, nowNs);
+        boolean anyMayAnswer = false;
+        for (FeedSource source : sources) {
+            anyMayAnswer |= source != active && source.mayBeRelay() && !(source.hasOffered() && isRecent(source));
+        }
+        return anyMayAnswer && nowNs - nodeIsBestSinceNs < SILENCE_NS;
     }
 
     private void moveTo(FeedSource next) {

@@ -21,6 +21,13 @@ public record FeedChoice(List<Long> asked, boolean wantsRelay, List<Long> mapped
         List<Long> asked = new ArrayList<>(named.isEmpty() ? cluster.feeds(MAX_RELAYS, random) : named);
         boolean wantsRelay = !ofNodes.containsAll(asked);
         if (Collections.disjoint(asked, ofNodes)) {
+            if (named.size() == 1) {
+                // Otherwise each subscriber on the host of a relay that dies would fetch its own copy from the nodes.
+                List<Long> others = new ArrayList<>(cluster.relays());
+                others.removeAll(named);
+                Collections.shuffle(others, random);
+                asked.addAll(others.subList(0, Math.min(MAX_RELAYS - 1, others.size())));
+            }
             asked.addAll(ofNodes);
         }
         return new FeedChoice(asked, wantsRelay, named.isEmpty() ? cluster.feeds(Integer.MAX_VALUE, random) : named);
