@@ -163,6 +163,18 @@ public final class SendWindow {
         return (int) Math.max(0, Math.min(Math.min(available, limit), congestionLimit) - sent);
     }
 
+    /**
+     * After {@link #advance} with that much available: how much must be available for another call to send anything, or to find the congestion
+     * window full. It is {@link Long#MAX_VALUE} if only a status can change either.
+     */
+    public long dueAt(long available) {
+        long congestionLimit = acknowledged + windowBytes;
+        if (available > congestionLimit) {
+            return sent < Math.min(limit, congestionLimit) ? sent + 1 : Long.MAX_VALUE;
+        }
+        return (sent < limit ? Math.min(sent, congestionLimit) : congestionLimit) + 1;
+    }
+
     /** Sends up to {@code budgetBytes} of new data, and returns how many bytes went. */
     public int advance(long available, int budgetBytes, Source source) {
         int wanted = Math.min(sendable(available), budgetBytes);

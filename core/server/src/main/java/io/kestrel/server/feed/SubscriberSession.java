@@ -245,17 +245,19 @@ final class SubscriberSession implements SendWindow.Source {
         return repaired + fresh;
     }
 
-    /** Just after a turn: says when another could send anything, if no demand comes first. */
+    /** Just after a turn: says when another could make any difference, if no demand comes first. */
     void scheduleNextTurn(TurnSchedule schedule, long commit) {
-        long dueCommit = TurnSchedule.NEVER;
-        long dueNs = TurnSchedule.NEVER;
-        if (flowing && sendWindow.needsRepair()) {
+        long dueCommit;
+        long dueNs = takesLink && flowing && nowNs < joinedNs ? joinedNs : TurnSchedule.NEVER;
+        if (!flowing) {
+            dueCommit = TurnSchedule.NEVER;
+        } else if (sendWindow.needsRepair()) {
             dueCommit = TurnSchedule.AT_ONCE;
-        } else if (flowing && isGathering(commit)) {
+        } else if (isGathering(commit)) {
             dueCommit = sendWindow.sent() + GATHER_BYTES;
-            dueNs = turnDueNs;
-        } else if (flowing && (commit <= sendWindow.sent() || sendWindow.sendable(commit) > 0)) {
-            dueCommit = sendWindow.sent() + 1;
+            dueNs = Math.min(dueNs, turnDueNs);
+        } else {
+            dueCommit = sendWindow.dueAt(commit);
         }
         schedule.set(index, dueCommit, dueNs);
     }

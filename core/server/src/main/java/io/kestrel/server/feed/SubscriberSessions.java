@@ -124,9 +124,9 @@ final class SubscriberSessions implements Acceptor.Sessions {
         int bytes = 0;
         boolean wantsMore = false;
         int first = lastTurns[index] + 1;
-        for (int turns = 0, turn = firstDue(first, commit, nowNs);
+        for (int turns = 0, turn = firstDue(first, commit, horizonNs(allowedBytes, nowNs));
                 turn != TurnSchedule.NONE && turns < TURNS_PER_CYCLE;
-                turn = nextDue(turn, first, commit, nowNs)) {
+                turn = nextDue(turn, first, commit, horizonNs(allowedBytes - bytes, nowNs))) {
             SubscriberSession subscriberSession = inTurn.get(turn);
             if (subscriberSession.trafficClass() != traffic) {
                 noteClassOf(subscriberSession);
@@ -139,7 +139,8 @@ final class SubscriberSessions implements Acceptor.Sessions {
                     lastTurns[index] = turn;
                 }
                 wantsMore |= sent >= wholeBytes;
-                subscriberSession.scheduleNextTurn(schedule, commit);
+                // One that has changed its class stays due, so that the next pass finds that class in use.
+ if (subscriberSession.trafficClass() == traffic) { subscriberSession.scheduleNextTurn(schedule, commit); }
             } else if (subscriberSession.isWaiting(commit)) {
                 // Otherwise the disk would be read for a whole stride at each short turn.
                 subscriberSession.keepStride(nowNs);
@@ -152,6 +153,11 @@ final class SubscriberSessions implements Acceptor.Sessions {
             waitsForLink |= wantsMore;
         }
         return bytes;
+    }
+
+    /** Once the link's allowance is spent, readers that are still gathering count too, as the link must hear that they want more. */
+    private long horizonNs(int allowedBytes, long nowNs) {
+        return allowedBytes >= feed.supplyBytes ? nowNs : TurnSchedule.ANY_TIME;
     }
 
     /** The first due reader of a round that starts at that index, and wraps around. */
@@ -175,8 +181,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
     }
 
     boolean anyIsWaiting(long commit) {
-        long anyTimeNs = TurnSchedule.NEVER - 1;
-        for (int i = -1; (i = schedule.nextDue(i + 1, commit, anyTimeNs)) != TurnSchedule.NONE; ) {
+        for (int i = -1; (i = schedule.nextDue(i + 1, commit, TurnSchedule.ANY_TIME)) != TurnSchedule.NONE; ) {
             if (inTurn.get(i).isWaiting(commit)) {
                 return true;
             }

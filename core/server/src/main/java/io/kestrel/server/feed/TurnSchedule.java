@@ -10,6 +10,9 @@ import org.agrona.BitUtil;
 final class TurnSchedule {
     static final long AT_ONCE = Long.MIN_VALUE;
     static final long NEVER = Long.MAX_VALUE;
+    /** Later than any time that is set, except {@link #NEVER}. */
+    static final long ANY_TIME = NEVER - 1;
+
     static final int NONE = -1;
 
     private static final int ROOT = 1;
