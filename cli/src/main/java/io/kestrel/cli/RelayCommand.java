@@ -56,7 +56,10 @@ final class RelayCommand implements Runnable {
             description = "A relay's key. Default: " + RELAY_KEY + ", or else the nodes' key, beside the cluster file.")
     Path keyFile;
 
-    @Option(names = "--threads", paramLabel = "N", description = "How many threads send to readers over UDP. Default: half of the cores, and at most 8.")
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "How many threads send to readers over UDP. Default: half of the cores, and at most 8.")
     int threads = Relay.Options.defaultThreads(Runtime.getRuntime().availableProcessors());
 
     @Option(names = "--soup", paramLabel = "HOST:PORT", description = "Also serve SoupBinTCP, at this TCP address.")
@@ -83,7 +86,8 @@ final class RelayCommand implements Runnable {
         AddressCheck.onThisHost(cluster.nodes()).ofRelay(listen, address).require();
         List<Long> feeds = options.feeds(upstreams);
         CompletableFuture<Void> stop = Termination.interceptInServer();
-        try (Relay relay = new Relay(Hosts.of(cluster, feeds), cluster, key(), address, feeds, new Relay.Options(threads));
+        try (Relay relay = new Relay(
+                        Hosts.of(cluster, feeds), cluster, key(), address, feeds, new Relay.Options(threads));
                 SoupServer soup = soupAddress == null ? null : serveSoup(cluster, address, relay::isRevoked);
                 Watchdog watchdog = new Watchdog();
                 MetricsServer metrics = new MetricsServer(

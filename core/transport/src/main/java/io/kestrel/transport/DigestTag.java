@@ -68,7 +68,8 @@ public final class DigestTag {
         putDigest(scratch.byteArray(), hashedBytes, scratch, headBytes);
         scratch.putBytes(0, datagram, offset, headBytes);
         scratch.putBytes(headBytes + DIGEST_BYTES, datagram, offset + headBytes + hashedBytes, PacketMac.TAG_BYTES);
-        boolean isAuthentic = wire.open(scratch, 0, headBytes + DIGEST_BYTES + PacketMac.TAG_BYTES) != Wire.MALFORMED && wire.bears(mac);
+        boolean isAuthentic = wire.open(scratch, 0, headBytes + DIGEST_BYTES + PacketMac.TAG_BYTES) != Wire.MALFORMED
+                && wire.bears(mac);
         wire.open(datagram, offset, length);
         return isAuthentic;
     }

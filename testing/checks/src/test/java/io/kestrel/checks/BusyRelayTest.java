@@ -1,7 +1,5 @@
 package io.kestrel.checks;
 
-import java.util.Set;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,7 +22,9 @@ import io.kestrel.transport.wire.SupplyDecoder;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -190,7 +190,8 @@ class BusyRelayTest {
 
     private Relay startRelay(Program program) {
         Key key = rig.key(Grant.Role.RELAY, 0);
-        Relay relay = new Relay(program.host(), rig.cluster, key, addressOn(program.machine()), List.of(), new Relay.Options(THREADS));
+        Relay relay = new Relay(
+                program.host(), rig.cluster, key, addressOn(program.machine()), List.of(), new Relay.Options(THREADS));
         relay.workers().forEach(program::run);
         rig.await("the relay is current", relay::isCurrent);
         return relay;
@@ -199,7 +200,8 @@ class BusyRelayTest {
     private List<Reader> startReaders(int count, Subscriber.Options options, Machine... relayHosts) {
         List<Long> relays = Stream.of(relayHosts).map(BusyRelayTest::addressOn).toList();
         Cluster cluster = new Cluster(rig.cluster.id(), rig.cluster.nodes(), relays, rig.cluster.settings());
-        List<Reader> readers = Stream.generate(() -> new Reader(cluster, options)).limit(count).toList();
+        List<Reader> readers =
+                Stream.generate(() -> new Reader(cluster, options)).limit(count).toList();
         rig.await("all have found the stream", () -> readers.stream().allMatch(it -> it.subscriber.isLocated()));
         rig.world.runFor(World.SECOND);
         return readers;
@@ -211,7 +213,10 @@ class BusyRelayTest {
             for (int left = random.nextInt(1, 150); left > 0; left--) {
                 byte[] payload = new byte[random.nextInt(1, 1000)];
                 random.nextBytes(payload);
-                rig.await("a message is accepted", () -> sender.publisher.offer(new UnsafeBuffer(payload), 0, payload.length) == Publisher.Offer.ACCEPTED);
+                rig.await(
+                        "a message is accepted",
+                        () -> sender.publisher.offer(new UnsafeBuffer(payload), 0, payload.length)
+                                == Publisher.Offer.ACCEPTED);
                 payloadHashes.add(Arrays.hashCode(payload));
                 publishedBytes += payload.length;
             }
@@ -221,7 +226,9 @@ class BusyRelayTest {
 
     private void assertAllHaveTheStream(List<Reader> readers) {
         int count = payloadHashes.size();
-        rig.await("all are delivered", () -> sender.positions.size() == count && readers.stream().allMatch(it -> it.count >= count));
+        rig.await(
+                "all are delivered",
+                () -> sender.positions.size() == count && readers.stream().allMatch(it -> it.count >= count));
         long expected = 0;
         for (int i = 0; i < count; i++) {
             expected = extend(expected, sender.positions.get(i + 1L), payloadHashes.get(i));
@@ -230,15 +237,18 @@ class BusyRelayTest {
     }
 
     private boolean hasDigestTag(Datagram datagram) {
- return isSupply(datagram) && supply.hasDigestTag() != 0;
-}
+        return isSupply(datagram) && supply.hasDigestTag() != 0;
+    }
 
     private boolean isSupply(Datagram datagram) {
-        return wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length) == SupplyDecoder.TEMPLATE_ID && wire.read(supply);
+        return wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length) == SupplyDecoder.TEMPLATE_ID
+                && wire.read(supply);
     }
 
     private long bytesSentByNodes() {
-        return Stream.of(rig.nodes).mapToLong(node -> node.counters().get(Counter.FEED_BYTES_SENT)).sum();
+        return Stream.of(rig.nodes)
+                .mapToLong(node -> node.counters().get(Counter.FEED_BYTES_SENT))
+                .sum();
     }
 
     private static long addressOn(Machine host) {

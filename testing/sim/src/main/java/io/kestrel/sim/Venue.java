@@ -124,7 +124,8 @@ final class Venue {
                 List<Long> addresses = cluster.relays();
                 Key key = key(Grant.Role.RELAY, 0, 0);
                 Relay.Options options = new Relay.Options(plan.settings().lanes(), 1);
-                Relay relay = new Relay(relays[i].host(), cluster, key, addresses.get(i), addresses.subList(0, i), options);
+                Relay relay =
+                        new Relay(relays[i].host(), cluster, key, addresses.get(i), addresses.subList(0, i), options);
                 relay.workers().forEach(relays[i]::run);
                 commits.watchRelay(relays[i]);
             }

@@ -1,9 +1,9 @@
 package io.kestrel.client.feed;
 
-import io.kestrel.transport.DigestTag;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Ring;
+import io.kestrel.transport.DigestTag;
+import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ExtractDecoder;

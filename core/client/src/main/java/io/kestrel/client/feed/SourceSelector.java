@@ -227,7 +227,8 @@ final class SourceSelector {
      * other relays a moment, instead of all fetching what they have missed from the first node that answers.
      */
     private boolean waitsForRelay(FeedSource best) {
-        boolean hasLostRelay = ideal == Fitness.RELAY && needed >= 0 && active.mayBeRelay() && fitness() == Fitness.SILENT;
+        boolean hasLostRelay =
+                ideal == Fitness.RELAY && needed >= 0 && active.mayBeRelay() && fitness() == Fitness.SILENT;
         if (!hasLostRelay || best.mayBeRelay()) {
             nodeIsBestSinceNs = NEVER;
             return false;

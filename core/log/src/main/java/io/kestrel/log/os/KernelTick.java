@@ -45,7 +45,8 @@ public final class KernelTick implements NanoClock {
     }
 
     private static long timespecNs(long address) {
-        return UnsafeApi.getLongOpaque(null, address) * 1_000_000_000 + UnsafeApi.getLongOpaque(null, address + Long.BYTES);
+        return UnsafeApi.getLongOpaque(null, address) * 1_000_000_000
+                + UnsafeApi.getLongOpaque(null, address + Long.BYTES);
     }
 
     private static long findMappedTimespec() {

@@ -75,7 +75,7 @@ public final class Feed implements Worker {
             ReplicatedState replicatedState,
             BooleanSupplier leads,
             LinkScheduler link,
- ChunkDigests digests) {}
+            ChunkDigests digests) {}
 
     final Wire wire;
     /** How much of the stream fills a datagram. */

@@ -122,7 +122,9 @@ final class RelayAuth implements ReaderAuth {
         if (isIdle || nowNs >= pollDueNs) {
             pollDueNs = nowNs + BUSY_POLL_NS;
             uplink.receive(answers);
-if (keepsReceipts) { receipts.poll(source, feed.revocationGuard.isInTouch(), nowNs); }
+            if (keepsReceipts) {
+                receipts.poll(source, feed.revocationGuard.isInTouch(), nowNs);
+            }
         }
     }
 

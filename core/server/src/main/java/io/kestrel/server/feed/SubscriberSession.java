@@ -1,6 +1,5 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.transport.DigestTag;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Filter;
@@ -9,6 +8,7 @@ import io.kestrel.server.link.ReaderDelay;
 import io.kestrel.server.link.TrafficClass;
 import io.kestrel.server.replay.StrideCache;
 import io.kestrel.transport.Address;
+import io.kestrel.transport.DigestTag;
 import io.kestrel.transport.Extracts;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
@@ -98,7 +98,9 @@ final class SubscriberSession implements SendWindow.Source {
         this.isPeer = session.grant().role() == Grant.Role.NODE;
         this.strides = feed.strides.ticket(session.grant());
         this.takesLink = feed.takesLink(session);
-        this.takesChunks = feed.digests != null && session.datagramBytes() == feed.wire.datagramBytes() && MIN_CHUNKS * feed.supplyBytes <= TURN_BYTES;
+        this.takesChunks = feed.digests != null
+                && session.datagramBytes() == feed.wire.datagramBytes()
+                && MIN_CHUNKS * feed.supplyBytes <= TURN_BYTES;
         sendWindow.setDatagramBytes(session.datagramBytes());
         this.repairs = new TokenBucket(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
     }
@@ -336,7 +338,8 @@ final class SubscriberSession implements SendWindow.Source {
             feed.supply.position(start);
             digests.copyDigest(start, wire.out(), trailingAt);
             int length = DigestTag.finish(wire, session.seal(), digests.chunkBytes);
-            if (!feed.terms.copy(start, wire.out(), trailingAt, digests.chunkBytes) || history != feed.terms.historyId()) {
+            if (!feed.terms.copy(start, wire.out(), trailingAt, digests.chunkBytes)
+                    || history != feed.terms.historyId()) {
                 break;
             }
             feed.socket.send(session.address(), wire.out(), 0, length);

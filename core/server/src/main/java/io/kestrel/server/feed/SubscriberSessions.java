@@ -140,7 +140,9 @@ final class SubscriberSessions implements Acceptor.Sessions {
                 }
                 wantsMore |= sent >= wholeBytes;
                 // One that has changed its class stays due, so that the next pass finds that class in use.
- if (subscriberSession.trafficClass() == traffic) { subscriberSession.scheduleNextTurn(schedule, commit); }
+                if (subscriberSession.trafficClass() == traffic) {
+                    subscriberSession.scheduleNextTurn(schedule, commit);
+                }
             } else if (subscriberSession.isWaiting(commit)) {
                 // Otherwise the disk would be read for a whole stride at each short turn.
                 subscriberSession.keepStride(nowNs);

@@ -1,10 +1,5 @@
 package io.kestrel.server.relay;
 
-import io.kestrel.server.feed.ChunkDigests;
-import io.kestrel.server.feed.RelayFeeds;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import io.kestrel.transport.Address;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
@@ -14,12 +9,15 @@ import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.Counters;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.disk.DiskScheduler;
+import io.kestrel.server.feed.ChunkDigests;
 import io.kestrel.server.feed.Feed;
 import io.kestrel.server.feed.FeedGroup;
+import io.kestrel.server.feed.RelayFeeds;
 import io.kestrel.server.feed.RevocationGuard;
 import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.runtime.Resources;
 import io.kestrel.server.runtime.SharedStream;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
@@ -28,7 +26,9 @@ import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Worker;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -65,7 +65,6 @@ public final class Relay implements AutoCloseable {
             return Math.clamp(cores / 2, 1, MAX_DEFAULT_THREADS);
         }
     }
-
 
     /**
      * How long after the revocation of a relay's key is committed some reader may still believe that relay. A node that has not
@@ -105,7 +104,8 @@ public final class Relay implements AutoCloseable {
             List<Feed> senders = new ArrayList<>();
             for (Map.Entry<Network, Socket> bound : sockets.entrySet()) {
                 List<Long> nodeFeeds = senders.isEmpty() ? ofTheNodes : List.of();
-                Feed.Station station = new Feed.Station(key, nodeFeeds, group, terms, StrideSource.NONE, replicatedState, () -> false, null, digests);
+                Feed.Station station = new Feed.Station(
+                        key, nodeFeeds, group, terms, StrideSource.NONE, replicatedState, () -> false, null, digests);
                 senders.add(new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters));
             }
             List<Long> feeds = new ArrayList<>(upstreams);
@@ -116,7 +116,14 @@ public final class Relay implements AutoCloseable {
             Upstream upstream = new Upstream(host, network, settings, key, feeds, wantsRelay);
             workers.add(archive.addThread(resources.network()));
             workers.addAll(senders);
-            workers.add(new RelayReceiver(host, settings, network, upstream, terms, replicatedState, new RelayFeeds(senders, options.readersToShareDigests)));
+            workers.add(new RelayReceiver(
+                    host,
+                    settings,
+                    network,
+                    upstream,
+                    terms,
+                    replicatedState,
+                    new RelayFeeds(senders, options.readersToShareDigests)));
         } catch (RuntimeException e) {
             resources.close();
             throw e;
@@ -130,7 +137,8 @@ public final class Relay implements AutoCloseable {
             Network network = resources.network();
             if (threads > 1) {
                 if (i == 0) {
-                    // This fails if another relay has the port. A shared socket would silently take some of its readers.
+                    // This fails if another relay has the port. A shared socket would silently take some of its
+                    // readers.
                     network.open(address).close();
                 }
                 network.sharePort(Address.port(address));

@@ -21,8 +21,10 @@ class TurnScheduleTest {
         for (int step = 0; step < 100_000; step++) {
             if (readers.isEmpty() || random.nextInt(300) == 0) {
                 schedule.add(readers.size());
-                if (Integer.bitCount(readers.size()) == 1) { readers.replaceAll(_ -> AT_ONCE); }
- readers.add(AT_ONCE);
+                if (Integer.bitCount(readers.size()) == 1) {
+                    readers.replaceAll(_ -> AT_ONCE);
+                }
+                readers.add(AT_ONCE);
             } else if (random.nextInt(1000) == 0) {
                 readers.removeLast();
                 readers.replaceAll(_ -> AT_ONCE);

@@ -1,7 +1,7 @@
 package io.kestrel.transport.os;
 
-import io.kestrel.transport.Address;
 import io.kestrel.log.os.Descriptors;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;

@@ -1,9 +1,5 @@
 package io.kestrel.transport.os;
 
-import java.util.Map;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,7 +9,11 @@ import io.kestrel.transport.Socket;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -91,7 +91,9 @@ class UdpNetworkTest {
 
         for (int count = 0; count < 128; ) {
             for (Socket socket : shared) {
-                count += socket.receive((from, _, _, _) -> receiversBySender.computeIfAbsent(from, _ -> new HashSet<>()).add(socket));
+                count += socket.receive((from, _, _, _) -> receiversBySender
+                        .computeIfAbsent(from, _ -> new HashSet<>())
+                        .add(socket));
             }
         }
 

@@ -1,6 +1,5 @@
 package io.kestrel.sim.world;
 
-import org.agrona.collections.Hashing;
 import io.kestrel.transport.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The hosts, and everything between their sockets. */
@@ -96,7 +96,8 @@ public final class Fabric {
         world.after(delayNs, () -> {
             List<SimSocket> bound = sockets.get(datagram.to());
             if (bound != null) {
-                bound.get(Math.floorMod(Hashing.hash(datagram.from()), bound.size())).deliver(datagram);
+                bound.get(Math.floorMod(Hashing.hash(datagram.from()), bound.size()))
+                        .deliver(datagram);
             }
         });
     }
@@ -118,9 +119,11 @@ public final class Fabric {
     }
 
     void unbind(SimSocket socket) {
-List<SimSocket> bound = sockets.get(socket.address());
-bound.remove(socket);
-if (bound.isEmpty()) { sockets.remove(socket.address()); }
+        List<SimSocket> bound = sockets.get(socket.address());
+        bound.remove(socket);
+        if (bound.isEmpty()) {
+            sockets.remove(socket.address());
+        }
     }
 
     void send(Datagram datagram) {
