@@ -9,11 +9,13 @@
 //        whole      only full blocks are written
 //   sync=dsync|fdatasync|flusher|none     flusher: writes go on while another thread syncs those that are done
 //                   none is NOT durable here: it stands for a device that needs no flush
-//   io=threads|uring|uring-poll   file=prewritten|fallocated   pages=huge|small   idle=spin|sleep (the copier)
+//   io=threads|uring|uring-poll|aio-poll      aio-poll: Linux's native AIO, in which fdatasync is polled for too
+//   file=prewritten|fallocated   pages=huge|small   idle=spin|sleep (the copier)
 //   awake=CPU       each writing thread gets a core of its own, which a thread of the idle class keeps from halting;
 //                   so is that CPU, which should be the one that takes the disk's interrupts (/proc/interrupts)
 #define _GNU_SOURCE
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <linux/futex.h>
 #include <linux/io_uring.h>
 #include <pthread.h>
@@ -185,6 +187,33 @@ static void *by_ring(void *arg) {
     return NULL;
 }
 
+static void run_aio(aio_context_t context, struct iocb *request) {
+    struct io_event event;
+    must(syscall(SYS_io_submit, context, 1, &request) == 1, "io_submit");
+    while (syscall(SYS_io_getevents, context, 0, 1, &event, &(struct timespec){0}) < 1)
+        sched_yield();
+    must(event.res == (long)request->aio_nbytes, "aio");
+}
+
+static void *by_aio(void *arg) {
+    aio_context_t context = 0;
+    must(!syscall(SYS_io_setup, 1, &context), "io_setup");
+    for (Writer *w = arg; now() < start + RUN;) {
+        long offset, bytes, n = take(w, &offset, &bytes);
+        if (n < 0)
+            continue;
+        run_aio(context, &(struct iocb){.aio_lio_opcode = IOCB_CMD_PWRITE,
+                                        .aio_fildes = w->file,
+                                        .aio_buf = (long)buffer,
+                                        .aio_nbytes = bytes,
+                                        .aio_offset = offset});
+        if (datasync)
+            run_aio(context, &(struct iocb){.aio_lio_opcode = IOCB_CMD_FDSYNC, .aio_fildes = w->file});
+        w->writes[n].done = now();
+    }
+    return NULL;
+}
+
 static void *keep_awake(void *arg) {
     (void)arg;
     sched_setscheduler(0, SCHED_IDLE, &(struct sched_param){0});
@@ -286,7 +315,7 @@ int main(int argc, char **argv) {
         start = now() + 5000000;
         for (int i = 0; i < count; i++) {
             for (int d = 0; d < (has("=uring") ? 1 : depth); d++)
-                thread[threads++] = spawn(has("=uring") ? by_ring : by_thread, &writers[i], ++cpu);
+                thread[threads++] = spawn(has("=uring") ? by_ring : has("=aio") ? by_aio : by_thread, &writers[i], ++cpu);
             if (has("=flusher"))
                 other[others++] = spawn(flusher, &writers[i], ++cpu);
             if (copy || joint)
