@@ -1,5 +1,6 @@
 package io.kestrel.archive;
 
+import io.kestrel.log.Batch;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
@@ -25,6 +26,10 @@ import org.slf4j.LoggerFactory;
  * is thrown, and stops the node.
  * A full disk is no failure: the writer waits for the next segment's file, or takes a refused step again from its beginning,
  * and nothing more becomes durable meanwhile.
+ *
+ * <p>A torn write must not damage acknowledged bytes, and there are two ways to see to that. A long write stops at a block's
+ * end, so that the next one covers nothing again; the batch that it cuts becomes durable with the next write. Any other write
+ * takes all that there is, and the next one waits until the {@link TailCopy} has its last block.
  */
 public final class DiskWriter implements AutoCloseable {
     /** For what is not yet committed. It bounds the rate on a disk whose syncs are slow: at peak, to 30 ms for each. */
@@ -35,6 +40,10 @@ public final class DiskWriter implements AutoCloseable {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long QUIET_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
+    /** After a write of this many blocks more is likely to follow, so the batch that it cuts costs no write of its own. */
+    private static final int LONG_WRITE_BLOCKS = 4;
+    /** A copy slows all of a write by about a third, so at most one byte in three is left for the next write to avoid it. */
+    private static final int BYTES_PER_BYTE_LEFT = 3;
 
     /** Whoever shares out the rest of the disk. It is called on the writer's thread, and must not block. */
     public interface Listener {
@@ -65,6 +74,7 @@ public final class DiskWriter implements AutoCloseable {
     /** Writing from a copy keeps the block's unused end zero, and its bytes still while the device reads them. */
     private final UnsafeBuffer staging;
 
+    private final Batch batch = new Batch();
     private final Queue<Runnable> orders = new ConcurrentLinkedQueue<>();
     private final AtomicInteger ordersLeft = new AtomicInteger();
     private final AtomicLong target;
@@ -81,6 +91,10 @@ public final class DiskWriter implements AutoCloseable {
     private long written = NOTHING;
     /** Where the log ended when its last block was last given to {@link #tail}. */
     private long copied = NOTHING;
+    /** The block's end at which the write under way stops, if that is inside the batch after {@link #written}. */
+    private long writtenBlocksEnd = NOTHING;
+    /** The same for the last write that was synced. The next write starts there. */
+    private long syncedBlocksEnd = NOTHING;
 
     private long startedNs;
     private long lookedNs = Long.MIN_VALUE;
@@ -135,7 +149,10 @@ public final class DiskWriter implements AutoCloseable {
     public void cutTo(long end) {
         sampler.abandon();
         target.set(end);
-        order(() -> durable.set(Math.min(durable.get(), end)));
+        order(() -> {
+            syncedBlocksEnd = NOTHING;
+            durable.set(Math.min(durable.get(), end));
+        });
     }
 
     public void resetTo(long segment, long tailStart) {
@@ -143,6 +160,7 @@ public final class DiskWriter implements AutoCloseable {
         target.set(NOTHING);
         order(() -> {
             close();
+            syncedBlocksEnd = NOTHING;
             segments.reset(segment, tailStart);
             durable.set(segment);
         });
@@ -199,6 +217,7 @@ public final class DiskWriter implements AutoCloseable {
         long to = target.get();
         boolean rewritesTail = tailIsDamaged;
         if (rewritesTail) {
+            syncedBlocksEnd = NOTHING;
             to = Math.max(to, from);
             from = geometry.strideStart(from);
         }
@@ -209,7 +228,7 @@ public final class DiskWriter implements AutoCloseable {
         if (!open(geometry.segmentStart(from))) {
             return 0;
         }
-        if (copied != from && from % blockBytes != 0) {
+        if (syncedBlocksEnd == NOTHING && copied != from && from % blockBytes != 0) {
             // After a start or a truncation.
             copyTail(from);
         } else {
@@ -266,11 +285,10 @@ public final class DiskWriter implements AutoCloseable {
         return file != null;
     }
 
-    /** The first block is written again with the same bytes in front, and the {@link TailCopy} has those in case it is torn. */
     private void write(long from, long available) {
         long segment = geometry.segmentStart(from);
         startedNs = clock.nanoTime();
-        long start = from & -blockBytes;
+        long start = Math.max(from & -blockBytes, syncedBlocksEnd);
         long end = Math.min(available, segment + geometry.segmentBytes());
         long maxBytes = (long) listener.onWrite(startedNs) * geometry.strideBytes();
         long to = Math.min(end, geometry.strideStart(from) + maxBytes);
@@ -279,24 +297,55 @@ public final class DiskWriter implements AutoCloseable {
             to = geometry.strideStart(to);
         }
         long backlogEnd = geometry.strideStart(Math.min(end, committed.get()));
-        waitStage.reach(Math.max(to, backlogEnd));
+        writtenBlocksEnd = NOTHING;
         if (backlogEnd >= to) {
             // A node that is behind must outrun its peers, even on a disk that they keep busy. Whole strides need no
             // copy.
+            waitStage.reach(backlogEnd);
             copyTail(backlogEnd);
             file.write(start - segment, ring.buffer(), ring.offset(start), (int) (backlogEnd - start));
             written = backlogEnd;
             return;
         }
-        copyTail(to);
         int bytes = (int) (to - start);
-        int padded = BitUtil.align(bytes, blockBytes);
         ring.get(start, staging, 0, bytes);
+        long blocksEnd = to & -blockBytes;
+        if (blocksEnd < to && blocksEnd - start >= (long) LONG_WRITE_BLOCKS * blockBytes) {
+            long cutBatch = batchHolding(blocksEnd, from);
+            if ((to - cutBatch) * BYTES_PER_BYTE_LEFT <= to - durable.getPlain()) {
+                waitStage.reach(cutBatch);
+                copied = NOTHING;
+                file.write(start - segment, staging, 0, (int) (blocksEnd - start));
+                written = cutBatch;
+                writtenBlocksEnd = blocksEnd;
+                return;
+            }
+        }
+        waitStage.reach(to);
+        copyTail(to);
+        int padded = BitUtil.align(bytes, blockBytes);
         if (padded > bytes) {
             staging.setMemory(bytes, padded - bytes, (byte) 0);
         }
         file.write(start - segment, staging, 0, padded);
         written = to;
+    }
+
+    /**
+     * The start of the batch that holds that position, found by walking from an earlier batch. If a header has been damaged in
+     * memory, this returns that earlier batch, so that the durable position is never put inside one.
+     */
+    private long batchHolding(long position, long earlierBatch) {
+        long at = earlierBatch;
+        while (geometry.strideEnd(at) - at >= Batch.HEADER_BYTES
+                && batch.wrap(ring.buffer(), ring.offset(at)).position() == at
+                && batch.length() > 0) {
+            if (batch.end() > position) {
+                return at;
+            }
+            at = batch.end();
+        }
+        return earlierBatch;
     }
 
     /**
@@ -334,6 +383,7 @@ public final class DiskWriter implements AutoCloseable {
         syncStage.reach(written);
         durable.set(written);
         written = NOTHING;
+        syncedBlocksEnd = writtenBlocksEnd;
         onProgress.run();
         counters.increment(Counter.SYNCS);
         long latencyNs = clock.nanoTime() - startedNs;
