@@ -22,6 +22,7 @@ import io.kestrel.transport.Key;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.os.IsolationSwitch;
 import io.kestrel.transport.os.LifelineWatcher;
+import io.kestrel.transport.os.WorkerThread;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -196,7 +197,8 @@ final class NodeCommand implements Runnable {
         Store store = ColdStores.open(cluster, id);
         // The store closes first, or a thread that waits for it would hold up the rest.
         try (TraceFile traceFile = trace.open();
-                FolderDisk disk = new FolderDisk(data);
+                FolderDisk disk = new FolderDisk(data)
+                        .pollingWhile(() -> cluster.settings().spinNs() > 0 && WorkerThread.hasCoreToSpare());
                 Node node = new Node(host, cluster, key, id, impaired(disk, cluster), store, mode);
                 StageCollector stages = new StageCollector(id, node.counters(), traceFile);
                 Watchdog watchdog = new Watchdog();

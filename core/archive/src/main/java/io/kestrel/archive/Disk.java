@@ -81,6 +81,11 @@ public interface Disk {
 
         void write(long offset, UnsafeBuffer from, int at, int length);
 
+        /** As {@link #write}, but it may keep a core busy to return sooner. Only one thread may call this on a disk's files. */
+        default void writeUrgently(long offset, UnsafeBuffer from, int at, int length) {
+            write(offset, from, at, length);
+        }
+
         void sync();
 
         /** Whether the name that it was opened by is seen to lead to this file still. If that cannot be told, false. */

@@ -315,7 +315,7 @@ public final class DiskWriter implements AutoCloseable {
             if ((to - cutBatch) * BYTES_PER_BYTE_LEFT <= to - durable.getPlain()) {
                 waitStage.reach(cutBatch);
                 copied = NOTHING;
-                file.write(start - segment, staging, 0, (int) (blocksEnd - start));
+                writeStaged(start, (int) (blocksEnd - start));
                 written = cutBatch;
                 writtenBlocksEnd = blocksEnd;
                 return;
@@ -327,8 +327,17 @@ public final class DiskWriter implements AutoCloseable {
         if (padded > bytes) {
             staging.setMemory(bytes, padded - bytes, (byte) 0);
         }
-        file.write(start - segment, staging, 0, padded);
+        writeStaged(start, padded);
         written = to;
+    }
+
+    /** A log of short writes is light work, which is not worth a core that polls. */
+    private void writeStaged(long start, int bytes) {
+        if (bytes >= LONG_WRITE_BLOCKS * blockBytes) {
+            file.writeUrgently(start - fileSegment, staging, 0, bytes);
+        } else {
+            file.write(start - fileSegment, staging, 0, bytes);
+        }
     }
 
     /**

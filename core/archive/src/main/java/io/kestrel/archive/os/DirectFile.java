@@ -36,6 +36,9 @@ final class DirectFile implements Disk.File {
     private static final int DEVICE = 136;
 
     private final Path openedAs;
+    /** Null if no write is polled for. */
+    private final PolledWriter polledWriter;
+
     private int descriptor;
     /** A struct statx and then the path, for {@link #hasItsName}; null until that is first called. */
     private UnsafeBuffer lookup;
@@ -45,8 +48,9 @@ final class DirectFile implements Disk.File {
     /** 0 on a file system that keeps no birth times. */
     private long birthNs;
 
-    DirectFile(Path openedAs, int descriptor) {
+    DirectFile(Path openedAs, int descriptor, PolledWriter polledWriter) {
         this.openedAs = openedAs;
+        this.polledWriter = polledWriter;
         this.descriptor = descriptor;
     }
 
@@ -80,6 +84,19 @@ final class DirectFile implements Disk.File {
                 throw FolderDisk.refusal("write " + openedAs, errno);
             }
             done += count;
+        }
+    }
+
+    @Override
+    public void writeUrgently(long offset, UnsafeBuffer from, int at, int length) {
+        long address = address(offset, from, at, length);
+        int done = polledWriter == null ? 0 : polledWriter.write(descriptor, address, length, offset);
+        Reference.reachabilityFence(from);
+        if (done < 0) {
+            throw FolderDisk.refusal("write " + openedAs, -done);
+        }
+        if (done < length) {
+            write(offset, from, at, length);
         }
     }
 

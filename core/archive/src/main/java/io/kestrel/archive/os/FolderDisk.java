@@ -20,6 +20,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -48,6 +49,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     private final Path folder;
     private final int access;
     private int lock;
+    private PolledWriter polledWriter;
 
     /** Makes the folder if it is missing, and fails if it is in use. */
     public FolderDisk(Path folder) {
@@ -73,6 +75,12 @@ public final class FolderDisk implements Disk, AutoCloseable {
             throw new UncheckedIOException(message, new IOException(message));
         }
         require(locked, "lock " + folder);
+    }
+
+    /** Before any file is opened: has {@linkplain File#writeUrgently urgent writes} polled for whenever that condition holds. */
+    public FolderDisk pollingWhile(BooleanSupplier hasCoreToSpare) {
+        polledWriter = new PolledWriter(hasCoreToSpare);
+        return this;
     }
 
     @Override
@@ -102,7 +110,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     public File open(String name) {
         Path path = folder.resolve(name);
         int descriptor = openDirect(path, access);
-        return descriptor == -Descriptors.ENOENT ? null : new DirectFile(path, requireOpen(descriptor, path));
+        return descriptor == -Descriptors.ENOENT ? null : new DirectFile(path, requireOpen(descriptor, path), polledWriter);
     }
 
     @Override
@@ -119,7 +127,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
             delete(name);
             throw refusal("reserve " + bytes + " bytes for " + path, -reserved);
         }
-        return new DirectFile(path, descriptor);
+        return new DirectFile(path, descriptor, polledWriter);
     }
 
     @Override
@@ -182,6 +190,9 @@ public final class FolderDisk implements Disk, AutoCloseable {
     /** Releases the folder. Open files are their owners' to close. */
     @Override
     public synchronized void close() {
+        if (polledWriter != null) {
+            polledWriter.close();
+        }
         if (lock >= 0) {
             // A child process that is just starting shares the descriptor, so closing alone might not unlock.
             FLOCK.call(lock, UNLOCK, 0);

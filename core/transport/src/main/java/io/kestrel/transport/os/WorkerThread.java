@@ -49,6 +49,11 @@ public final class WorkerThread implements AutoCloseable {
         return started;
     }
 
+    /** For any thread that would spin: whether the host has a core for that. */
+    public static boolean hasCoreToSpare() {
+        return !RunQueue.OF_HOST.isCrowded(System.nanoTime());
+    }
+
     public String name() {
         return thread.getName();
     }
