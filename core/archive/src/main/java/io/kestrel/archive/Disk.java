@@ -81,7 +81,10 @@ public interface Disk {
 
         void write(long offset, UnsafeBuffer from, int at, int length);
 
-        /** As {@link #write}, but it may keep a core busy to return sooner. Only one thread may call this on a disk's files. */
+        /**
+         * As {@link #write}, for a caller that calls {@link #sync} next. It may do that sync's work, and so fail as a sync does, and
+         * it may keep a core busy to finish sooner. Only one thread may call this on a disk's files.
+         */
         default void writeUrgently(long offset, UnsafeBuffer from, int at, int length) {
             write(offset, from, at, length);
         }

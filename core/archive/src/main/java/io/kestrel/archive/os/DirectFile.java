@@ -43,6 +43,10 @@ final class DirectFile implements Disk.File {
     /** A struct statx and then the path, for {@link #hasItsName}; null until that is first called. */
     private UnsafeBuffer lookup;
 
+    /** An urgent write syncs only its own bytes, so it stands for a sync of the file only if there are no others. */
+    private boolean mayHaveUnsyncedWrites = true;
+
+    private boolean isNextSyncDone;
     private long inode;
     private long device;
     /** 0 on a file system that keeps no birth times. */
@@ -74,6 +78,8 @@ final class DirectFile implements Disk.File {
     @Override
     public void write(long offset, UnsafeBuffer from, int at, int length) {
         long address = address(offset, from, at, length);
+        isNextSyncDone = false;
+        mayHaveUnsyncedWrites = true;
         int done = 0;
         while (done < length) {
             int count = transfer(PWRITE, from, address + done, length - done, offset + done);
@@ -92,19 +98,26 @@ final class DirectFile implements Disk.File {
         long address = address(offset, from, at, length);
         int done = polledWriter == null ? 0 : polledWriter.write(descriptor, address, length, offset);
         Reference.reachabilityFence(from);
-        if (done < 0) {
-            throw FolderDisk.refusal("write " + openedAs, -done);
+        if (done == length) {
+            isNextSyncDone = !mayHaveUnsyncedWrites;
+            return;
         }
-        if (done < length) {
+        if (done >= 0 || done == -Descriptors.ENOSPC || done == -Descriptors.EDQUOT) {
+            // If there is no room for the write itself, this says so. Otherwise it was the sync that failed.
             write(offset, from, at, length);
+        }
+        if (done < 0) {
+            throw LibcFunction.failure("write and sync " + openedAs, -done);
         }
     }
 
     @Override
     public void sync() {
-        if (FDATASYNC.call(descriptor) < 0) {
+        if (!isNextSyncDone && FDATASYNC.call(descriptor) < 0) {
             throw failure("sync");
         }
+        isNextSyncDone = false;
+        mayHaveUnsyncedWrites = false;
     }
 
     /** Asking only for the inode leaves the file's timestamps coarse, so the next sync has no more to write. */

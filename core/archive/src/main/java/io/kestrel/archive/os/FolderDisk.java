@@ -79,7 +79,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
     /** Before any file is opened: has {@linkplain File#writeUrgently urgent writes} polled for whenever that condition holds. */
     public FolderDisk pollingWhile(BooleanSupplier hasCoreToSpare) {
-        polledWriter = new PolledWriter(hasCoreToSpare);
+        return pollingWith(new PolledWriter(PolledWriter.Kernel.REAL, hasCoreToSpare));
+    }
+
+    FolderDisk pollingWith(PolledWriter writer) {
+        polledWriter = writer;
         return this;
     }
 

@@ -15,6 +15,9 @@ public final class Drive {
     /** Decides which calls fail, and what a loss of power leaves. */
     final RandomStream random;
 
+    /** Decides which urgent writes sync themselves. */
+    final RandomStream urgentWrites;
+
     final long latencyNs;
 
     /** The share of calls during which the rest of the world goes on. */
@@ -71,6 +74,7 @@ public final class Drive {
     public Drive(World world, long latencyNs, double interleaving) {
         this.world = world;
         this.random = world.stream("drive");
+        this.urgentWrites = world.stream("urgent writes");
         this.latencyNs = latencyNs;
         this.interleaving = interleaving;
         this.folder = new Folder(world);

@@ -204,6 +204,16 @@ final class SimDisk implements Disk {
             step();
         }
 
+        /** A real disk syncs such a write at once if the host has a core to spare, which may change at any time. */
+        @Override
+        public void writeUrgently(long offset, UnsafeBuffer from, int at, int length) {
+            write(offset, from, at, length);
+            if (drive.urgentWrites.chance(0.5)) {
+                world.mark(Mark.WRITE_SYNCED_ITSELF);
+                sync();
+            }
+        }
+
         @Override
         public void sync() {
             requireUsable(0);
