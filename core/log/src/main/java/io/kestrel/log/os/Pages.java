@@ -6,6 +6,7 @@ import java.lang.ref.Reference;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.agrona.BitUtil;
+import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Memory mapped by hand: closing a shared {@link Arena} would stop every thread of the process for a handshake. */
@@ -14,6 +15,7 @@ public final class Pages {
     static final int PAGE_BYTES = 4096;
     static final int HUGE_PAGE_BYTES = 2 << 20;
 
+    private static final int PROT_NONE = 0;
     private static final int PROT_READ = 1;
     private static final int PROT_READ_WRITE = 3;
     private static final int MAP_SHARED = 1;
@@ -28,6 +30,7 @@ public final class Pages {
     private static final LibcFunction MADVISE = LibcFunction.named("madvise");
 
     private static final int MADV_POPULATE_WRITE = 23;
+    private static final int MADV_COLLAPSE = 25;
     private static final int POPULATE_BYTES = 32 << 20;
     private static final int MAX_POPULATE_THREADS = 8;
 
@@ -55,7 +58,8 @@ public final class Pages {
     /** The caller must {@link #unmap} it. */
     static UnsafeBuffer shared(int descriptor, int bytes, boolean writable, boolean populate) {
         int flags = MAP_SHARED | (populate ? MAP_POPULATE : 0);
-        long address = map(bytes, writable ? PROT_READ_WRITE : PROT_READ, flags, descriptor);
+        long hint = bytes >= POPULATE_BYTES ? freeHugePagesAddress(bytes) : 0;
+        long address = map(hint, bytes, writable ? PROT_READ_WRITE : PROT_READ, flags, descriptor);
         return new UnsafeBuffer(
                 MemorySegment.ofAddress(address).reinterpret(bytes).asByteBuffer());
     }
@@ -77,6 +81,9 @@ public final class Pages {
      * a head start: it does nothing before Linux 5.14, and stops quietly where the file system is full.
      */
     static void populate(UnsafeBuffer fresh) {
+        if (fresh.capacity() >= POPULATE_BYTES) {
+            collapse(fresh);
+        }
         int threads = Math.min(MAX_POPULATE_THREADS, fresh.capacity() / POPULATE_BYTES);
         if (threads < 2) {
             MADVISE.call(fresh.addressOffset(), fresh.capacity(), MADV_POPULATE_WRITE);
@@ -99,18 +106,40 @@ public final class Pages {
         return fresh;
     }
 
+    /**
+     * Puts a shared mapping on huge pages, as far as the kernel (from Linux 6.1) can. They are made ten times faster than small
+     * ones, and a disk takes a write from them as one piece. The kernel collapses only a range that has a page already.
+     */
+    private static void collapse(UnsafeBuffer fresh) {
+        for (long at = 0; at < fresh.capacity(); at += HUGE_PAGE_BYTES) {
+            MADVISE.call(fresh.addressOffset() + at, PAGE_BYTES, MADV_POPULATE_WRITE);
+        }
+        MADVISE.call(fresh.addressOffset(), fresh.capacity(), MADV_COLLAPSE);
+    }
+
+    /** Where that many bytes can be mapped from a huge page's start, unless another thread takes the place first. */
+    private static long freeHugePagesAddress(int bytes) {
+        long roomBytes = (long) bytes + HUGE_PAGE_BYTES;
+        long room = MMAP.callLong(0, roomBytes, PROT_NONE, MAP_PRIVATE_ANONYMOUS, -1, 0);
+        if (room == -1) {
+            return 0;
+        }
+        unmap(room, roomBytes);
+        return BitUtil.align(room, HUGE_PAGE_BYTES);
+    }
+
     private static UnsafeBuffer anonymous(int bytes, int alignment, int advice) {
         long mappedBytes = (long) bytes + alignment;
-        long mapped = map(mappedBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1);
+        long mapped = map(0, mappedBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1);
         MADVISE.call(mapped, mappedBytes, advice);
         return new UnsafeBuffer(MemorySegment.ofAddress((mapped + alignment - 1) & -alignment)
                 .reinterpret(bytes, Arena.ofAuto(), _ -> unmap(mapped, mappedBytes))
                 .asByteBuffer());
     }
 
-    private static long map(long bytes, int protection, int flags, int descriptor) {
+    private static long map(long hint, long bytes, int protection, int flags, int descriptor) {
         long address;
-        while ((address = MMAP.callLong(0, bytes, protection, flags, descriptor, 0)) == -1) {
+        while ((address = MMAP.callLong(hint, bytes, protection, flags, descriptor, 0)) == -1) {
             int errno = LibcFunction.lastErrno();
             // Whoever cannot map a shared file uses UDP instead.
             if (descriptor >= 0 || !Shortage.waitsAfter(errno)) {
