@@ -91,7 +91,7 @@ public final class DiskWriter implements AutoCloseable {
     private long written = NOTHING;
     /** Where the log ended when its last block was last given to {@link #tail}. */
     private long copied = NOTHING;
-    /** The block's end at which the write under way stops, if that is inside the batch after {@link #written}. */
+    /** Where the write under way stops, if it has only whole blocks. That may be inside the batch after {@link #written}. */
     private long writtenBlocksEnd = NOTHING;
     /** The same for the last write that was synced. The next write starts there. */
     private long syncedBlocksEnd = NOTHING;
@@ -296,48 +296,48 @@ public final class DiskWriter implements AutoCloseable {
             // The disk is the limit, and a write that ends with a stride spares it a copy and a block written twice.
             to = geometry.strideStart(to);
         }
-        long backlogEnd = geometry.strideStart(Math.min(end, committed.get()));
-        writtenBlocksEnd = NOTHING;
-        if (backlogEnd >= to) {
-            // A node that is behind must outrun its peers, even on a disk that they keep busy. Whole strides need no
-            // copy.
-            waitStage.reach(backlogEnd);
-            copyTail(backlogEnd);
-            file.write(start - segment, ring.buffer(), ring.offset(start), (int) (backlogEnd - start));
-            written = backlogEnd;
-            return;
-        }
-        int bytes = (int) (to - start);
-        ring.get(start, staging, 0, bytes);
+        // A node that is behind must outrun its peers, even on a disk that they keep busy.
+        to = Math.max(to, geometry.strideStart(Math.min(end, committed.get())));
         long blocksEnd = to & -blockBytes;
-        if (blocksEnd < to && blocksEnd - start >= (long) LONG_WRITE_BLOCKS * blockBytes) {
-            long cutBatch = batchHolding(blocksEnd, from);
-            if ((to - cutBatch) * BYTES_PER_BYTE_LEFT <= to - durable.getPlain()) {
-                waitStage.reach(cutBatch);
-                copied = NOTHING;
-                writeStaged(start, (int) (blocksEnd - start));
-                written = cutBatch;
-                writtenBlocksEnd = blocksEnd;
-                return;
-            }
+        long wholeBatchesEnd = blocksEnd == to ? to : isLong(blocksEnd - start) ? batchHolding(blocksEnd, from) : from;
+        if ((to - wholeBatchesEnd) * BYTES_PER_BYTE_LEFT <= to - durable.getPlain()) {
+            writeWholeBlocks(start, blocksEnd, wholeBatchesEnd);
+        } else {
+            writeWithTailCopy(start, to);
         }
+    }
+
+    private void writeWholeBlocks(long start, long blocksEnd, long wholeBatchesEnd) {
+        waitStage.reach(wholeBatchesEnd);
+        copied = NOTHING;
+        writeFile(start, ring.buffer(), ring.offset(start), (int) (blocksEnd - start));
+        written = wholeBatchesEnd;
+        writtenBlocksEnd = blocksEnd;
+    }
+
+    private void writeWithTailCopy(long start, long to) {
         waitStage.reach(to);
         copyTail(to);
+        int bytes = (int) (to - start);
         int padded = BitUtil.align(bytes, blockBytes);
-        if (padded > bytes) {
-            staging.setMemory(bytes, padded - bytes, (byte) 0);
-        }
-        writeStaged(start, padded);
+        ring.get(start, staging, 0, bytes);
+        staging.setMemory(bytes, padded - bytes, (byte) 0);
+        writeFile(start, staging, 0, padded);
         written = to;
+        writtenBlocksEnd = NOTHING;
     }
 
     /** A log of short writes is light work, which is not worth a core that polls. */
-    private void writeStaged(long start, int bytes) {
-        if (bytes >= LONG_WRITE_BLOCKS * blockBytes) {
-            file.writeUrgently(start - fileSegment, staging, 0, bytes);
+    private void writeFile(long start, UnsafeBuffer from, int at, int bytes) {
+        if (isLong(bytes)) {
+            file.writeUrgently(start - fileSegment, from, at, bytes);
         } else {
-            file.write(start - fileSegment, staging, 0, bytes);
+            file.write(start - fileSegment, from, at, bytes);
         }
+    }
+
+    private boolean isLong(long writeBytes) {
+        return writeBytes >= (long) LONG_WRITE_BLOCKS * blockBytes;
     }
 
     /**
