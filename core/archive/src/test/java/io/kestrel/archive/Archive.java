@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.agrona.MutableDirectBuffer;
 
 /** One life of a log over a real folder: recovered when made, and then written by the test's own thread. */
@@ -63,6 +64,10 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
     }
 
     Archive(Path folder, long clusterId, Geometry geometry) {
+        this(folder, clusterId, geometry, disk -> disk);
+    }
+
+    Archive(Path folder, long clusterId, Geometry geometry, Function<FolderDisk, Disk> mount) {
         this.clusterId = clusterId;
         this.geometry = geometry;
         this.memory = new HostMemory(folder);
@@ -70,7 +75,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
                 memory.allocate(TermBuffers.regionBytes(geometry.segmentBytes(), 4)), geometry.segmentBytes());
         this.chain = new Chain(geometry);
         this.disk = new FolderDisk(folder);
-        this.segments = new Segments(new SmallFiles(disk, memory, clusterId, 0), geometry, counters);
+        this.segments = new Segments(new SmallFiles(mount.apply(disk), memory, clusterId, 0), geometry, counters);
         try {
             Recovery recovery = new Recovery(segments, memory, clusterId, MAC);
             recovery.run(terms, chain, this);

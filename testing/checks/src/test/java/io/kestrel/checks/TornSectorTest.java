@@ -31,6 +31,21 @@ class TornSectorTest extends LossScenario {
         requireEverythingAcknowledged();
     }
 
+    /** Slow disks gather a few blocks for each write, so those that stop at a block's end alternate with those that need a copy. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void nothingAcknowledgedIsLostWhenAllLosePowerAmongLongWrites(long seed) {
+        begin(seed, false);
+        for (int round = 0; round < 10; round++) {
+            losePowerWhileWriting(
+                    cluster.world.random().nextLong(SECOND / 1000, SECOND / 400),
+                    cluster.world.random().nextInt(40, 120));
+            writer.publish(1);
+        }
+
+        requireEverythingAcknowledged();
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void nothingAcknowledgedIsLostIfTheCopyOfTheLastBlockCouldNotBeMade(long seed) {

@@ -5,6 +5,7 @@ import io.kestrel.sim.world.Folder;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One node's disk, and what it held before the simulator damaged it: a node is not to blame for losing that. */
 public final class Holder {
@@ -74,12 +75,29 @@ public final class Holder {
 
     /** Whether the present process has it. Only damage done under that process excuses a disk that lacks it. */
     boolean holdsInThisLife(StoredBatch batch) {
-        return batch.isIn(drive.folder())
-                || beforeDamage.subList(earlierCopies, beforeDamage.size()).stream()
-                        .anyMatch(batch::isIn);
+        return batch.isIn(drive.folder()) || wasRobbedOf(batch, earlierCopies);
     }
 
     boolean holdsOrWasRobbedOf(StoredBatch batch) {
-        return batch.isIn(drive.folder()) || beforeDamage.stream().anyMatch(batch::isIn);
+        return batch.isIn(drive.folder()) || wasRobbedOf(batch, 0);
+    }
+
+    /**
+     * Whether the node synced every byte of the batch, as the copies from that one on show. A batch may be written in two parts
+     * that meet at a sector's end, and the first may be damaged before the second is written.
+     */
+    private boolean wasRobbedOf(StoredBatch batch, int firstCopy) {
+        for (int i = firstCopy; i < beforeDamage.size(); i++) {
+            if (batch.isIn(beforeDamage.get(i))) {
+                return true;
+            }
+            int front = batch.frontIn(beforeDamage.get(i));
+            if (front > 0
+                    && Stream.concat(beforeDamage.stream().skip(i + 1L), Stream.of(drive.folder()))
+                            .anyMatch(later -> batch.isRestIn(later, front))) {
+                return true;
+            }
+        }
+        return false;
     }
 }

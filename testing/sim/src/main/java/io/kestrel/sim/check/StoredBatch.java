@@ -1,5 +1,6 @@
 package io.kestrel.sim.check;
 
+import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Folder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -51,6 +52,21 @@ record StoredBatch(long position, String file, int offset, byte[] bytes) {
 
     boolean isIn(Folder folder) {
         return folder.holds(file, offset, bytes);
+    }
+
+    /** How many of its first bytes that folder has, up to a sector's end within the batch. */
+    int frontIn(Folder folder) {
+        int front = 0;
+        for (int next = Drive.SECTOR_BYTES - offset % Drive.SECTOR_BYTES;
+                next < bytes.length && folder.holds(file, offset + front, Arrays.copyOfRange(bytes, front, next));
+                next += Drive.SECTOR_BYTES) {
+            front = next;
+        }
+        return front;
+    }
+
+    boolean isRestIn(Folder folder, int front) {
+        return folder.holds(file, offset + front, Arrays.copyOfRange(bytes, front, bytes.length));
     }
 
     long end() {
