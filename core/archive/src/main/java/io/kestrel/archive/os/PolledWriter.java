@@ -29,7 +29,6 @@ final class PolledWriter implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(PolledWriter.class);
     private static final LibcFunction SYSCALL = LibcFunction.named("syscall");
-    private static final LibcFunction SCHED_YIELD = LibcFunction.named("sched_yield");
     private static final int IO_DESTROY = LibcFunction.AARCH64 ? 1 : 207;
     private static final short IOCB_CMD_PWRITE = 1;
     private static final int RWF_DSYNC = 2;
@@ -122,6 +121,7 @@ final class PolledWriter implements AutoCloseable {
         return true;
     }
 
+    @SuppressWarnings("ThreadPriorityCheck")
     private boolean poll() {
         long deadlineNs = System.nanoTime() + MAX_POLL_NS;
         while (kernel.call(IO_GETEVENTS, context, 0, 1, base + EVENT, base + NO_TIME) != 1) {
@@ -129,7 +129,7 @@ final class PolledWriter implements AutoCloseable {
                 return false;
             }
             // The kernel's own thread that finishes a write may need this core.
-            SCHED_YIELD.call(0);
+            Thread.yield();
         }
         return true;
     }

@@ -49,9 +49,9 @@ public final class WorkerThread implements AutoCloseable {
         return started;
     }
 
-    /** For any thread that would spin: whether the host has a core for that. */
+    /** For a thread that would spin within a cycle: whether no thread of this process is starved of a core. */
     public static boolean hasCoreToSpare() {
-        return !RunQueue.OF_HOST.isCrowded(System.nanoTime());
+        return System.nanoTime() >= StarvationDetector.Shared.OF_PROCESS.noSpinningUntilNs().get();
     }
 
     public String name() {
