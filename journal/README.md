@@ -46,6 +46,8 @@ Each entry records one decision: the problem, what was tried and measured, and w
 ## Writing and sealing the log
 
 - [One write in flight, from a copy](writes-in-flight.md)
+- [Long writes stop at a block's end](whole-blocks.md)
+- [Polling for the log's writes](polled-writes.md)
 - [Which file the next write goes into](spare-segments.md)
 - [One scheduler for a node's disk](disk-scheduler.md)
 - [Seals: one hash chain, the same on every node](seals.md)

@@ -197,8 +197,9 @@ final class NodeCommand implements Runnable {
         Store store = ColdStores.open(cluster, id);
         // The store closes first, or a thread that waits for it would hold up the rest.
         try (TraceFile traceFile = trace.open();
-                FolderDisk disk = new FolderDisk(data)
-                        .pollingWhile(() -> cluster.settings().spinNs() > 0 && WorkerThread.hasCoreToSpare());
+                FolderDisk disk = cluster.settings().spinNs() > 0
+                        ? new FolderDisk(data).pollingWhile(WorkerThread::hasCoreToSpare)
+                        : new FolderDisk(data);
                 Node node = new Node(host, cluster, key, id, impaired(disk, cluster), store, mode);
                 StageCollector stages = new StageCollector(id, node.counters(), traceFile);
                 Watchdog watchdog = new Watchdog();

@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
  * Makes one synced write at a time through Linux's native AIO, and polls for its end. A thread that sleeps in {@code pwrite}
  * and again in {@code fdatasync} lets its core halt twice, and waking that core can take as long as the write.
  *
- * <p>io_uring has the same median, but hands some writes to a worker thread, which lengthens the tail, and containers forbid it
- * by default (journal/polled-writes.md). Only one thread may use an instance.
+ * <p>io_uring had the same median and a longer tail, and containers often forbid it
+ * (journal/polled-writes.md). Only one thread may use an instance.
  */
 final class PolledWriter implements AutoCloseable {
     /** A system call by its number, which returns -1 and sets errno if it fails. Tests put faults in between. */
