@@ -315,7 +315,10 @@ int main(int argc, char **argv) {
         start = now() + 5000000;
         for (int i = 0; i < count; i++) {
             for (int d = 0; d < (has("=uring") ? 1 : depth); d++)
-                thread[threads++] = spawn(has("=uring") ? by_ring : has("=aio") ? by_aio : by_thread, &writers[i], ++cpu);
+                thread[threads++] = spawn(has("=uring") ? by_ring
+                                          : has("=aio") ? by_aio
+                                                        : by_thread,
+                                          &writers[i], ++cpu);
             if (has("=flusher"))
                 other[others++] = spawn(flusher, &writers[i], ++cpu);
             if (copy || joint)

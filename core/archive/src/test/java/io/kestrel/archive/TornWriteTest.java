@@ -84,7 +84,8 @@ class TornWriteTest {
             for (Write write : writes) {
                 byte[] garbage = new byte[write.length];
                 random.nextBytes(garbage);
-                try (RandomAccessFile file = new RandomAccessFile(copy.resolve(write.file).toFile(), "rw")) {
+                try (RandomAccessFile file =
+                        new RandomAccessFile(copy.resolve(write.file).toFile(), "rw")) {
                     file.seek(write.offset);
                     file.write(garbage);
                 }

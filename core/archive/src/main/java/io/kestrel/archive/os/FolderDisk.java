@@ -114,7 +114,9 @@ public final class FolderDisk implements Disk, AutoCloseable {
     public File open(String name) {
         Path path = folder.resolve(name);
         int descriptor = openDirect(path, access);
-        return descriptor == -Descriptors.ENOENT ? null : new DirectFile(path, requireOpen(descriptor, path), polledWriter);
+        return descriptor == -Descriptors.ENOENT
+                ? null
+                : new DirectFile(path, requireOpen(descriptor, path), polledWriter);
     }
 
     @Override

@@ -6,7 +6,6 @@ import java.lang.ref.Reference;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.agrona.BitUtil;
-import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Memory mapped by hand: closing a shared {@link Arena} would stop every thread of the process for a handshake. */

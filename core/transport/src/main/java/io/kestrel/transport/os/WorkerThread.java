@@ -51,7 +51,8 @@ public final class WorkerThread implements AutoCloseable {
 
     /** For a thread that would spin within a cycle: whether no thread of this process is starved of a core. */
     public static boolean hasCoreToSpare() {
-        return System.nanoTime() >= StarvationDetector.Shared.OF_PROCESS.noSpinningUntilNs().get();
+        return System.nanoTime()
+                >= StarvationDetector.Shared.OF_PROCESS.noSpinningUntilNs().get();
     }
 
     public String name() {
