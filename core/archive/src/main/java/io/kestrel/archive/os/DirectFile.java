@@ -96,8 +96,12 @@ final class DirectFile implements Disk.File {
     @Override
     public void writeUrgently(long offset, UnsafeBuffer from, int at, int length) {
         long address = address(offset, from, at, length);
-        int done = polledWriter == null ? 0 : polledWriter.write(descriptor, address, length, offset);
-        Reference.reachabilityFence(from);
+        int done;
+        try {
+            done = polledWriter == null ? 0 : polledWriter.write(descriptor, address, length, offset);
+        } finally {
+            Reference.reachabilityFence(from);
+        }
         if (done == length) {
             isNextSyncDone = !mayHaveUnsyncedWrites;
             return;
