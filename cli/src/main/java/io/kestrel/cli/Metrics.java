@@ -135,13 +135,16 @@ final class Metrics {
         return addGarbage(all);
     }
 
-    /** Every collection is a pause, and the threads that a message passes through should never be its cause. */
+    /** The threads that a message passes through should never be the cause of a collection. */
     private static MetricSnapshots.Builder addGarbage(MetricSnapshots.Builder all) {
         long collections = 0;
         long collectionMs = 0;
         for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
-            collections += collector.getCollectionCount();
-            collectionMs += collector.getCollectionTime();
+            // ZGC reports its concurrent work too, which pauses nothing.
+            if (!collector.getName().endsWith("Cycles")) {
+                collections += collector.getCollectionCount();
+                collectionMs += collector.getCollectionTime();
+            }
         }
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         Map<String, Long> bytesByName = new TreeMap<>();
@@ -158,8 +161,9 @@ final class Metrics {
                 .labels(Labels.of("thread", name))
                 .value((double) bytes)
                 .build()));
-        return all.metricSnapshot(total("collections", "Garbage collections.", (double) collections))
-                .metricSnapshot(total("collection_seconds", "Time spent in garbage collections.", collectionMs / 1e3))
+        return all.metricSnapshot(total("collections", "Pauses for garbage collection.", (double) collections))
+                .metricSnapshot(
+                        total("collection_seconds", "Time spent in pauses for garbage collection.", collectionMs / 1e3))
                 .metricSnapshot(allocated.build());
     }
 
