@@ -6,7 +6,8 @@ about 2 GB, and leaders were voted out. It also found that with more gateways th
 All figures are from three nodes and one load process with 4,000 sockets on one 32-core virtual machine, unless they say otherwise.
 The collector has [its own entry](garbage-collector.md). With everything together, the longest wait in four storms was 367 to 411 ms, with no election.
 Of that, the load process takes about 150 ms to close and make its connections, and the probe 70 ms. A lane is busy for about 40 ms.
-On a busy machine the first storm of a run took 0.7 s, probably because its code is not yet compiled.
+On a busy machine the first storm of a run took 0.7 to 0.9 s, probably because its code is not yet compiled. In one such storm, beside 12 cores
+of other work, the leader was still held up for 63 ms. It kept the lead, and the cause was not traced.
 
 ## The causes, and what each fix gains
 
