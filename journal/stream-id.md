@@ -48,3 +48,12 @@ The first three are one rule, `FeedSource.hasOfferedStream`. Only a subscriber t
 The ID could instead go into every search and demand, as the history does. That adds 8 bytes to each demand, and a subscriber without an ID would still have to wait for an offer to learn one.
 
 **Tests.** `StreamIdTest`, `FormattedAgainTest`, `StoreIdentityTest.clusterThatWasFormatted...`, `MissingOrExpiredTest.relayThatHasSeenALoss...` and `DisasterIT.clientsOfAClusterThatIsFormattedAgain...`.
+
+## The first source decided a new reader's stream
+
+A change of timing made `StreamIdTest` fail: a new subscriber happened to ask the one node on a folder of the given-up stream first. It took its place there,
+then heard of the true stream, and stopped with an error. With more luck for that node, it would have been given old messages first. The test had passed only by the order of its sources.
+
+A subscriber that has delivered nothing could turn to the other stream, but that leaves the race to deliver. It could insist on a source with a leader, but a replay must work
+without a majority. So a reader that does not know its stream now waits 100 ms for the other sources before it takes a place from one with no leader. Only a replay
+that starts in an outage pays that. The test now also asks the old node first, and fails without the rule. If no other source answers, the old stream is still read; a saved stream ID rules that out.

@@ -22,6 +22,8 @@ final class FormatOneFolder {
     private static final String SMALL_FILES =
             "ballot|start|expired|committed|given-up|founders|store|retention|size-limits|scrubbed";
 
+    private static final int MOST_NODES = 5;
+
     private FormatOneFolder() {}
 
     /** As the last release of that format would have left it. */
@@ -64,7 +66,7 @@ final class FormatOneFolder {
         return switch (slot.name()) {
             case "ballot" ->
                 Arrays.copyOf(ballot(slot, HardStateFile.TYPE.reader().apply(in)), ballotValues);
-            case "size-limits" -> in.nextLongs();
+            case "size-limits" -> Arrays.copyOf(in.nextLongs(), MOST_NODES);
             case "retention" -> new long[] {in.nextLong(), 0, 0};
             case "store" ->
                 LongStream.iterate(in.nextLong(), value -> ~value).limit(2).toArray();

@@ -22,6 +22,7 @@ import io.kestrel.transport.wire.MessageHeaderDecoder;
 import io.kestrel.transport.wire.OfferDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -208,6 +209,12 @@ class StreamIdTest extends LossScenario {
 
         assertThat(second.publish(100).failures).isEmpty();
         assertThat(cluster.reader(From.START).awaitOrError(second.acknowledged.lastKey()).delivered)
+                .isEqualTo(second.acknowledged);
+        List<Long> oldFolderFirst =
+                Stream.of(2, 0, 1).map(cluster.cluster::feedAddress).toList();
+        assertThat(cluster.new Reader(cluster.outside, From.START, oldFolderFirst)
+                        .awaitOrError(second.acknowledged.lastKey())
+                        .delivered)
                 .isEqualTo(second.acknowledged);
         assertThat(site(2).state().streamId()).isEqualTo(first);
         assertThat(site(2).state().leader()).isNegative();

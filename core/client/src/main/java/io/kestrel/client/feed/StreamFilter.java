@@ -13,6 +13,7 @@ final class StreamFilter {
     private History latestHistory = History.ORIGINAL;
     private long streamId = StreamId.UNKNOWN;
     private long otherStream = StreamId.UNKNOWN;
+    private long firstDoubtNs = Long.MAX_VALUE;
 
     StreamFilter(FeedSource[] sources) {
         this.sources = sources;
@@ -34,6 +35,20 @@ final class StreamFilter {
     /** Whether that source's places and bytes may be taken. */
     boolean isOfOwnStream(FeedSource source) {
         return source.hasOfferedStream(streamId);
+    }
+
+    /**
+     * Whether a place that this source has found may be taken. The first place decides the reader's stream, and a source with no
+     * leader may be one disk of a stream that was given up. So the others first get a moment to answer.
+     */
+    boolean mayTakePlaceFrom(FeedSource source, long nowNs) {
+        if (streamId == StreamId.UNKNOWN && !source.has(Feeds.CURRENT) && sources.length > 1) {
+            firstDoubtNs = Math.min(firstDoubtNs, nowNs);
+            if (nowNs - firstDoubtNs < SourceSelector.SILENCE_NS) {
+                return false;
+            }
+        }
+        return isOfOwnStream(source);
     }
 
     /** No source is used until it has offered that history. */

@@ -593,7 +593,7 @@ public final class Upstream implements AutoCloseable {
     }
 
     private void onFound(FeedSource source) {
-        boolean isOfOwnStream = filter.isOfOwnStream(source);
+        boolean isOfOwnStream = filter.mayTakePlaceFrom(source, nowNs);
         Place.Result result = seekRequest.onFound(wire, isOfOwnStream);
         if (result == Place.Result.FOUND && isOfOwnStream) {
             streamOfPlace = source.streamId;
