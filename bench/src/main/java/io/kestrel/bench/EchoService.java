@@ -11,8 +11,8 @@ import org.agrona.collections.Hashing;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The service through which a run times its orders. It answers each order with one result, under its client's topic, and updates one random word of a
- * state that is too large for the processor's cache. A result's last field depends on that state, so a wrong snapshot makes its copy diverge.
+ * The service through which a run times its orders. It answers each order with one result, under its client's topic, and updates that client's word of a
+ * large state. A result's last field depends on that state, so a wrong snapshot makes its copy diverge.
  */
 final class EchoService implements Service {
     /** The order's first word, which hides its due time. */
@@ -31,7 +31,7 @@ final class EchoService implements Service {
 
     @Override
     public void onMessage(Message order, Context context) {
-        int account = Hashing.hash(order.position(), STATE_BYTES / Long.BYTES - 1) * Long.BYTES;
+        int account = Hashing.hash(order.client(), STATE_BYTES / Long.BYTES - 1) * Long.BYTES;
         state.putLong(account, state.getLong(account) + order.seq());
         result.putBytes(FIRST_WORD, order.buffer(), order.offset(), Long.BYTES);
         result.putInt(LENGTH, order.length());

@@ -1,5 +1,6 @@
 package io.kestrel.chaos.clients;
 
+import io.kestrel.log.Topic;
 import io.kestrel.chaos.history.Event;
 import io.kestrel.log.Geometry;
 import java.util.SplittableRandom;
@@ -38,7 +39,10 @@ final class Account {
         return again(seq, random);
     }
 
-    byte[] payload(long salt) {
+    /** Half of the messages have one of four topics. It follows from the bytes, so a retry repeats it. */
+static long topicOf(byte[] bytes) { return bytes[0] < 0 && bytes.length + Topic.BYTES <= Geometry.MAX_PAYLOAD_BYTES ? bytes[0] & 3 : Topic.NONE; }
+
+byte[] payload(long salt) {
         SplittableRandom random = new SplittableRandom(salt);
         int share = random.nextInt(1000);
         int length;
