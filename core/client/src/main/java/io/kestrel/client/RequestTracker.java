@@ -214,10 +214,15 @@ final class RequestTracker {
             if (publisher.uncompared.isStalled()
                     && outbox.has(outbox.first(), Outbox.RESENT)
                     && !outbox.firstWasGivenUp()) {
-                outbox.giveUp();
-            }
-        }
-    }
+                outbox.giveUp(); } } giveUpConfirmed(); }
+
+private void giveUpConfirmed() {
+ while (outbox.firstAwaited() >= 0 && isConfirmed(outbox.firstAwaited())) { giveUpFirst(Failure.NOT_COMPARED); }
+}
+
+private boolean isConfirmed(long at) {
+ return Request.isMessage(Request.type(ring, at)) && Request.seq(ring, at) <= publishers.get(outbox.owner(at)).confirmedThrough;
+}
 
     int expire(long nowNs) {
         return giveUpBefore(nowNs, Failure.TIMED_OUT);
@@ -279,7 +284,7 @@ final class RequestTracker {
         }
         Publisher publisher = publishers.get(outbox.owner(at));
         boolean skips = publisher.isInStream(Request.seq(ring, at));
-        if (skips && publisher.twin) {
+        if (skips && publisher.twin && !isConfirmed(at)) {
             keepForComparison(publisher, at);
             publisher.uncompared.onStalled(host.clock().nanoTime());
         }
@@ -497,11 +502,10 @@ final class RequestTracker {
     private int giveUpBefore(long nowNs, Failure failure) {
         int count = 0;
         for (; outbox.deadlineNs() <= nowNs; count++) {
-            long at = outbox.giveUp();
-            if (Request.isMessage(Request.type(ring, at)) && !outbox.has(at, Outbox.RESENT)) {
-                publishers.get(outbox.owner(at)).listener.onFailed(Request.seq(ring, at), failure);
-            }
+            giveUpFirst(failure);
         }
         return count;
     }
+
+private void giveUpFirst(Failure failure) { long at = outbox.giveUp(); if (Request.isMessage(Request.type(ring, at)) && !outbox.has(at, Outbox.RESENT)) { publishers.get(outbox.owner(at)).listener.onFailed(Request.seq(ring, at), failure); } }
 }

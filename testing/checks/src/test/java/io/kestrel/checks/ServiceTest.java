@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import io.kestrel.sim.world.Machine;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -182,6 +183,28 @@ class ServiceTest {
     }
 
     @Test
+void copyWhoseOffersWereDelayedTakesOverWithoutWaitingForTheArchive() {
+ startCluster();
+ Machine far = rig.fabric.addMachine();
+ Copy first = start(new Counting(), true);
+ start(far, new Counting(), true);
+ Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+ rig.world.runFor(SECOND);
+ long lane = rig.cluster.laneAddress(rig.leader(), 0);
+ rig.fabric.setBlocked(far, lane, true);
+ gateway.publish(300);
+ rig.holdAtLeader("disk-reader", 10 * SECOND);
+ rig.world.runFor(50 * MS);
+ rig.fabric.setBlocked(far, lane, false);
+ rig.world.runFor(SECOND);
+
+ first.program.kill();
+ gateway.publish(1);
+ rig.world.runFor(20 * MS);
+ assertThat(found).isEqualTo(expected);
+}
+
+@Test
     void copyThatOnlyComparesPublishesOnceItIsPromoted() {
         startCluster();
         Copy shadow = start(new Counting(), false);
@@ -248,7 +271,9 @@ class ServiceTest {
 
     /** On a node's host, with shared memory, or elsewhere. */
     private Copy start(Service service, boolean isPromoted) {
-        Program program = (rig.world.chance(0.5) ? rig.outside : rig.world.oneOf(rig.hosts)).start("service");
+        return start(rig.world.chance(0.5) ? rig.outside : rig.world.oneOf(rig.hosts), service, isPromoted); }
+
+private Copy start(Machine machine, Service service, boolean isPromoted) { Program program = machine.start("service");
         ServiceCopy.Access access =
                 new ServiceCopy.Access(program.host(), rig.cluster, rig.key(Grant.Role.PUBLISH_SUBSCRIBE, SERVICE));
         ServiceCopy copy =

@@ -169,7 +169,10 @@ public final class Outbox {
         return givenUp == tail ? Long.MAX_VALUE : ring.getLong(givenUp + DEADLINE);
     }
 
-    /** Marks that request as reported, and returns it. It is still sent, unless that is needless. */
+    /** The oldest request that has not been given up, or -1. */
+public long firstAwaited() { return givenUp == tail ? -1 : givenUp + ENTRY_HEADER_BYTES; }
+
+/** Marks that request as reported, and returns it. It is still sent, unless that is needless. */
     public long giveUp() {
         long request = givenUp + ENTRY_HEADER_BYTES;
         givenUp = request + requestBytes(givenUp);
