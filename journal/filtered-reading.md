@@ -23,6 +23,16 @@ Every reader was sent every broker's orders. In an independent trial, `sub --cli
 Filtering each reader by itself would copy, verify and parse the whole stream for each. A feed instead keeps a `StrideIndex`: that work is done once, and each
 reader scans two plain arrays.
 
+Three replays each of 3M messages of 120 bytes with `sub --via udp`, from a cluster on four cores of a busy machine, with the JVM's start included:
+
+| filter | messages printed | seconds | bytes that the feeds sent |
+|---|--:|--:|--:|
+| none | 3,000,108 | 5.9 to 7.0 | 408.5 MB |
+| a rare topic | 100 | 1.2 to 1.5 | 24.6 kB |
+| the topic of nearly all | 3,000,000 | 5.4 to 7.9 | 425.6 MB; the third run's counters read 70.5 MB, which was not explained |
+
+Many filtered readers on one feed have not been measured.
+
 ## Keys
 
 The limit is part of the grant, so the key's secret vouches for it, and relays learn it from the ticket as they do the rest. A key without a limit derives its secret as

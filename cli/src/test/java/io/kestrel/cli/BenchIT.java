@@ -36,15 +36,16 @@ class BenchIT {
     }
 
     @Test
-void everyOrderHasOneResultThoughTheLeaderAndBothCopiesOfTheServiceDie() throws Exception {
- JsonNode result = run("--rate 5000 --seconds 7 --gateways 8 --service-copies 2 --snapshot-every 1s"
-   + " --fault 2s:kill-service:1s --fault 4s:kill-leader:1s --fault 5s:kill-service");
+    void everyOrderHasOneResultThoughTheLeaderAndBothCopiesOfTheServiceDie() throws Exception {
+        JsonNode result = run("--rate 5000 --seconds 7 --gateways 8 --service-copies 2 --snapshot-every 1s"
+                + " --fault 2s:kill-service:1s --fault 4s:kill-leader:1s --fault 5s:kill-service");
 
- assertThat(result.get("complaints")).isEmpty();
- assertThat(result.at("/result_us/p50").asDouble()).isGreaterThan(result.at("/ack_us/p50").asDouble());
-}
+        assertThat(result.get("complaints")).isEmpty();
+        assertThat(result.at("/result_us/p50").asDouble())
+                .isGreaterThan(result.at("/ack_us/p50").asDouble());
+    }
 
-@Test
+    @Test
     void everyScheduledMessageIsSequencedOverSharedSocketsAndReported() throws Exception {
         Files.writeString(folder.resolve("rows.csv"), """
                 at_us,gateway,count,bytes,over_us

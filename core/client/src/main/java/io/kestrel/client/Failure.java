@@ -37,8 +37,9 @@ public enum Failure {
             false,
             "an earlier message of this twin has yet to be compared with the stream; retry with the same number"),
     /** Only after {@link Publisher#confirmThrough}. */
-NOT_COMPARED(false, "its publisher has seen this number in the stream, so the leader was not asked for its position"),
-/** Only ever the end of a publisher. A message that was on its way has {@link #TIMED_OUT}. */
+    NOT_COMPARED(
+            false, "its publisher has seen this number in the stream, so the leader was not asked for its position"),
+    /** Only ever the end of a publisher. A message that was on its way has {@link #TIMED_OUT}. */
     REVOKED(false, "a node turned this client away, as " + Rejection.REVOKED.advice()),
     /** An opening that cannot be ordered against the holder's, or an old twin of a client that has had hundreds shut out. */
     OPEN_AGAIN(

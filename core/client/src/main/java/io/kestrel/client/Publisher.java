@@ -82,8 +82,8 @@ public final class Publisher {
     long lastSeqAtDenial;
 
     long wantedTimeNs = NO_TIME;
-/** As {@link #confirmThrough}. */
-long confirmedThrough;
+    /** As {@link #confirmThrough}. */
+    long confirmedThrough;
 
     private final Connection connection;
     private final int client;
@@ -190,16 +190,16 @@ long confirmedThrough;
     }
 
     /**
- * For a twin that reads its client's messages from the stream: says that all through that number are there, and equal to this twin's. The leader then
- * need not compare them. Any that it would have to look up in its archive, which holds up all behind it, is dropped with {@link Failure#NOT_COMPARED}.
- */
-public void confirmThrough(long seq) {
- confirmedThrough = Math.max(confirmedThrough, seq);
- onLeaderHas(seq);
- uncompared.removeThrough(seq);
-}
+     * For a twin that reads its client's messages from the stream: says that all through that number are there, and equal to this twin's. The leader then
+     * need not compare them. Any that it would have to look up in its archive, which holds up all behind it, is dropped with {@link Failure#NOT_COMPARED}.
+     */
+    public void confirmThrough(long seq) {
+        confirmedThrough = Math.max(confirmedThrough, seq);
+        onLeaderHas(seq);
+        uncompared.removeThrough(seq);
+    }
 
-/**
+    /**
      * Asks for an {@link Event.Kind#TIME} in the stream, stamped at or after that time in nanoseconds since 1970. The request replaces this
      * publisher's last one. It stands until then, and each new leader writes the event once more, so withdraw it with {@link #NO_TIME} when it has been met.
      */

@@ -214,15 +214,22 @@ final class RequestTracker {
             if (publisher.uncompared.isStalled()
                     && outbox.has(outbox.first(), Outbox.RESENT)
                     && !outbox.firstWasGivenUp()) {
-                outbox.giveUp(); } } giveUpConfirmed(); }
+                outbox.giveUp();
+            }
+        }
+        giveUpConfirmed();
+    }
 
-private void giveUpConfirmed() {
- while (outbox.firstAwaited() >= 0 && isConfirmed(outbox.firstAwaited())) { giveUpFirst(Failure.NOT_COMPARED); }
-}
+    private void giveUpConfirmed() {
+        while (outbox.firstAwaited() >= 0 && isConfirmed(outbox.firstAwaited())) {
+            giveUpFirst(Failure.NOT_COMPARED);
+        }
+    }
 
-private boolean isConfirmed(long at) {
- return Request.isMessage(Request.type(ring, at)) && Request.seq(ring, at) <= publishers.get(outbox.owner(at)).confirmedThrough;
-}
+    private boolean isConfirmed(long at) {
+        return Request.isMessage(Request.type(ring, at))
+                && Request.seq(ring, at) <= publishers.get(outbox.owner(at)).confirmedThrough;
+    }
 
     int expire(long nowNs) {
         return giveUpBefore(nowNs, Failure.TIMED_OUT);
@@ -507,5 +514,10 @@ private boolean isConfirmed(long at) {
         return count;
     }
 
-private void giveUpFirst(Failure failure) { long at = outbox.giveUp(); if (Request.isMessage(Request.type(ring, at)) && !outbox.has(at, Outbox.RESENT)) { publishers.get(outbox.owner(at)).listener.onFailed(Request.seq(ring, at), failure); } }
+    private void giveUpFirst(Failure failure) {
+        long at = outbox.giveUp();
+        if (Request.isMessage(Request.type(ring, at)) && !outbox.has(at, Outbox.RESENT)) {
+            publishers.get(outbox.owner(at)).listener.onFailed(Request.seq(ring, at), failure);
+        }
+    }
 }

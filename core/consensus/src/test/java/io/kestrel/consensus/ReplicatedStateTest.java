@@ -284,7 +284,10 @@ class ReplicatedStateTest {
         all.add(history.everRevoked.stream().filter(replicatedState::isRevoked).toList());
         for (int id = 0; id < CLIENTS; id++) {
             ClientRecord client = replicatedState.clients().get(id);
-            all.add(client == null ? "none" : List.of(client.generation(), client.token(), client.lastSeq(), client.hasDeparted()));
+            all.add(
+                    client == null
+                            ? "none"
+                            : List.of(client.generation(), client.token(), client.lastSeq(), client.hasDeparted()));
             all.add(client == null || client.lastSeq() > 0 ? 0 : client.opener);
         }
         for (int epoch = 0; epoch <= replicatedState.epochs().last(); epoch++) {
@@ -374,7 +377,9 @@ class ReplicatedStateTest {
                 leader.appendRevocation(appender, word);
                 everRevoked.add(word);
             } else if (dice < 30) {
-                leader.clients().appendFence(appender, id, word, 0, 1, 0); } else if (dice < 42 && client != null && !client.hasDeparted()) { Departures.append(appender, client, word < 0);
+                leader.clients().appendFence(appender, id, word, 0, 1, 0);
+            } else if (dice < 42 && client != null && !client.hasDeparted()) {
+                Departures.append(appender, client, word < 0);
             } else if (client != null) {
                 long seq = client.lastSeq() + 1;
                 leader.clients().onMessage(client, seq, appender.claim(Frame.MESSAGE, id, seq, 1 + random.nextInt(40)));

@@ -62,7 +62,8 @@ final class OutputMatcher implements Subscriber.Handler {
     }
 
     /** Returns how many outputs the twin accepted. */
-    int offer(Publisher twin) { twin.confirmThrough(matched);
+    int offer(Publisher twin) {
+        twin.confirmThrough(matched);
         if (nextOfferSeq <= matched) {
             nextOfferSeq = matched + 1;
             nextOffer = computed.head();

@@ -1,6 +1,5 @@
 package io.kestrel.checks;
 
-import io.kestrel.sim.world.Machine;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import io.kestrel.service.Output;
 import io.kestrel.service.Service;
 import io.kestrel.service.ServiceCopy;
 import io.kestrel.sim.seeds.OnManySeeds;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.Weather;
@@ -183,28 +183,28 @@ class ServiceTest {
     }
 
     @Test
-void copyWhoseOffersWereDelayedTakesOverWithoutWaitingForTheArchive() {
- startCluster();
- Machine far = rig.fabric.addMachine();
- Copy first = start(new Counting(), true);
- start(far, new Counting(), true);
- Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
- rig.world.runFor(SECOND);
- long lane = rig.cluster.laneAddress(rig.leader(), 0);
- rig.fabric.setBlocked(far, lane, true);
- gateway.publish(300);
- rig.holdAtLeader("disk-reader", 10 * SECOND);
- rig.world.runFor(50 * MS);
- rig.fabric.setBlocked(far, lane, false);
- rig.world.runFor(SECOND);
+    void copyWhoseOffersWereDelayedTakesOverWithoutWaitingForTheArchive() {
+        startCluster();
+        Machine far = rig.fabric.addMachine();
+        Copy first = start(new Counting(), true);
+        start(far, new Counting(), true);
+        Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+        rig.world.runFor(SECOND);
+        long lane = rig.cluster.laneAddress(rig.leader(), 0);
+        rig.fabric.setBlocked(far, lane, true);
+        gateway.publish(300);
+        rig.holdAtLeader("disk-reader", 10 * SECOND);
+        rig.world.runFor(50 * MS);
+        rig.fabric.setBlocked(far, lane, false);
+        rig.world.runFor(SECOND);
 
- first.program.kill();
- gateway.publish(1);
- rig.world.runFor(20 * MS);
- assertThat(found).isEqualTo(expected);
-}
+        first.program.kill();
+        gateway.publish(1);
+        rig.world.runFor(20 * MS);
+        assertThat(found).isEqualTo(expected);
+    }
 
-@Test
+    @Test
     void copyThatOnlyComparesPublishesOnceItIsPromoted() {
         startCluster();
         Copy shadow = start(new Counting(), false);
@@ -271,9 +271,11 @@ void copyWhoseOffersWereDelayedTakesOverWithoutWaitingForTheArchive() {
 
     /** On a node's host, with shared memory, or elsewhere. */
     private Copy start(Service service, boolean isPromoted) {
-        return start(rig.world.chance(0.5) ? rig.outside : rig.world.oneOf(rig.hosts), service, isPromoted); }
+        return start(rig.world.chance(0.5) ? rig.outside : rig.world.oneOf(rig.hosts), service, isPromoted);
+    }
 
-private Copy start(Machine machine, Service service, boolean isPromoted) { Program program = machine.start("service");
+    private Copy start(Machine machine, Service service, boolean isPromoted) {
+        Program program = machine.start("service");
         ServiceCopy.Access access =
                 new ServiceCopy.Access(program.host(), rig.cluster, rig.key(Grant.Role.PUBLISH_SUBSCRIBE, SERVICE));
         ServiceCopy copy =

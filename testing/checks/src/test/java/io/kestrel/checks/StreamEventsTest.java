@@ -77,10 +77,15 @@ class StreamEventsTest {
         rig.world.runFor(SECOND);
 
         // The cuts stand for the sockets of a stalled node, which overflow.
-rig.holdAtLeader("lane", 5 * SECOND); rig.hosts.forEach(node -> rig.fabric.cut(host, node)); rig.world.runFor(5200 * MS); rig.hosts.forEach(node -> rig.fabric.mend(host, node)); rig.world.runFor(4 * SECOND);
+        rig.holdAtLeader("lane", 5 * SECOND);
         rig.hosts.forEach(node -> rig.fabric.cut(host, node));
-Arrays.stream(rig.programs).forEach(Program::pause);
-        rig.world.runFor(20 * SECOND); rig.hosts.forEach(node -> rig.fabric.mend(host, node));
+        rig.world.runFor(5200 * MS);
+        rig.hosts.forEach(node -> rig.fabric.mend(host, node));
+        rig.world.runFor(4 * SECOND);
+        rig.hosts.forEach(node -> rig.fabric.cut(host, node));
+        Arrays.stream(rig.programs).forEach(Program::pause);
+        rig.world.runFor(20 * SECOND);
+        rig.hosts.forEach(node -> rig.fabric.mend(host, node));
         Arrays.stream(rig.programs).forEach(Program::resume);
         rig.world.runFor(5 * SECOND);
         Arrays.stream(rig.programs).forEach(Program::kill);

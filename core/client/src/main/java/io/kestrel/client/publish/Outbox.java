@@ -170,9 +170,11 @@ public final class Outbox {
     }
 
     /** The oldest request that has not been given up, or -1. */
-public long firstAwaited() { return givenUp == tail ? -1 : givenUp + ENTRY_HEADER_BYTES; }
+    public long firstAwaited() {
+        return givenUp == tail ? -1 : givenUp + ENTRY_HEADER_BYTES;
+    }
 
-/** Marks that request as reported, and returns it. It is still sent, unless that is needless. */
+    /** Marks that request as reported, and returns it. It is still sent, unless that is needless. */
     public long giveUp() {
         long request = givenUp + ENTRY_HEADER_BYTES;
         givenUp = request + requestBytes(givenUp);

@@ -1,8 +1,8 @@
 package io.kestrel.chaos.clients;
 
-import io.kestrel.log.Topic;
 import io.kestrel.chaos.history.Event;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.Topic;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Long2LongHashMap;
@@ -40,9 +40,11 @@ final class Account {
     }
 
     /** Half of the messages have one of four topics. It follows from the bytes, so a retry repeats it. */
-static long topicOf(byte[] bytes) { return bytes[0] < 0 && bytes.length + Topic.BYTES <= Geometry.MAX_PAYLOAD_BYTES ? bytes[0] & 3 : Topic.NONE; }
+    static long topicOf(byte[] bytes) {
+        return bytes[0] < 0 && bytes.length + Topic.BYTES <= Geometry.MAX_PAYLOAD_BYTES ? bytes[0] & 3 : Topic.NONE;
+    }
 
-byte[] payload(long salt) {
+    byte[] payload(long salt) {
         SplittableRandom random = new SplittableRandom(salt);
         int share = random.nextInt(1000);
         int length;

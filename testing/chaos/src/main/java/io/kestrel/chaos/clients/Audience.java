@@ -34,8 +34,9 @@ public final class Audience {
         free.add(follow(From.START, Via.AUTO, List.of()));
         free.add(follow(From.START, Via.UDP, nodeFeeds()));
         var _ = follow(From.LIVE, Via.UDP, venue.cluster.relays());
-        threads.add(venue.start("filtered", (network, diary) -> new FilterAudit(venue, network, diary).run(end, patienceNs)));
-SplittableRandom seeds = new SplittableRandom(seed);
+        threads.add(venue.start(
+                "filtered", (network, diary) -> new FilterAudit(venue, network, diary).run(end, patienceNs)));
+        SplittableRandom seeds = new SplittableRandom(seed);
         for (int i = 0; i < VISITORS; i++) {
             RandomGenerator random = seeds.split();
             threads.add(venue.start("visitor", (network, diary) -> visit(network, diary, random)));

@@ -1,20 +1,21 @@
 package io.kestrel.chaos.clients;
 
-import io.kestrel.client.Subscriber;
-import io.kestrel.transport.Network;
-import io.kestrel.log.Filter;
-import io.kestrel.log.From;
-import java.util.concurrent.CompletableFuture;
-import io.kestrel.client.Message;
-import java.util.concurrent.TimeUnit;
-import java.util.List;
-import io.kestrel.client.KestrelException;
-import io.kestrel.client.Via;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.SortedMap;
 import io.kestrel.chaos.history.Diary;
 import io.kestrel.chaos.history.Event;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Message;
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.Filter;
+import io.kestrel.log.From;
+import io.kestrel.transport.Network;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
 /** Two subscribers that follow a run: one that its source filters, and one that reads everything and filters here. Both must end with the same messages and events. */
 final class FilterAudit {
     private static final int TOPIC = 1;
@@ -52,14 +53,16 @@ final class FilterAudit {
             SortedMap<Long, String> due = whole.seen.headMap(both);
             SortedMap<Long, String> got = filtered.seen.headMap(both);
             if (!due.equals(got)) {
-                throw new KestrelException("A filtered subscriber differs from the stream between positions " + reached + " and " + both + ".");
+                throw new KestrelException("A filtered subscriber differs from the stream between positions " + reached
+                        + " and " + both + ".");
             }
             due.clear();
             got.clear();
             movedNs = both > reached || !end.isDone() ? System.nanoTime() : movedNs;
             reached = both;
             if (System.nanoTime() - movedNs > patienceNs) {
-                throw new KestrelException("A filtered subscriber or its reference stands still at position " + reached + ".");
+                throw new KestrelException(
+                        "A filtered subscriber or its reference stands still at position " + reached + ".");
             }
         }
     }
@@ -86,7 +89,10 @@ final class FilterAudit {
         @Override
         public void onMessage(Message m) {
             if (m.topic() == TOPIC) {
-                seen.put(m.position(), List.of(m.number(), m.client(), m.seq(), m.timeNs(), Diary.digest(m.bytes())).toString());
+                seen.put(
+                        m.position(),
+                        List.of(m.number(), m.client(), m.seq(), m.timeNs(), Diary.digest(m.bytes()))
+                                .toString());
             }
         }
 

@@ -88,7 +88,8 @@ final class Sender implements Publisher.Listener {
 
     private boolean offer(long seq, byte[] bytes) {
         long nowNs = System.nanoTime();
-        if (publisher.offer(seq, Account.topicOf(bytes), new UnsafeBuffer(bytes), 0, bytes.length) != Publisher.Offer.ACCEPTED) {
+        if (publisher.offer(seq, Account.topicOf(bytes), new UnsafeBuffer(bytes), 0, bytes.length)
+                != Publisher.Offer.ACCEPTED) {
             pushedBack++;
             return false;
         }

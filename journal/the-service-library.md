@@ -1,0 +1,30 @@
+# The service library
+
+## The problem
+
+In an independent trial, an order book of 47 lines needed 177 of plumbing: numbering and settling outputs, snapshots, ticks and liveness.
+With the library, `Quotes.java` has a standby, a timer and cancel-on-disconnect, and its only plumbing is one statement in `main`.
+
+## Choices
+
+| question | chosen | the other way, which was not built |
+|---|---|---|
+| Who publishes? | Every copy, as twins. A death needs no detection. | One primary spares the leader a comparison for each output, but each death costs a timeout. |
+| Who compares? | Each copy, with what it reads back. The leader compares only what races. | Leaving it to the leader makes a replay a look-up in the archive for each output, and allows no copy that only compares. |
+| One subscriber or two? | Two, for inputs and outputs, each paused by its own queue. A second cluster for the outputs then costs three lines. | With one, a replay of an hour in which no copy ran must hold that hour's outputs in memory. |
+| Where is "complete" said? | In a trailer of 8 bytes, which also names the input. A second flag serves readers of one topic. | A closing message would double the outputs. |
+| Where are snapshots? | In a folder. | In the stream they could be fetched from anywhere, but gigabytes would pass through the orders' path and stay in the audited log. |
+
+A snapshot is completed only when its outputs have been read back, since a copy that starts from it never makes them again.
+
+## What went wrong
+
+All of these runs were `bench --rate 1000000 --service-copies 2` on tmpfs, on a shared machine whose hypervisor stole 1 to 15 s of processor time a run. They show causes, and are no figures for the product.
+
+- **The results fell seconds behind.** In a profile, 41% of a copy's thread was one load in the benchmark's own service, which touched a random word of 64 MiB for each order.
+  The service now touches one word for each client, and still saves 64 MiB. That made the workload easier, and the library no faster. A real engine has to fit its cache misses into
+  the rest of the microsecond: offering and polling the connection took 19% of the thread, and reading the stream twice took about 24%.
+- **A copy's death showed.** The p99 of results was 5.8 ms in the second before it, and 214 ms in the second after. The leader remembers where a client's last 8,192 messages are, which is 8 ms
+  at that rate. A twin whose offers are once later than that has them looked up in the archive, which makes the next ones later still. The other copy hides this for as long as it lives.
+  With `Publisher.confirmThrough`, a twin now drops such offers if it has itself seen them in the stream. `ServiceTest` holds the leader's archive for 10 s: without the call the survivor
+  does not answer within 20 ms, and with it, it does. The look-ups were not counted in the real run, so that they caused its 214 ms is inferred.
