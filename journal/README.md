@@ -98,6 +98,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 
 - [Feeding 2,000 sockets from one sender](feeding-a-crowd.md)
 - [Replaying 8M messages a second](lending-replays.md)
+- [Multicast from a follower to relays](multicast.md)
 - [Readers of a crowded follower](a-crowded-follower.md)
 - [Overload must cost readers time, never progress](leaving-a-relay.md)
 - [A crowd that trails must weigh less than one flow](one-allowance.md)

@@ -192,6 +192,17 @@
     <field name="hasDigestTag" id="6" type="int16" description="The tag covers the SHA-256 of the trailing bytes in their place"/>
     <field name="committedNs" id="5" type="int64"/>
   </sbe:message>
+  <sbe:message name="GroupInvitation" id="76" description="From a node to a relay. Followed by the multicast group's key, encrypted for that relay">
+    <field name="session" id="1" type="int64"/>
+    <field name="group" id="2" type="int64" description="The IPv4 address times 65,536, plus the port"/>
+    <field name="keyId" id="3" type="int64" description="Stands in the place of the session in the group's Supplies"/>
+    <field name="echoNs" id="4" type="int64"/>
+    <field name="flow" id="5" type="int32"/>
+  </sbe:message>
+  <sbe:message name="GroupHeard" id="77" description="Answers a GroupInvitation">
+    <field name="session" id="1" type="int64"/>
+    <field name="keyId" id="2" type="int64" description="The key under which the relay has lately heard a beacon, or 0"/>
+  </sbe:message>
   <sbe:message name="Loan" id="25" description="A Supply from the archive whose bytes are in shared memory">
     <field name="session" id="1" type="int64"/>
     <field name="position" id="2" type="int64"/>

@@ -23,6 +23,7 @@ public enum Setting {
     KEY_RATES(8, settings -> new TreeMap<>(settings.keyBytesPerSecond())),
     BEHIND_AFTER(9, Settings::behindAfterNs),
     GATEWAY_TIMEOUT(30, Settings::gatewayTimeoutNs),
+    MULTICAST(43, Settings::multicast),
     RETENTION(10, Settings::retentionNs),
     DISK_BUDGET(11, Settings::diskBudgetBytes),
     EXPIRE_BY_SIZE(12, Settings::expireBySize),

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.log.Geometry;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Impairment;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,9 @@ import java.util.stream.Collectors;
  * @param sharedMemory the folder under which shared memory is kept
  * @param impairment trouble that every process injects into its links, for tests
  * @param behindAfterNs how long a live subscriber's next message may wait before it is told that it has fallen behind
+ * @param multicast the first of the nodes' multicast groups, as an address with a port, or 0. With it, a follower sends one copy of the stream for any number of
+ *     relays. It is off because many networks drop multicast, and because whoever can join a group can read it. Turn it on in a subnet of the venue's own
+ *     that has many relays. See journal/multicast.md.
  * @param gatewayTimeoutNs how long the leader must hear nothing from a gateway before the stream reports it as silent
  * @param catchUpPriority whether publishers give way to a voter's catch-up where a disk or link cannot carry both
  * @param keyBytesPerSecond by key ID, the most payload that the leader takes from each key that has a cap. No key has
@@ -59,6 +63,7 @@ public record Settings(
         Impairment impairment,
         long behindAfterNs,
         long gatewayTimeoutNs,
+        long multicast,
         boolean catchUpPriority,
         Map<Long, Long> keyBytesPerSecond) {
     public static final long DEFAULT_BEHIND_AFTER_NS = TimeUnit.SECONDS.toNanos(1);
@@ -129,6 +134,7 @@ public record Settings(
                 Impairment.NONE,
                 DEFAULT_BEHIND_AFTER_NS,
                 TimeUnit.SECONDS.toNanos(3),
+                0,
                 true,
                 Map.of());
     }
@@ -143,6 +149,11 @@ public record Settings(
      */
     public long backgroundTickNs() {
         return Math.max(MIN_BACKGROUND_TICK_NS, electionTimeoutNs);
+    }
+
+    /** Each node has its own group, so that a relay takes in only its source's copy. It is 0 without multicast. */
+    public long multicastGroupOf(int slot) {
+        return multicast == 0 ? 0 : Address.of(Address.ip(multicast) + slot, Address.port(multicast));
     }
 
     public Geometry geometry() {

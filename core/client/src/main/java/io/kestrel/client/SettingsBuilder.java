@@ -30,6 +30,7 @@ public final class SettingsBuilder {
     private Impairment impairment;
     private long behindAfterNs;
     private long gatewayTimeoutNs;
+    private long multicast;
     private boolean catchUpPriority;
     private Map<Long, Long> keyBytesPerSecond;
 
@@ -53,6 +54,7 @@ public final class SettingsBuilder {
         impairment = from.impairment();
         behindAfterNs = from.behindAfterNs();
         gatewayTimeoutNs = from.gatewayTimeoutNs();
+        multicast = from.multicast();
         catchUpPriority = from.catchUpPriority();
         keyBytesPerSecond = from.keyBytesPerSecond();
     }
@@ -142,6 +144,11 @@ public final class SettingsBuilder {
         return this;
     }
 
+    public SettingsBuilder multicast(long value) {
+        multicast = value;
+        return this;
+    }
+
     public SettingsBuilder gatewayTimeoutNs(long value) {
         gatewayTimeoutNs = value;
         return this;
@@ -183,6 +190,7 @@ public final class SettingsBuilder {
                 impairment,
                 behindAfterNs,
                 gatewayTimeoutNs,
+                multicast,
                 catchUpPriority,
                 keyBytesPerSecond);
     }

@@ -100,6 +100,7 @@ public enum Counter {
     FALSE_DEATH_NOTICES("Death notices that the leader refuted by answering."),
     LIFELINES_CONNECTED(
             "TCP connections by which this node would learn of a peer's death at once; two for each running peer."),
+    MULTICAST_BYTES_SENT("Bytes of the stream sent to relays by multicast, each counted once."),
     ;
 
     private final String help;

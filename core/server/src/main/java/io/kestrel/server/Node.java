@@ -249,7 +249,8 @@ public final class Node implements AutoCloseable {
                 storage.replicatedState,
                 nodeStatus::leads,
                 node.link(),
-                null);
+                null,
+                settings.multicastGroupOf(node.slot()));
         Feed[] feeds = feedSockets.entrySet().stream()
                 .map(bound -> new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters))
                 .toArray(Feed[]::new);

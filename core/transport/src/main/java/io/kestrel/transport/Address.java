@@ -35,6 +35,11 @@ public final class Address {
         return ip(address) != 0;
     }
 
+    /** Whether it is in 224.0.0.0/4. */
+    public static boolean isMulticast(long address) {
+        return ip(address) >>> 28 == 0xE;
+    }
+
     public static int ip(long address) {
         return (int) (address >>> 16);
     }

@@ -51,6 +51,16 @@ public record Key(long clusterId, Grant grant, Secret write, Secret root) {
         return derive(write, "ticket", reader).unwrap(ticket);
     }
 
+    /** For a relay's key: a multicast group's key, encrypted so that only this key can open it. */
+    public byte[] wrapGroupKey(Secret groupKey) {
+        return write.derive("group").wrap(groupKey);
+    }
+
+    /** Null unless those bytes came from this key's {@link #wrapGroupKey}. */
+    public Secret unwrapGroupKey(byte[] wrapped) {
+        return write.derive("group").unwrap(wrapped);
+    }
+
     /** The secret that proves a grant to whoever holds that root. */
     public static Secret proof(Secret root, Grant grant) {
         return derive(root, "grant", grant);

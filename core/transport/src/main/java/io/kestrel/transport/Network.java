@@ -3,7 +3,8 @@ package io.kestrel.transport;
 /** One thread's sockets, and the place where that thread sleeps. Only {@link #wake} may come from another thread. */
 public interface Network extends AutoCloseable {
     /**
-     * Binds a socket; address 0 means any interface and port.
+     * Binds a socket; address 0 means any interface and port. With a multicast address, the socket joins that group on the interface
+     * that the host's routes give for it, and is only for receiving.
      *
      * @throws java.io.UncheckedIOException if the address is in use or is not this host's
      */

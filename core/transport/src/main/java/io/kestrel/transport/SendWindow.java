@@ -175,6 +175,20 @@ public final class SendWindow {
         return (sent < limit ? Math.min(sent, congestionLimit) : congestionLimit) + 1;
     }
 
+    /** Go-back-N: all that has not been acknowledged will be sent again as new. */
+    public void goBack() {
+        repairCount = 0;
+        firstGapAsks = 0;
+        sent = acknowledged;
+    }
+
+    /** That range has gone another way, such as by multicast. It counts as sent if it goes on from what has been, and the receiver has room. */
+    public void onSentOtherwise(long position, int bytes) {
+        if (position <= sent && position + bytes <= limit) {
+            sent = Math.max(sent, position + bytes);
+        }
+    }
+
     /** Sends up to {@code budgetBytes} of new data, and returns how many bytes went. */
     public int advance(long available, int budgetBytes, Source source) {
         int wanted = Math.min(sendable(available), budgetBytes);

@@ -6,6 +6,7 @@ import static io.kestrel.sim.world.World.US;
 
 import io.kestrel.client.Settings;
 import io.kestrel.sim.world.RandomStream;
+import io.kestrel.transport.Address;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,7 @@ record Plan(
         long networkLatencyNs,
         long diskLatencyNs,
         double interleaving) {
+    private static final long MULTICAST = Address.of(0xEFC0_0001, 7500);
     private static final int MIN_BUDGET_SEGMENTS = 12;
     /** As short as the faults of a random run are. */
     private static final long BEHIND_AFTER_NS = 200 * MS;
@@ -76,6 +78,7 @@ record Plan(
                 .sharedMemory("")
                 .behindAfterNs(BEHIND_AFTER_NS)
                 .gatewayTimeoutNs(300 * MS)
+                .multicast(stores.chance(0.5) ? MULTICAST : 0)
                 .build();
         return new Plan(
                 random.chance(0.65) ? 3 : 5,

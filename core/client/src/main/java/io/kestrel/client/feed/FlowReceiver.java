@@ -92,13 +92,19 @@ final class FlowReceiver {
     }
 
     void onSupply(FeedSource source, long nowNs) {
-        if (isOn() && wire.read(supply) && supply.flow() == id) {
-            int bytes = wire.restBytes();
-            if (window.accept(supply.position(), wire.in(), wire.restOffset(), bytes, ring, limit, nowNs)) {
-                recordCommit(source, supply.position() + bytes, supply.committedNs());
-                onSupplied(source, supply.fromArchive() != 0 ? supply.position() + bytes : 0, nowNs);
-            }
+        if (isOn() && wire.read(supply) && supply.flow() == id && take(supply, source, nowNs)) {
+            onSupplied(source, supply.fromArchive() != 0 ? supply.position() + wire.restBytes() : 0, nowNs);
         }
+    }
+
+    /** Stores the open datagram's bytes, and returns whether any were new. By itself this is no sign that the session lives, as they may have come by multicast. */
+    boolean take(SupplyDecoder block, FeedSource source, long nowNs) {
+        int bytes = wire.restBytes();
+        boolean isNew = window.accept(block.position(), wire.in(), wire.restOffset(), bytes, ring, limit, nowNs);
+        if (isNew) {
+            recordCommit(source, block.position() + bytes, block.committedNs());
+        }
+        return isNew;
     }
 
     void onExtract(FeedSource source, long nowNs) {

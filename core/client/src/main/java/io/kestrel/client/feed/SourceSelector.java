@@ -34,6 +34,8 @@ final class SourceSelector {
     private final boolean needsFirst;
     private final boolean avoidsCrowds;
 
+    boolean keepsOrder;
+
     private FeedSource active;
     private boolean activeHasServed;
     private long needed = -1;
@@ -160,7 +162,7 @@ final class SourceSelector {
     /** How often to ask a source that is not the active one, or a negative if not at all. */
     long gapNs(FeedSource other, long urgentGapNs, boolean justStarted) {
         if (mayReplace(other, active)) {
-            return urgentGapNs;
+            return nowNs < settledNs ? urgentGapNs : GAP_NS;
         }
         Fitness fitness = fitness();
         if (fitness.compareTo(ideal) < 0 && !(justStarted && fitness == Fitness.SILENT)) {
@@ -252,7 +254,9 @@ final class SourceSelector {
 
     /** All that look for a follower hear the same one first, so for a moment each still goes by its own order. */
     private boolean mayReplace(FeedSource other, FeedSource found) {
-        return nowNs < settledNs && fitness(found) == Fitness.FOLLOWER && indexOf(other) < indexOf(found);
+        return (keepsOrder || nowNs < settledNs)
+                && fitness(found) == Fitness.FOLLOWER
+                && indexOf(other) < indexOf(found);
     }
 
     private int indexOf(FeedSource source) {

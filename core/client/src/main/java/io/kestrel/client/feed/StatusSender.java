@@ -12,6 +12,9 @@ import java.util.concurrent.TimeUnit;
 final class StatusSender {
     private static final long MIN_STATUS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int STATUS_BYTES = 64 << 10;
+    /** All members of a multicast group report to one thread, which sends only one copy for all their reports. */
+    private static final int GROUP_STATUS_BYTES = 256 << 10;
+
     private static final long AWAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -26,6 +29,8 @@ final class StatusSender {
     long readPosition = -1;
     /** Null unless the sources are to filter the stream. */
     Filter readerFilter;
+
+    boolean isInGroup;
 
     private long toldReceived;
     private long toldLimit;
@@ -70,7 +75,9 @@ final class StatusSender {
         // A node times the answers of those that trail, and would take a late one for a queue on its link.
         boolean trails = active.commit - receiveWindow.received() >= STATUS_BYTES;
         long statusDueNs = news > 0 ? toldNs + MIN_STATUS_GAP_NS + (trails ? 0 : 2 * spreadNs) : NEVER;
-        if (news >= STATUS_BYTES || toldLimit < 0 || nowNs >= Math.min(statusDueNs, receiveWindow.nakDueNs())) {
+        if (news >= (isInGroup && !trails ? GROUP_STATUS_BYTES : STATUS_BYTES)
+                || toldLimit < 0
+                || nowNs >= Math.min(statusDueNs, receiveWindow.nakDueNs())) {
             send(active, flow, limit, false, nowNs);
             statusDueNs = NEVER;
         }

@@ -23,6 +23,7 @@ import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ExtractDecoder;
 import io.kestrel.transport.wire.FoundDecoder;
+import io.kestrel.transport.wire.GroupInvitationDecoder;
 import io.kestrel.transport.wire.LoanDecoder;
 import io.kestrel.transport.wire.OfferDecoder;
 import io.kestrel.transport.wire.ReferralDecoder;
@@ -59,6 +60,7 @@ public final class Upstream implements AutoCloseable {
     private final SourceSelector sourceSelector;
     private final StreamFilter filter;
     private final FlowReceiver flow;
+    private final MulticastReceiver multicast;
     private final StatusSender statusSender;
     private final SeekRequest seekRequest = new SeekRequest();
     private final Socket.Listener receiver = this::onDatagram;
@@ -111,6 +113,7 @@ public final class Upstream implements AutoCloseable {
         this.replayReader = replayReader;
         this.filter = new StreamFilter(sources);
         this.flow = new FlowReceiver(wire, replayReader);
+        this.multicast = new MulticastReceiver(network, wire, socket, key, flow);
         this.statusSender = new StatusSender(wire, socket, flow.window, filter, replayReader);
     }
 
@@ -148,6 +151,11 @@ public final class Upstream implements AutoCloseable {
                 .anyMatch(source -> source.isOfOtherHistory
                         && source.has(Feeds.CURRENT)
                         && nowNs - source.heardNs < 2 * SourceSelector.GAP_NS);
+    }
+
+    /** Always goes back to the first follower in the order of preference, so that all relays share one node's multicast. */
+    public void keepToFirstFollower() {
+        sourceSelector.keepsOrder = true;
     }
 
     /** For a relay: uses no source whose stream comes through the relay with that ID, which is not 0. */
@@ -370,7 +378,8 @@ public final class Upstream implements AutoCloseable {
         boolean moved = newLimit != flow.limit;
         flow.limit = newLimit;
         long before = received();
-        int datagrams = socket.receive(receiver);
+        int datagrams = socket.receive(receiver) + multicast.poll(atNs);
+        statusSender.isInGroup = multicast.hears(atNs);
         statusSender.onLook(datagrams == 0, atNs - network.sleptNs());
         if (datagrams == 0) {
             socketEmptyNs = atNs;
@@ -399,6 +408,7 @@ public final class Upstream implements AutoCloseable {
     @Override
     public void close() {
         stop();
+        multicast.close();
         socket.close();
         if (replayReader != null) {
             replayReader.close();
@@ -505,6 +515,7 @@ public final class Upstream implements AutoCloseable {
                 case LoanDecoder.TEMPLATE_ID -> onLoan(source);
                 case ExtractDecoder.TEMPLATE_ID -> onExtract(source);
                 case OfferDecoder.TEMPLATE_ID -> onOffer(source);
+                case GroupInvitationDecoder.TEMPLATE_ID -> onInvitation(source);
                 case FoundDecoder.TEMPLATE_ID -> onFound(source);
                 default -> {}
             }
@@ -543,6 +554,12 @@ public final class Upstream implements AutoCloseable {
     private void onExtract(FeedSource source) {
         if (maySupply(source) && statusSender.readerFilter != null) {
             flow.onExtract(source, nowNs);
+        }
+    }
+
+    private void onInvitation(FeedSource source) {
+        if (maySupply(source)) {
+            multicast.onInvitation(source, nowNs);
         }
     }
 

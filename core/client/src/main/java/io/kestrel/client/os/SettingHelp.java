@@ -68,6 +68,8 @@ public record SettingHelp(String name, String defaultValue, String limits, Strin
                 "The most segments that a node uploads or reads back at once, each with a buffer of a segment's size, and the most strides that it fetches at once.";
             case "cold_scrub_per_second" ->
                 "How fast the nodes together read each cold store to find damage. With 0, they only compare listings.";
+            case "multicast" ->
+                "A multicast address and port, such as 239.192.0.1:7500, through which a follower sends its relays one copy of the stream. The nodes use eight addresses from that one upward. Any host in the subnet can then read the stream.";
             case "shared_memory" ->
                 "The folder under which a host keeps its shared memory: an absolute path on a tmpfs.";
             case "loss" -> "The share of datagrams that each process drops instead of sending, such as `\"1%\"`.";

@@ -3,7 +3,9 @@ package io.kestrel.client.os;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Impairment;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -62,6 +64,7 @@ final class SettingsTable {
         ColdStoreList.describe(settings.cold().stores(), all);
         all.put("cold_streams", String.valueOf(settings.cold().streams()));
         all.put("cold_scrub_per_second", Quantities.formatBytes(settings.cold().scrubBytesPerSecond()));
+        all.put("multicast", settings.multicast() == 0 ? "" : Address.toString(settings.multicast()));
         all.put("shared_memory", settings.sharedMemory());
         all.put("loss", String.valueOf(impairment.loss()));
         all.put("duplication", String.valueOf(impairment.duplication()));
@@ -132,6 +135,7 @@ final class SettingsTable {
                         values.get("isolation_switch")),
                 duration("behind_after", 100 * MILLISECOND_NS, 5 * MINUTE_NS),
                 duration("gateway_timeout", 300 * MILLISECOND_NS, 60 * MINUTE_NS),
+                multicast(),
                 flag("catch_up_priority"),
                 read("key_rates", SettingsTable::keyRates));
     }
@@ -155,6 +159,25 @@ final class SettingsTable {
 
     private long duration(String name, long minNs, long maxNs) {
         return within(name, read(name, Quantities::durationNs), minNs, maxNs, Quantities::formatDuration);
+    }
+
+    /** Only the range for an organisation's own use is allowed. The last number leaves room for a group for each node. */
+    private long multicast() {
+        String text = values.get("multicast");
+        if (text.isEmpty()) {
+            return 0;
+        }
+        String complaint = complaint(
+                "multicast",
+                "an address in 239.0.0.0/8 that ends in at most 248, and a port, such as 239.192.0.1:7500");
+        require(text.matches("239(\\.\\d{1,3}){3}:\\d{1,5}"), complaint);
+        int[] parts = Arrays.stream(text.split("[.:]", -1))
+                .mapToInt(Integer::parseInt)
+                .toArray();
+        require(
+                parts[1] <= 255 && parts[2] <= 255 && parts[3] <= 248 && parts[4] >= 1 && parts[4] <= 0xFFFF,
+                complaint);
+        return Address.of(parts[0] << 24 | parts[1] << 16 | parts[2] << 8 | parts[3], parts[4]);
     }
 
     private long retentionNs() {

@@ -30,6 +30,7 @@ import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.ByeDecoder;
 import io.kestrel.transport.wire.DemandDecoder;
+import io.kestrel.transport.wire.GroupHeardDecoder;
 import io.kestrel.transport.wire.HelloDecoder;
 import io.kestrel.transport.wire.LoanEncoder;
 import io.kestrel.transport.wire.OfferEncoder;
@@ -65,7 +66,7 @@ public final class Feed implements Worker {
     /** The link's bucket holds little, so a feed that waits for it must look often. */
     private static final long LINK_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
-    /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. Only a relay's first feed is given {@code nodeFeeds}. */
+    /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. Only a relay's first feed is given {@code nodeFeeds}. {@code multicastGroup} is 0 unless a node multicasts. */
     public record Station(
             Key key,
             List<Long> nodeFeeds,
@@ -75,7 +76,8 @@ public final class Feed implements Worker {
             ReplicatedState replicatedState,
             BooleanSupplier leads,
             LinkScheduler link,
-            ChunkDigests digests) {}
+            ChunkDigests digests,
+            long multicastGroup) {}
 
     final Wire wire;
     /** How much of the stream fills a datagram. */
@@ -91,6 +93,9 @@ public final class Feed implements Worker {
     final LinkScheduler link;
     /** Null on a node. */
     final ChunkDigests digests;
+
+    /** Null unless this feed multicasts. */
+    final MulticastSender multicast;
 
     final TokenBucket repairs;
     final FeedGroup feedGroup;
@@ -167,6 +172,9 @@ public final class Feed implements Worker {
         this.subscriberSessions = new SubscriberSessions(
                 this, station.replicatedState, reader.geometry().segmentBytes());
         Key key = station.key;
+        this.multicast = station.multicastGroup != 0 && feedGroup.isFirst(socket.address())
+                ? new MulticastSender(this, key, station.multicastGroup, host.random(), nowNs)
+                : null;
         this.hintMac = new PacketMac(feedGroup.cookies.derive("reject"));
         this.auth = isRelay()
                 ? new RelayAuth(this, station, network.open(0), host.random().nextLong())
@@ -289,11 +297,17 @@ public final class Feed implements Worker {
             subscriberSessions.onDemand(subscriberSession);
             if (demand.wantsOffer() != 0) {
                 sendOffer(subscriberSession, demand.timeNs());
+                if (subscriberSession.member != null) {
+                    multicast.invite(subscriberSession.member, demand.timeNs());
+                }
             }
             return true;
         }
         if (type == ReaderFilterDecoder.TEMPLATE_ID) {
             return subscriberSession.onFilter();
+        }
+        if (type == GroupHeardDecoder.TEMPLATE_ID) {
+            return subscriberSession.member != null && multicast.onHeard(subscriberSession.member);
         }
         if (type == ByeDecoder.TEMPLATE_ID) {
             subscriberSessions.close(subscriberSession);
@@ -302,6 +316,10 @@ public final class Feed implements Worker {
         return type == SeekDecoder.TEMPLATE_ID
                 ? seekService.onSeek(subscriberSession, clock.nanoTime())
                 : wire.isFromLaterVersion();
+    }
+
+    boolean multicastsTo(Grant reader) {
+        return multicast != null && reader.role() == Grant.Role.RELAY && reader.mayReadEverything();
     }
 
     /** Whether what is sent to that reader is scheduled on the node's link. */
@@ -392,5 +410,8 @@ public final class Feed implements Worker {
         feedGroup.setBusy(socket.address(), unsweptBytes > BUSY_BYTES_PER_SWEEP);
         unsweptBytes = 0;
         subscriberSessions.sweep(nowNs);
+        if (multicast != null) {
+            multicast.sweep();
+        }
     }
 }

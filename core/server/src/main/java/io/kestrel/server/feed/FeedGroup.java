@@ -53,6 +53,10 @@ public final class FeedGroup {
         return Address.port(addresses.get(feed));
     }
 
+    boolean isFirst(long feedAddress) {
+        return Address.port(feedAddress) == Address.port(addresses.getFirst());
+    }
+
     synchronized void setBusy(long feedAddress, boolean isBusy) {
         int bit = 1 << addresses.indexOf(feedAddress);
         busyFeeds = isBusy ? busyFeeds | bit : busyFeeds & ~bit;

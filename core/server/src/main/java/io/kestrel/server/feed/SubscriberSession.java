@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /** One reader's session with a feed: "send from position P", out of memory or the archive, wherever P happens to be. */
 final class SubscriberSession implements SendWindow.Source {
     private static final Logger LOG = LoggerFactory.getLogger(SubscriberSession.class);
-    private static final int TURN_BYTES = 62_000;
+    static final int TURN_BYTES = 62_000;
     private static final int GATHER_BYTES = TURN_BYTES / 2;
     /** A shorter turn would waste too much of the link on the half chunk that it repeats on average. */
     private static final int MIN_CHUNKS = 6;
@@ -41,6 +41,9 @@ final class SubscriberSession implements SendWindow.Source {
     private static final long MAX_POSITION = Long.MAX_VALUE / 2;
 
     final Session session;
+    /** Null unless the feed multicasts, and this is a relay. */
+    final MulticastSender.Member member;
+
     /** Its number in the feed's {@link TurnSchedule}. */
     int index;
 
@@ -101,6 +104,7 @@ final class SubscriberSession implements SendWindow.Source {
         this.takesChunks = feed.digests != null
                 && session.datagramBytes() == feed.wire.datagramBytes()
                 && MIN_CHUNKS * feed.supplyBytes <= TURN_BYTES;
+        this.member = feed.multicastsTo(session.grant()) ? feed.multicast.add(this, sendWindow) : null;
         sendWindow.setDatagramBytes(session.datagramBytes());
         this.repairs = new TokenBucket(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
     }
@@ -111,6 +115,10 @@ final class SubscriberSession implements SendWindow.Source {
 
     boolean isFlowing() {
         return flowing;
+    }
+
+    boolean takesWholeStreamOf(long historyId) {
+        return flowing && !isFiltered && history == historyId;
     }
 
     boolean isStuck() {
@@ -207,7 +215,11 @@ final class SubscriberSession implements SendWindow.Source {
                     feed.link.onUntimedAnswer();
                 }
             }
-            if (feed.wire.restBytes() > 0) {
+            boolean hasGaps = feed.wire.restBytes() > 0;
+            if (member != null) {
+                feed.multicast.onDemand(member, atNs);
+            }
+            if (hasGaps) {
                 feed.counters.increment(Counter.NAKS_RECEIVED);
                 sendWindow.onGaps(feed.wire, Integer.MAX_VALUE);
                 // At once, unless the link is short of room: with thousands of readers, its turn may be a long way off.
@@ -235,7 +247,8 @@ final class SubscriberSession implements SendWindow.Source {
         // A full turn ends with a chunk, so that the next repeats nothing.
         long turnEnd = takesChunks ? feed.digests.chunkStart(position + TURN_BYTES) : position + TURN_BYTES;
         int turnBytes = (int) Math.min(maxBytes - repaired, turnEnd - position);
-        int fresh = isFiltered ? advanceFiltered(commit, turnBytes) : sendWindow.advance(commit, turnBytes, this);
+        long end = member == null ? commit : feed.multicast.unicastEnd(member, commit);
+        int fresh = isFiltered ? advanceFiltered(commit, turnBytes) : sendWindow.advance(end, turnBytes, this);
         if (fresh > 0) {
             turnDueNs = atNs + gatherNs;
             freshBytes = Math.min(TURN_BYTES, freshBytes + fresh);

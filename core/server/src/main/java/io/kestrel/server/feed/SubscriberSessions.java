@@ -4,6 +4,7 @@ import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.Counter;
 import io.kestrel.server.link.TrafficClass;
 import io.kestrel.transport.Acceptor;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Rejection;
@@ -110,7 +111,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
     /** Returns how many bytes went. */
     int takeTurns(long commit, long nowNs) {
         waitsForLink = false;
-        int bytes = 0;
+        int bytes = feed.multicast == null ? 0 : feed.multicast.takeTurn(commit, nowNs);
         for (int index = 0; index < CLASSES.length; index++) {
             bytes += isInUse[index] ? takeTurns(index, commit, nowNs) : 0;
         }
@@ -226,7 +227,11 @@ final class SubscriberSessions implements Acceptor.Sessions {
     }
 
     boolean isRevoked(Grant grant) {
-        return replicatedState.isRevoked(grant.keyId());
+        return isRevoked(grant.keyId());
+    }
+
+    boolean isRevoked(long keyId) {
+        return replicatedState.isRevoked(keyId);
     }
 
     void closeAll() {
@@ -243,6 +248,9 @@ final class SubscriberSessions implements Acceptor.Sessions {
         }
         schedule.reset(inTurn.size());
         subscriberSession.leaveQueues();
+        if (subscriberSession.member != null) {
+            feed.multicast.remove(subscriberSession.member);
+        }
         feed.feedGroup.leavePlace(subscriberSession.session.grant());
         onChanged();
     }
@@ -280,7 +288,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
 
     @Override
     public int assignPort(Grant grant, int gateway) {
-        return feed.feedGroup.assignPort();
+        return feed.multicastsTo(grant) ? Address.port(feed.socket.address()) : feed.feedGroup.assignPort();
     }
 
     @Override
@@ -320,6 +328,6 @@ final class SubscriberSessions implements Acceptor.Sessions {
     }
 
     private void onChanged() {
-        isPrompt = gatherNs == 0 && !inTurn.isEmpty();
+        isPrompt = (gatherNs == 0 && !inTurn.isEmpty()) || (feed.multicast != null && feed.multicast.hasMembers());
     }
 }

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -98,14 +99,29 @@ public final class Relay implements AutoCloseable {
             DiskScheduler scheduler = new DiskScheduler(clock, settings, terms::commit, counters);
             ArchiveReader archive =
                     new ArchiveReader(host, terms, StrideSource.NONE, settings.geometry(), scheduler, null, _ -> -1);
-            List<Long> ofTheNodes = cluster.feeds(0, host.random());
+            boolean sharesSender = settings.multicast() != 0;
+            List<Long> shuffled = cluster.feeds(0, host.random());
+            List<Long> ofTheNodes = sharesSender
+                    ? IntStream.range(0, cluster.size())
+                            .mapToObj(cluster::feedAddress)
+                            .toList()
+                    : shuffled;
             FeedGroup group = new FeedGroup(host, settings, List.of(listenAddress));
             ChunkDigests digests = new ChunkDigests(host.memory(), terms.ring(), settings.datagramBytes());
             List<Feed> senders = new ArrayList<>();
             for (Map.Entry<Network, Socket> bound : sockets.entrySet()) {
                 List<Long> nodeFeeds = senders.isEmpty() ? ofTheNodes : List.of();
                 Feed.Station station = new Feed.Station(
-                        key, nodeFeeds, group, terms, StrideSource.NONE, replicatedState, () -> false, null, digests);
+                        key,
+                        nodeFeeds,
+                        group,
+                        terms,
+                        StrideSource.NONE,
+                        replicatedState,
+                        () -> false,
+                        null,
+                        digests,
+                        0);
                 senders.add(new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters));
             }
             List<Long> feeds = new ArrayList<>(upstreams);
@@ -114,6 +130,9 @@ public final class Relay implements AutoCloseable {
             // Or a relay that started before its parent would stay on a node, and the tree would flatten.
             boolean wantsRelay = !ofTheNodes.containsAll(upstreams);
             Upstream upstream = new Upstream(host, network, settings, key, feeds, wantsRelay);
+            if (sharesSender) {
+                upstream.keepToFirstFollower();
+            }
             workers.add(archive.addThread(resources.network()));
             workers.addAll(senders);
             workers.add(new RelayReceiver(

@@ -5,15 +5,19 @@ import io.kestrel.log.os.LibcFunction;
 import io.kestrel.log.os.Shortage;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Socket;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A descriptor and little else: the batches are its network's, as one thread may have thousands of sockets. */
 final class UdpSocket implements Socket {
     private static final int SOCK_DGRAM = 2;
+    private static final int SOL_IP = 0;
+    private static final int IP_ADD_MEMBERSHIP = 35;
     private static final int SOL_SOCKET = 1;
     private static final int SO_SNDBUF = 7;
     private static final int SO_RCVBUF = 8;
@@ -44,10 +48,13 @@ final class UdpSocket implements Socket {
             set(SOL_SOCKET, SO_SNDBUF, BUFFER_BYTES);
         }
         set(Structs.SOL_UDP, Structs.UDP_GRO, 1);
-        if (sharesPort) {
+        if (sharesPort || Address.isMulticast(wanted)) {
             set(SOL_SOCKET, SO_REUSEPORT, 1);
         }
         address = bind(wanted);
+        if (Address.isMulticast(wanted)) {
+            join(wanted);
+        }
     }
 
     @Override
@@ -104,6 +111,19 @@ final class UdpSocket implements Socket {
         try (Arena arena = Arena.ofConfined()) {
             long pointer = arena.allocateFrom(ValueLayout.JAVA_INT, value).address();
             return SETSOCKOPT.call(descriptor, level, option, pointer, Integer.BYTES, 0) == 0;
+        }
+    }
+
+    private void join(long group) {
+        try (Arena arena = Arena.ofConfined()) {
+            // A struct ip_mreq: the group, and no particular interface.
+            long request = arena.allocateFrom(
+                            ValueLayout.JAVA_INT.withOrder(ByteOrder.BIG_ENDIAN), Address.ip(group), 0)
+                    .address();
+            if (SETSOCKOPT.call(descriptor, SOL_IP, IP_ADD_MEMBERSHIP, request, 2 * Integer.BYTES, 0) != 0) {
+                Descriptors.close(descriptor);
+                throw new UncheckedIOException(new IOException("cannot join the group " + Address.host(group)));
+            }
         }
     }
 

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -28,6 +30,8 @@ public final class Fabric {
     private final long latencyNs;
     private final List<Machine> machines = new ArrayList<>();
     private final Link[] links = new Link[MAX_MACHINES * MAX_MACHINES];
+    private Predicate<Datagram> passesMulticast = _ -> true;
+    private final Long2ObjectHashMap<List<SimSocket>> groups = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<List<SimSocket>> sockets = new Long2ObjectHashMap<>();
     private Weather weather = Weather.CALM;
     private Consumer<Datagram> tap = datagram -> {};
@@ -91,6 +95,11 @@ public final class Fabric {
         throttle(from, from, bytesPerSecond, queueBytes);
     }
 
+    /** Each member's copy of a multicast datagram is lost unless it passes that test. */
+    public void filterMulticast(Predicate<Datagram> passes) {
+        passesMulticast = passes;
+    }
+
     /** Hands a datagram to whoever has its address by then, whatever is cut. */
     public void deliver(Datagram datagram, long delayNs) {
         world.after(delayNs, () -> {
@@ -118,7 +127,12 @@ public final class Fabric {
         bound.add(socket);
     }
 
+    void join(long group, SimSocket socket) {
+        groups.computeIfAbsent(group, (long _) -> new ArrayList<>()).add(socket);
+    }
+
     void unbind(SimSocket socket) {
+        groups.values().forEach(members -> members.remove(socket));
         List<SimSocket> bound = sockets.get(socket.address());
         bound.remove(socket);
         if (bound.isEmpty()) {
@@ -132,13 +146,28 @@ public final class Fabric {
         world.absorb(ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES) ^ datagram.to());
         tap.accept(datagram);
         int from = Machine.indexOf(datagram.from());
+        // A host's link to itself stands for its interface, as what it sends to itself takes no link.
+        LongSupplier ownWaitNs = () -> link(from, from).enqueue(bytes.length + HEADER_BYTES, world.nowNs());
+        if (Address.isMulticast(datagram.to())) {
+            long onceNs = ownWaitNs.getAsLong();
+            for (SimSocket member : groups.getOrDefault(datagram.to(), List.of())) {
+                Datagram copy = new Datagram(datagram.from(), member.address(), bytes);
+                if (passesMulticast.test(copy)) {
+                    route(copy, from, () -> onceNs);
+                }
+            }
+        } else {
+            route(datagram, from, ownWaitNs);
+        }
+    }
+
+    private void route(Datagram datagram, int from, LongSupplier ownWaitNs) {
         int to = Machine.indexOf(datagram.to());
         if (from == to) {
             deliver(datagram, LOOPBACK_NS);
         } else if (link(from, to).passes(datagram)) {
-            // A host's link to itself stands for its interface, as what it sends to itself takes no link.
-            long ownNs = link(from, from).enqueue(bytes.length + HEADER_BYTES, world.nowNs());
-            long waitNs = ownNs < 0 ? ownNs : link(from, to).enqueue(bytes.length, world.nowNs() + ownNs);
+            long ownNs = ownWaitNs.getAsLong();
+            long waitNs = ownNs < 0 ? ownNs : link(from, to).enqueue(datagram.bytes().length, world.nowNs() + ownNs);
             if (waitNs < 0) {
                 world.mark(Mark.LINK_QUEUE_OVERFLOWED);
             } else {

@@ -28,9 +28,13 @@ final class SimNetwork implements Network {
     @Override
     public Socket open(long address) {
         Machine machine = program.machine;
-        int port = Address.port(address) != 0 ? Address.port(address) : machine.freePort();
+        boolean isGroup = Address.isMulticast(address);
+        int port = Address.port(address) != 0 && !isGroup ? Address.port(address) : machine.freePort();
         SimSocket socket = new SimSocket(this, machine.address(port), port == sharedPort);
         machine.fabric.bind(socket);
+        if (isGroup) {
+            machine.fabric.join(address, socket);
+        }
         sockets.add(socket);
         return socket;
     }
