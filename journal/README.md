@@ -33,6 +33,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 ## Losing a majority
 
 - [Beyond a minority: stop, say so, and start a new history](accepting-a-loss.md)
+- [Members in the log, and standbys](members.md)
 - [What an accepted loss may destroy, or bring back](what-a-loss-may-destroy.md)
 - [Each founding is a stream with an ID](stream-id.md)
 

@@ -128,3 +128,14 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="KestrelSlowRequests", instance="slow"}', value: 1}
+
+  - name: a standby that stays over a second behind raises an alert, and one that is only far away does not
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_standby_lag_seconds{instance="behind"}', values: 0+15x8}
+      - {series: 'kestrel_standby_lag_seconds{instance="far"}', values: 0.09+0x8}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="KestrelStandbyLags", instance="behind"}', value: 1}

@@ -57,6 +57,13 @@ groups:
         annotations:
           summary: "No majority of clocks agrees with the timestamps of {{ $labels.instance }}. See 'A wrong clock' in the runbook."
 
+      - alert: KestrelStandbyLags
+        expr: kestrel_standby_lag_seconds > 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "A standby is over a second behind {{ $labels.instance }}, so losing this site would lose that much. `kestrel status` shows which."
+
       - alert: KestrelDown
         expr: up{job="kestrel"} == 0
         for: 30s

@@ -18,7 +18,8 @@
     </composite>
     <type name="imprint" primitiveType="uint8" length="128"/>
     <type name="sha256" primitiveType="uint8" length="32"/>
-    <type name="perNode" primitiveType="int64" length="8" description="A slot for each member, by its ID; 0 where there is none"/>
+    <type name="perNode" primitiveType="int64" length="8" description="A slot for each member, by its ID modulo 8; 0 where there is none"/>
+        <type name="narrowPerNode" primitiveType="int32" length="8"/>
   </types>
 
   <!-- The handshake, with a lane or a feed. No answer is longer than the Hello that caused it. -->
@@ -164,6 +165,8 @@
     <field name="reportsPosition" id="10" type="int8"/>
     <field name="readPosition" id="11" type="int64" description="How far the reader has handled the stream, if it reports that"/>
     <field name="isFiltered" id="30" type="int8" description="Send Extracts by the session's ReaderFilter, and nothing until that has come"/>
+        <field name="membersVersion" id="70" type="int64" description="Of the latest committed list of members that the sender knows"/>
+        <field name="isStandby" id="71" type="int8" description="The sender is a node without a vote, so its copy takes nothing from the log's writes"/>
   </sbe:message>
   <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its path, if it is a relay, and its history">
     <field name="session" id="1" type="int64"/>
@@ -236,6 +239,7 @@
     <field name="challenge" id="4" type="int64"/>
     <field name="step" id="5" type="int8"/>
     <field name="streamId" id="6" type="int64"/>
+        <field name="membersVersion" id="70" type="int64" description="Of the latest committed list of members that the sender knows"/>
   </sbe:message>
   <sbe:message name="SettingDigest" id="28" description="Never a datagram: an entry of the list that follows a Greeting, without a header">
     <field name="tag" id="1" type="uint8"/>
@@ -380,6 +384,7 @@
     <field name="storedEpoch" id="23" type="int32"/>
     <field name="owesForkCheck" id="24" type="int8"/>
     <field name="highestHistory" id="25" type="int64"/>
+        <field name="namedVoters" id="70" type="uint8" description="A bit for the slot of each node that --voters named at the sender; otherwise 0"/>
   </sbe:message>
   <sbe:message name="Revocations" id="42" description="Under the same key as an Announcement. Followed by IDs of revoked keys">
     <field name="sender" id="1" type="int32"/>
@@ -398,6 +403,7 @@
     <field name="firstTopic" id="30" type="int64" description="With the next two, the key's ReadLimit"/>
     <field name="endTopic" id="31" type="int64"/>
     <field name="hasOwnClients" id="32" type="int8"/>
+        <field name="membersVersion" id="70" type="int64" description="Of the latest committed list of members that the sender knows"/>
   </sbe:message>
   <sbe:message name="State" id="41" description="Followed by the counters">
     <field name="nonce" id="1" type="int64"/>
@@ -417,6 +423,7 @@
     <field name="differences" id="15" type="perNode" description="By peer, a bit for the tag of each setting in which it differs from this node"/>
     <field name="stampedEnd" id="30" type="int64"/>
     <field name="streamId" id="31" type="int64"/>
+        <field name="lagMs" id="70" type="narrowPerNode" description="From a leader: how far each member trails its commits"/>
   </sbe:message>
 
   <!-- With a node's notary, without a session. The Query is padded to the size of its answer. -->
@@ -476,4 +483,24 @@
     <field name="isCommitted" id="7" type="int8"/>
     <field name="isProven" id="8" type="int8" description="The copy matched a keyed hash, or was never read from the disk"/>
   </sbe:message>
+
+    <!-- The list of members. -->
+    <sbe:message name="Members" id="60" description="Followed by the latest committed list. It answers a Demand, Greeting or Inquiry that shows an older one, and a ChangeMembers">
+        <field name="session" id="1" type="int64" description="Or the nonce of the question"/>
+        <field name="challenge" id="2" type="int64"/>
+        <field name="verdict" id="3" type="int8"/>
+    </sbe:message>
+    <sbe:message name="ChangeMembers" id="61" description="To the leader's first port. Followed by the address of a new standby, and padded to the size of its answer">
+        <field name="clusterId" id="1" type="int64"/>
+        <field name="nonce" id="2" type="int64"/>
+        <field name="keyId" id="3" type="int64"/>
+        <field name="role" id="4" type="int32"/>
+        <field name="firstClient" id="5" type="int32"/>
+        <field name="lastClient" id="6" type="int32"/>
+        <field name="member" id="7" type="int32"/>
+        <field name="challenge" id="8" type="int64" description="From this leader's last answer. Nothing changes without a recent one"/>
+        <field name="membersVersion" id="9" type="int64" description="Nothing changes unless this is still the list's version"/>
+        <field name="kind" id="10" type="uint8"/>
+        <field name="endpointBytes" id="11" type="uint8"/>
+    </sbe:message>
 </sbe:messageSchema>

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.client.os.Quantities;
@@ -17,8 +18,9 @@ record Activity(Status status, Operator.Answers earlier, long intervalNs) {
     ObjectNode json() {
         ObjectNode json = status.json();
         ArrayNode nodes = json.withArrayProperty("nodes");
-        for (int id = 0; id < nodes.size(); id++) {
-            ((ObjectNode) nodes.get(id))
+        for (JsonNode node : nodes) {
+            int id = node.get("id").asInt();
+            ((ObjectNode) node)
                     .put("sequenced_per_s", perSecond(id, Counter.MESSAGES_SEQUENCED))
                     .put("commit_us", meanUs(id, Counter.COMMIT_NS, Counter.COMMITS_TIMED))
                     .put("sync_us", meanUs(id, Counter.SYNC_NS, Counter.SYNCS))
@@ -38,7 +40,7 @@ record Activity(Status status, Operator.Answers earlier, long intervalNs) {
     String text() {
         List<String> lines = new ArrayList<>(List.of(status.headline(), ""));
         lines.add(ROW.formatted("node", "role", "msg/s", "commit us", "sync us", "behind", "NAK/s", "readers", "room"));
-        for (int id = 0; id < status.cluster().size(); id++) {
+        for (int id : status.cluster().ids()) {
             Long slow = now(id, Counter.SUBSCRIBERS_BEHIND);
             lines.add(ROW.formatted(
                     id,
@@ -57,7 +59,7 @@ record Activity(Status status, Operator.Answers earlier, long intervalNs) {
     }
 
     private Optional<NodeState> state(int id) {
-        return status.answers().nodes().get(id);
+        return status.answers().of(id);
     }
 
     private Long now(int id, Counter counter) {
@@ -66,10 +68,7 @@ record Activity(Status status, Operator.Answers earlier, long intervalNs) {
 
     private Long growth(int id, Counter counter) {
         Long after = now(id, counter);
-        Long before = earlier.nodes()
-                .get(id)
-                .map(state -> state.counters().get(counter))
-                .orElse(null);
+        Long before = earlier.of(id).map(state -> state.counters().get(counter)).orElse(null);
         return after == null || before == null || after < before ? null : after - before;
     }
 

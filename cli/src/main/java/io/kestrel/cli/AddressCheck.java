@@ -41,8 +41,12 @@ record AddressCheck(List<Long> nodes, LongPredicate isOwn) {
     }
 
     Diagnosis ofNode(int id) {
-        return Address.isResolved(nodes.get(id))
-                ? of("node " + id, nodes.get(id))
+        return ofNode(id, nodes.get(id));
+    }
+
+    Diagnosis ofNode(int id, long address) {
+        return Address.isResolved(address)
+                ? of("node " + id, address)
                 : Diagnosis.warn(
                         CHECK, "the name of node " + id + " has no IPv4 address", "add it to DNS or /etc/hosts");
     }

@@ -16,16 +16,14 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What an operator should do about the nodes' answers. Whatever may lose messages is said to, and is offered last. */
 record Advice(Cluster cluster, Operator.Answers answers) {
-    /** The nodes that did not answer. */
+    /** The voters that did not answer. */
     List<Integer> awaited() {
-        return IntStream.range(0, cluster.size())
-                .filter(id -> answers.nodes().get(id).isEmpty())
-                .boxed()
+        return cluster.memberList().voterIds().stream()
+                .filter(id -> answers.of(id).isEmpty())
                 .toList();
     }
 
@@ -49,13 +47,15 @@ record Advice(Cluster cluster, Operator.Answers answers) {
 
     /** A sentence for each two nodes whose settings differ, as they do during a rolling restart. */
     List<String> differences() {
-        return states().flatMap(state -> IntStream.range(0, state.differences().size())
-                        .filter(peer -> !state.differences().get(peer).isEmpty())
-                        .mapToObj(peer -> "Nodes %d and %d differ in %s."
+        return answers.nodes().stream()
+                .flatMap(Optional::stream)
+                .flatMap(state -> cluster.ids().stream()
+                        .filter(peer -> !state.differencesWith(peer).isEmpty())
+                        .map(peer -> "Nodes %d and %d differ in %s."
                                 .formatted(
                                         Math.min(state.node(), peer),
                                         Math.max(state.node(), peer),
-                                        Setting.names(state.differences().get(peer)))))
+                                        Setting.names(state.differencesWith(peer)))))
                 .distinct()
                 .sorted()
                 .toList();
@@ -148,7 +148,17 @@ record Advice(Cluster cluster, Operator.Answers answers) {
 
     /** Service needs a majority in good standing; or every node, and a majority of disks that are not known to be lost. */
     String withoutLeader() {
-        return onVersions().or(this::onFiles).or(this::onLoss).orElseGet(this::onWaiting);
+        return onVersions().or(this::onFiles).or(this::onLoss).orElseGet(this::onWaiting) + onStandbys();
+    }
+
+    private String onStandbys() {
+        List<Integer> standbys = cluster.memberList().standbyIds().stream()
+                .filter(id -> answers.of(id).isPresent())
+                .toList();
+        return standbys.isEmpty() || states().count() >= majority()
+                ? ""
+                : " If the voters' site is gone for good, the standbys (" + names(standbys)
+                        + ") can take over with `kestrel node --accept-loss --voters`; whatever they had not yet copied is then lost.";
     }
 
     private Optional<String> onLoss() {
@@ -259,15 +269,18 @@ record Advice(Cluster cluster, Operator.Answers answers) {
     }
 
     private int majority() {
-        return new Membership(cluster.size()).majoritySize();
+        return new Membership(cluster.memberList()).majoritySize();
     }
 
     private List<Integer> those(Predicate<NodeState> condition) {
         return states().filter(condition).map(NodeState::node).toList();
     }
 
+    /** Of the voters. */
     private Stream<NodeState> states() {
-        return answers.nodes().stream().flatMap(Optional::stream);
+        return answers.nodes().stream()
+                .flatMap(Optional::stream)
+                .filter(state -> cluster.memberList().isVoter(state.node()));
     }
 
     private static String names(List<Integer> ids) {

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.transport.Key;
 import java.nio.file.Path;
@@ -15,6 +16,14 @@ final class ClientOptions extends ClusterOption {
 
     Key key() {
         return key(keyFile, KeyFile.OPERATOR);
+    }
+
+    /** As {@link #node}, but it asks the cluster about a node that the file does not have. */
+    int member(String flag, int id) {
+        if (!cluster().ids().contains(id)) {
+            Cluster _ = learnMembers(key());
+        }
+        return node(flag, id);
     }
 
     Operator operator() {

@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
 /** The mixin for {@code --cluster}. */
@@ -69,7 +68,7 @@ class ClusterOption {
     /** A node is named by its first port, and a relay by its feed's. */
     private long feedAt(long address) {
         long current = HostNames.SYSTEM.current(address);
-        return IntStream.range(0, cluster().size())
+        return cluster().ids().stream()
                 .filter(id -> cluster.peerAddress(id) == address
                         || (Address.isResolved(current)
                                 && HostNames.SYSTEM.current(cluster.peerAddress(id)) == current))
@@ -78,11 +77,18 @@ class ClusterOption {
                 .orElse(address);
     }
 
+    /** From now on {@link #cluster} has the members that the running nodes tell of, if any answer. */
+    final Cluster learnMembers(Key key) {
+        cluster = new Operator(cluster(), key).learnMembers();
+        return cluster;
+    }
+
     /** Checks a node id that came with that flag. */
     final int node(String flag, int id) {
-        if (id < 0 || id >= cluster().size()) {
-            throw new UsageException(
-                    "There is no node " + id + "; give " + flag + " an id from 0 to " + (cluster.size() - 1) + ".");
+        List<Integer> ids = cluster().ids();
+        if (!ids.contains(id)) {
+            throw new UsageException("There is no node " + id + "; give " + flag
+                    + (ids.getLast() == ids.size() - 1 ? " an id from 0 to " + ids.getLast() : " one of " + ids) + ".");
         }
         return id;
     }

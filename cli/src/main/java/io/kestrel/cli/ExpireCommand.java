@@ -60,8 +60,8 @@ final class ExpireCommand implements Runnable {
         if (before.kind() != From.Kind.POSITION && before.kind() != From.Kind.TIME) {
             throw new UsageException("--before takes a position, or a time such as 2027-01-04T00:00:00Z.");
         }
-        try (ManualExpiry expiry =
-                new ManualExpiry(Hosts.of(client.cluster()), client.cluster(), client.key(), timeout.toNanos())) {
+        try (ManualExpiry expiry = new ManualExpiry(
+                Hosts.of(client.cluster()), client.learnMembers(client.key()), client.key(), timeout.toNanos())) {
             ManualExpiry.Plan plan = expiry.plan(before);
             boolean deletes = yes && plan.bytes() > 0;
             List<Integer> pending = deletes ? expiry.carryOut(plan) : List.of();

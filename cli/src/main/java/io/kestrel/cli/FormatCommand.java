@@ -47,6 +47,10 @@ final class FormatCommand implements Runnable {
     public void run() {
         Cluster members = cluster.cluster();
         int node = cluster.node("--id", id);
+        if (node >= cluster.cluster().size()) {
+            throw new UsageException(
+                    "Node " + node + " is no founder, so it needs no format; start it on an empty folder.");
+        }
         // After the loss of every disk, only this can show that an empty store is not a new one.
         Path mark = cluster.file().resolveSibling(".formatted-%016x-%d".formatted(members.id(), node));
         boolean hasStore = members.settings().cold().exists();

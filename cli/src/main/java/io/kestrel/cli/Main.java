@@ -37,6 +37,7 @@ public final class Main {
             SubCommand.class,
             StatusCommand.class,
             TopCommand.class,
+            MemberCommand.class,
             StepDownCommand.class,
             DoctorCommand.class,
             KeyCommand.class,

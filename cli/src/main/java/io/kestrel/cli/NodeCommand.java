@@ -11,10 +11,13 @@ import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.History;
+import io.kestrel.log.MemberChange;
+import io.kestrel.log.MemberList;
 import io.kestrel.log.os.Shortage;
 import io.kestrel.server.Node;
 import io.kestrel.server.disaster.ImportNeededException;
 import io.kestrel.server.replica.HardStateFile;
+import io.kestrel.server.replica.MembersFile;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Host;
@@ -28,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -115,6 +119,18 @@ final class NodeCommand implements Runnable {
     Long lostHistory;
 
     /**
+     * Lets standbys become the cluster when the voters' site is gone. Off, because it gives up whatever they had not copied, and only
+     * the operator can know that the old voters have stopped for good. See journal/members.md.
+     */
+    @Option(
+            names = "--voters",
+            split = ",",
+            paramLabel = "N",
+            description =
+                    "With --accept-loss: the new history's voters, 3 to 6, as when standbys take over from a lost site. Give each of them the same flags, once. The other voters must be down for good.")
+    List<Integer> voters = List.of();
+
+    /**
      * Lets a restore use a record of a loss that nothing can confirm. Off, because a damaged record would give messages
      * wrong positions. Turn it on when the node asks for it, and the record that it prints is right. See
      * journal/what-a-loss-may-destroy.md.
@@ -158,8 +174,11 @@ final class NodeCommand implements Runnable {
     public void run() {
         StartMode mode = skipColdCheck ? mode().skippingColdCheck() : mode();
         mode = isFromBackup ? mode.fromBackup() : wasMoved ? mode.moved() : mode;
-        Cluster cluster = ClusterFile.forNode(options.cluster(), options.node("--id", id));
-        AddressCheck.onThisHost(cluster.nodes()).ofNode(id).require();
+        mode = mode.withVoters(voters);
+        Cluster cluster = ClusterFile.forNode(clusterWithThisNode(), id);
+        AddressCheck.onThisHost(cluster.nodes())
+                .ofNode(id, cluster.peerAddress(id))
+                .require();
         mode = mode.acceptsLoss() ? withOperatorsRecords(mode, cluster) : mode;
         HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         Key key = options.nodeKey(keyFile);
@@ -231,6 +250,24 @@ final class NodeCommand implements Runnable {
         return !stop.isDone();
     }
 
+    /** A node that the cluster file does not list finds its address in its own folder, or at its first start from the running nodes. */
+    private Cluster clusterWithThisNode() {
+        Cluster listed = options.cluster();
+        if (id >= listed.size() && !listed.ids().contains(id)) {
+            if (Files.isDirectory(data)) {
+                try (FolderDisk disk = new FolderDisk(data)) {
+                    Optional<Cluster> recalled = MembersFile.recall(Hosts.of(listed), listed, id, disk);
+                    if (recalled.isPresent()) {
+                        return recalled.get();
+                    }
+                }
+            }
+            listed = options.learnMembers(options.nodeKey(keyFile));
+        }
+        int _ = options.node("--id", id);
+        return listed;
+    }
+
     private StartMode withOperatorsRecords(StartMode mode, Cluster cluster) {
         RevokedKeysFile revoked = RevokedKeysFile.beside(options.file());
         boolean hasColdTier = cluster.settings().cold().exists();
@@ -278,6 +315,18 @@ final class NodeCommand implements Runnable {
         }
         if (hasNoRevocations && lostHistory == null) {
             throw new UsageException("--no-revocations goes only with --accept-loss; leave it out.");
+        }
+        if (!voters.isEmpty() && lostHistory == null) {
+            throw new UsageException(
+                    "--voters goes only with --accept-loss; while there is a leader, use `kestrel member`.");
+        }
+        long slots = voters.stream().map(MemberList::slotOf).distinct().count();
+        if (!voters.isEmpty()
+                && (!voters.contains(id)
+                        || slots != voters.size()
+                        || slots < MemberChange.MIN_VOTERS
+                        || slots > MemberChange.MAX_VOTERS)) {
+            throw new UsageException("Give --voters 3 to 6 IDs that differ modulo 8, with this node's among them.");
         }
         if (wasMoved && isFromBackup) {
             throw new UsageException(

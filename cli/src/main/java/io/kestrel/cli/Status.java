@@ -7,6 +7,7 @@ import io.kestrel.client.os.HostNames;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Address;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What the nodes' answers say of the cluster. A recovering node speaks only for itself. */
 record Status(Cluster cluster, Operator.Answers answers) {
@@ -25,15 +28,17 @@ record Status(Cluster cluster, Operator.Answers answers) {
                 .put("epoch", furthest(NodeState::epoch))
                 .put("commit", furthest(NodeState::commit));
         ArrayNode nodes = json.putArray("nodes");
-        for (int id = 0; id < cluster.size(); id++) {
-            Optional<NodeState> state = answers.nodes().get(id);
+        for (int id : cluster.ids()) {
+            Optional<NodeState> state = answers.of(id);
             ObjectNode node = nodes.addObject()
                     .put("id", id)
                     .put("role", role(id))
                     .put("durable", state.map(NodeState::durable).orElse(null))
                     .put("metrics", "http://" + address(id) + "/metrics")
                     .put("address", address(id))
-                    .put("resolves", resolves(id));
+                    .put("resolves", resolves(id))
+                    .put("voter", cluster.memberList().isVoter(id));
+            lagOfStandby(id).ifPresent(lag -> node.put("lag_ms", lag.toMillis()));
             Optional.ofNullable(answers.otherVersions().get(id))
                     .ifPresent(theirs -> node.put("other_wire_version", theirs.newest()));
             state.ifPresent(known -> node.put("epoch", known.epoch())
@@ -80,15 +85,19 @@ record Status(Cluster cluster, Operator.Answers answers) {
         lines.addAll(advice().differences());
         lines.add("");
         lines.add(ROW.formatted("node", "address", "role", "durable", "").stripTrailing());
-        for (int id = 0; id < cluster.size(); id++) {
-            Optional<NodeState> state = answers.nodes().get(id);
+        for (int id : cluster.ids()) {
+            Optional<NodeState> state = answers.of(id);
             String durable = state.map(it -> String.valueOf(it.durable())).orElse("-");
             lines.add(ROW.formatted(
                             id,
                             address(id),
                             role(id),
                             durable,
-                            state.map(this::progress).orElse(whySilent(id)))
+                            Stream.concat(
+                                            lagOfStandby(id).map(lag -> "lag " + lag.toMillis() + "ms").stream(),
+                                            Stream.of(state.map(this::progress).orElse(whySilent(id))))
+                                    .filter(note -> !note.isEmpty())
+                                    .collect(Collectors.joining("; ")))
                     .stripTrailing());
         }
         return String.join("\n", lines);
@@ -103,7 +112,14 @@ record Status(Cluster cluster, Operator.Answers answers) {
     }
 
     private String address(int id) {
-        return cluster.members().get(id);
+        return cluster.endpoint(id);
+    }
+
+    /** Empty for a voter, and without a leader to say. */
+    Optional<Duration> lagOfStandby(int id) {
+        return answers.leader()
+                .filter(_ -> !cluster.memberList().isVoter(id))
+                .map(_ -> answers.lags().get(id));
     }
 
     private String whySilent(int id) {
@@ -118,10 +134,10 @@ record Status(Cluster cluster, Operator.Answers answers) {
     }
 
     String role(int id) {
-        return answers.nodes()
-                .get(id)
+        return answers.of(id)
                 .map(state ->
                         isOfOtherStream(state) || isOfOtherHistory(state) ? NodeState.Role.RECOVERING : state.role())
+                .map(role -> cluster.memberList().isVoter(id) ? role : NodeState.Role.STANDBY)
                 .map(role -> role.name().toLowerCase(Locale.ROOT))
                 .orElse("unreachable");
     }

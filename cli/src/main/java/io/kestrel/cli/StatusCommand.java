@@ -19,8 +19,9 @@ final class StatusCommand implements Runnable {
 
     @Override
     public void run() {
-        Operator.Answers answers = client.operator().surveyAll(PATIENCE);
-        Status status = new Status(client.cluster(), answers);
+        Operator operator = client.operator();
+        Operator.Answers answers = operator.surveyAll(PATIENCE);
+        Status status = new Status(operator.cluster(), answers);
         output.print(status.text(), status.json());
         answers.requireAny();
     }

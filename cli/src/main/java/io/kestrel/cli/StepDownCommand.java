@@ -28,7 +28,7 @@ final class StepDownCommand implements Runnable {
 
     @Override
     public void run() {
-        int successor = to == null ? ANY : client.node("--to", to);
+        int successor = to == null ? ANY : client.member("--to", to);
         Operator operator = client.operator();
         NodeState before = operator.requireLeader(timeout);
         NodeState after = before.node() == successor ? before : handOver(operator, before, successor);

@@ -182,7 +182,8 @@ final class SubCommand implements Runnable {
     private List<Long> feeds() {
         List<Long> feeds = new ArrayList<>();
         if (node != null) {
-            feeds.add(options.cluster().feedAddress(options.node("--node", node)));
+            int id = options.member("--node", node);
+            feeds.add(options.cluster().feedAddress(id));
         }
         if (relay != null) {
             feeds.addAll(options.feeds(List.of(relay)));

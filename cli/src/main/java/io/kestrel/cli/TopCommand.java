@@ -55,7 +55,7 @@ final class TopCommand implements Runnable {
             }
             long nowNs = System.nanoTime();
             Operator.Answers answers = operator.surveyAll(MAX_PATIENCE);
-            Activity activity = new Activity(new Status(client.cluster(), answers), earlier, nowNs - earlierNs);
+            Activity activity = new Activity(new Status(operator.cluster(), answers), earlier, nowNs - earlierNs);
             ObjectNode json = activity.json();
             output.print((redraws ? HOME_AND_ERASE : "") + activity.text() + "\n\n" + history.add(json) + "\n", json);
             earlier = answers;

@@ -109,7 +109,7 @@ final class VerifyCommand implements Runnable {
     }
 
     private Audit.Result verifyCluster(Audit.Progress progress) {
-        Cluster cluster = options.cluster();
+        Cluster cluster = options.learnMembers(options.key());
         Host host = Hosts.of(cluster);
         // Virtual threads keep no process alive, so a finding is reported without waiting for the reads beyond it.
         ClusterAudit.ColdSources sources = (store, end) -> new ColdReadAhead(

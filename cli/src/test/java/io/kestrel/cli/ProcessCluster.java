@@ -34,6 +34,7 @@ final class ProcessCluster implements AutoCloseable {
     /** Segments so small that a few megabytes push the start of the stream out of memory. */
     private static final List<String> SETTINGS = List.of("segment=1MiB", "lanes=2", "spin=0", "election_timeout=150ms");
 
+    private static final int MAX_IDS = 16;
     private static final List<Ports> KEPT = new ArrayList<>();
 
     final Path folder;
@@ -49,7 +50,7 @@ final class ProcessCluster implements AutoCloseable {
     private ProcessCluster(int size, String... settings) {
         folder = temporaryFolder();
         file = folder.resolve(ClusterFile.NAME);
-        nodes = new Run[size];
+        nodes = new Run[MAX_IDS];
         ports = Ports.claim(size * Cluster.PORTS);
         List<Object> init = new ArrayList<>(List.of("init", "--dir", folder));
         ports.endpoints(0, size).forEach(endpoint -> init.add("--node=" + endpoint));
@@ -62,7 +63,7 @@ final class ProcessCluster implements AutoCloseable {
         folder = existing;
         file = folder.resolve(ClusterFile.NAME);
         cluster = ClusterFile.read(file);
-        nodes = new Run[cluster.size()];
+        nodes = new Run[MAX_IDS];
         ports = null;
     }
 
@@ -122,7 +123,7 @@ final class ProcessCluster implements AutoCloseable {
     }
 
     List<Integer> ids() {
-        return IntStream.range(0, nodes.length).boxed().toList();
+        return IntStream.range(0, cluster.size()).boxed().toList();
     }
 
     Path data(int id) {
@@ -183,6 +184,12 @@ final class ProcessCluster implements AutoCloseable {
     void kill(List<Integer> ids) {
         ids.forEach(id -> nodes[id].process.toHandle().destroyForcibly());
         ids.forEach(id -> nodes[id].close());
+    }
+
+    /** Waits until a node has stopped by itself, because it is a member no longer. */
+    void awaitRemoval(int id) {
+        nodes[id].failsWith(Errors.FAILURE, "has been removed");
+        nodes[id] = null;
     }
 
     /** What a reboot does to a stopped node. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /** Gateways that publish as fast as they may, and a record of their outcomes to hold the stream against. */
@@ -22,12 +23,18 @@ final class Traffic {
     private final List<Sent> sent = new ArrayList<>();
     private final AtomicInteger acknowledged = new AtomicInteger();
     private final Thread thread;
+    private final long gapNs;
     private volatile int limit;
 
     private record Sent(int client, long seq, CompletableFuture<Outcome> outcome) {}
 
     /** Starts to publish up to that many messages, as clients from 100 upward. */
     Traffic(Kestrel kestrel, int messages) {
+        this(kestrel, messages, 0);
+    }
+
+    private Traffic(Kestrel kestrel, int messages, long gapNs) {
+        this.gapNs = gapNs;
         limit = messages;
         List<Gateway> gateways = IntStream.range(0, GATEWAYS)
                 .mapToObj(i -> kestrel.gateway(100 + i))
@@ -38,6 +45,11 @@ final class Traffic {
     /** Until {@link #stop}; the bound only protects the disk if the test goes wrong. */
     static Traffic unending(Kestrel kestrel) {
         return new Traffic(kestrel, 2_000_000);
+    }
+
+    /** As {@link #unending}, at a few thousand messages a second, for a test that takes long. */
+    static Traffic steady(Kestrel kestrel) {
+        return new Traffic(kestrel, 2_000_000, 150_000);
     }
 
     void awaitMoreAcknowledged(int more) {
@@ -98,6 +110,7 @@ final class Traffic {
             Gateway gateway = gateways.get(i % GATEWAYS);
             long seq = i / GATEWAYS + 1L;
             CompletableFuture<Outcome> outcome = gateway.publishAsync(seq, payload(gateway.client(), seq));
+            LockSupport.parkNanos(gapNs);
             sent.add(new Sent(gateway.client(), seq, outcome.thenApply(this::count)));
         }
     }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
- * Who the members are, and their settings. The cluster file names the founders, and a {@link MemberDirectory} follows later changes.
+ * Who the members are, and their settings. The cluster file names the founders, and a {@code MemberDirectory} follows later changes.
  * A method that takes a node takes its ID or its {@linkplain MemberList slot}.
  *
  * @param nodes each founder's first {@link Address}, by node id
@@ -80,6 +80,14 @@ public record Cluster(
                     member.slot(), member.endpoint().isEmpty() ? 0 : addressOfEndpoint.applyAsLong(member.endpoint()));
         }
         return new Cluster(id, nodes, relays, settings, members, list, addresses);
+    }
+
+    /** With another first address for the member with that ID. */
+    public Cluster withAddress(int memberId, long address) {
+        List<Long> founders = new ArrayList<>(nodes);
+        List<Long> added = new ArrayList<>(addedAddresses);
+        (memberId < size() ? founders : added).set(MemberList.slotOf(memberId), address);
+        return new Cluster(id, founders, relays, settings, members, memberList, added);
     }
 
     public Cluster withRelays(List<Long> others) {
@@ -157,6 +165,11 @@ public record Cluster(
         List<Long> feeds = new ArrayList<>(someRelays.subList(0, Math.min(maxRelays, someRelays.size())));
         feeds.addAll(ofNodes);
         return feeds;
+    }
+
+    /** The feeds of the voters and the standbys. */
+    public List<Long> memberFeeds() {
+        return ids().stream().map(this::feedAddress).toList();
     }
 
     /** The name of the shared-memory region in which the source with that feed address keeps its term buffers. */

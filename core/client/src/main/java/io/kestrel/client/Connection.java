@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.LivenessProber;
 import io.kestrel.client.publish.NodePlaces;
@@ -20,10 +21,13 @@ import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 
@@ -59,7 +63,8 @@ public final class Connection implements AutoCloseable {
     private final NanoClock clock;
     private final Socket socket;
     private final Wire wire;
-    private final NodeSession[] lines;
+    private final MemberDirectory directory;
+    private final IntFunction<NodeSession> sessionOpener;
     private final NodePlaces places;
     private final RequestTracker requests;
     private final UplinkLimit uplink;
@@ -69,6 +74,10 @@ public final class Connection implements AutoCloseable {
     private final int maxPayloadBytes;
     private final boolean hasNodesKeyId;
 
+    /** One with each member. That with a standby tells of the members, should the standbys take over. */
+    private NodeSession[] lines = {};
+
+    private boolean haveMembersChanged;
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
     private long history;
@@ -100,9 +109,10 @@ public final class Connection implements AutoCloseable {
         this.presence = new PresenceSender(
                 wire, socket, requests.publishers, cluster.settings().gatewayTimeoutNs(), clock.nanoTime());
         this.uplink = new UplinkLimit(options.timeoutNs());
-        this.lines = new NodeSession[cluster.size()];
-        Arrays.setAll(lines, node -> new NodeSession(host, cluster, node, key, options.via(), wire, socket));
-        this.places = new NodePlaces(lines);
+        this.places = new NodePlaces();
+        this.directory = new MemberDirectory(host, cluster);
+        this.sessionOpener = node -> new NodeSession(host, directory.cluster(), node, key, options.via(), wire, socket);
+        followMembers();
     }
 
     /** Starts to take over a client ID. Any earlier publisher of it, in any process, is fenced; if a later one has it by then, this one is. */
@@ -180,6 +190,10 @@ public final class Connection implements AutoCloseable {
         for (NodeSession line : lines) {
             work += readAnswers(line);
         }
+        if (haveMembersChanged && !closed) {
+            followMembers();
+            onPublishersChanged();
+        }
         if (hasMetOtherStream) {
             requests.endAll(Failure.OTHER_STREAM);
         }
@@ -228,7 +242,7 @@ public final class Connection implements AutoCloseable {
         for (int node = 0; node < lines.length && !hasLeader; node++) {
             Optional<VersionRange> theirs = lines[node].handshake.versionProbe().otherVersions();
             if (theirs.isPresent()) {
-                return Optional.of(theirs.get().describeMismatch("node " + node));
+                return Optional.of(theirs.get().describeMismatch("node " + lines[node].node));
             }
         }
         return Optional.empty();
@@ -283,7 +297,7 @@ public final class Connection implements AutoCloseable {
         return why == null
                 ? versionMismatch().orElse(null)
                 : "this client insists on shared memory, and has none with the leader, node "
-                        + Arrays.asList(lines).indexOf(leaderWithoutPipe) + " (" + why
+                        + leaderWithoutPipe.node + " (" + why
                         + "); allow UDP, or mend that, then retry";
     }
 
@@ -368,6 +382,22 @@ public final class Connection implements AutoCloseable {
         return leader != null && leader.sharesMemory() && !requests.isEmpty();
     }
 
+    /** Opens a session with each new member, and closes that with each one that has left. */
+    private void followMembers() {
+        haveMembersChanged = false;
+        Map<Integer, NodeSession> old = new TreeMap<>();
+        Arrays.stream(lines).forEach(open -> old.put(open.node, open));
+        lines = directory.cluster().ids().stream()
+                .map(id -> old.containsKey(id) ? old.remove(id) : sessionOpener.apply(id))
+                .toArray(NodeSession[]::new);
+        old.values().forEach(NodeSession::close);
+        places.setSessions(lines);
+        if (old.containsValue(leader)) {
+            leader = null;
+            leaderPipe = null;
+        }
+    }
+
     private void touch() {
         dueNs = Long.MIN_VALUE;
     }
@@ -401,6 +431,8 @@ public final class Connection implements AutoCloseable {
                 line.history = value;
             } else if (kind == Answer.STREAM) {
                 line.streamId = value;
+            } else if (kind == Answer.MEMBERS) {
+                haveMembersChanged |= directory.learn(line.onMembersWord(value, answered));
             } else if (kind == Answer.LEADING) {
                 onLeading(line, (int) value);
             } else if (pipe == leaderPipe) {
@@ -412,8 +444,8 @@ public final class Connection implements AutoCloseable {
 
     /** An unknown answer may have settled any number of requests, so nothing more of its session is believed. */
     private void refuseAnswer(NodeSession line, int code) {
-        line.refusedAnswer = "node " + Arrays.asList(lines).indexOf(line) + " sent an answer of kind " + code
-                + ", which this client (" + VersionRange.CURRENT + ") does not know; upgrade the client, then retry";
+        line.refusedAnswer = "node " + line.node + " sent an answer of kind " + code + ", which this client ("
+                + VersionRange.CURRENT + ") does not know; upgrade the client, then retry";
         if (line == leader) {
             leaderPipe = null;
         }

@@ -1,12 +1,14 @@
 package io.kestrel.client;
 
 import io.kestrel.client.Subscriber.Handler;
+import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Filter;
 import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.log.History;
+import io.kestrel.log.MemberList;
 import io.kestrel.log.UnknownFormatException;
 import org.agrona.concurrent.NanoClock;
 
@@ -28,6 +30,7 @@ final class Cursor {
     private History history = History.ORIGINAL;
     private long countedEnd;
     private long countedNumber;
+    private MemberDirectory directory;
     private boolean inBatch;
     /** The batch's current frame is a message that has been counted, and waits while the handler is told it is late. */
     private boolean heldBack;
@@ -100,6 +103,11 @@ final class Cursor {
         return inBatch;
     }
 
+    /** A reader of shared memory talks to no node, so it learns of new members from the stream itself. */
+    void tellMembersTo(MemberDirectory listener) {
+        directory = listener;
+    }
+
     boolean isLive() {
         return live;
     }
@@ -150,6 +158,9 @@ final class Cursor {
                 message.isTimeUncertain |= frames.seq() != 0;
             } else {
                 requireReadable(frames);
+                if (frames.type() == Frame.MEMBERS) {
+                    directory.learn(MemberList.read(frames.buffer(), frames.payloadOffset(), frames.payloadBytes()));
+                }
                 message.isTimeUncertain |= frames.type() == Frame.UNCERTAIN_TIMESTAMP;
                 if (filter.passesEvents()
                         && Frame.isEvent(frames.type())

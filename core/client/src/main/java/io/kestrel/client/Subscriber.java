@@ -149,13 +149,15 @@ public final class Subscriber implements AutoCloseable {
         this.createdNs = clock.nanoTime();
         this.polledNs = createdNs;
         this.via = options.via();
-        this.locator = new StartLocator(from, () -> new StatusClient(host, network, cluster, key));
+
         this.chain = new Chain(cluster.settings().geometry());
         this.backlog =
                 new StalenessTracker(host.bootClock(), tick, cluster.settings().behindAfterNs());
         this.cursor = new Cursor(chain.batch(), from, options.filter(), backlog, clock);
         this.sources = new SubscriberSources(host, network, cluster, key, options, chain, cursor, backlog);
         this.local = sources.local;
+        this.locator = new StartLocator(from, () -> new StatusClient(host, network, sources.directory.cluster(), key));
+        cursor.tellMembersTo(sources.directory);
         this.reader = new BatchReader(sources, chain, cursor, tick, from, this::locateAgain, createdNs);
     }
 

@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.SharedReplayReader;
 import io.kestrel.client.feed.Upstream;
+import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.client.subscribe.FeedChoice;
 import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.log.Chain;
@@ -31,6 +32,7 @@ final class SubscriberSources implements AutoCloseable {
     /** A longer gap between polls is the caller's own, and does not count as asking. */
     private static final long PASS_STEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    final MemberDirectory directory;
     final LocalStream local;
     /** The upstream fills this. */
     final Ring ring;
@@ -40,9 +42,15 @@ final class SubscriberSources implements AutoCloseable {
     private final Via via;
     private final Filter filter;
     private final Supplier<Upstream> upstreams;
+    private final Supplier<FeedChoice> choices;
     private final Chain chain;
     private final Cursor cursor;
     private final StalenessTracker staleness;
+
+    private FeedChoice feeds;
+
+    /** The version of the list of members from which {@link #feeds} were chosen. */
+    private long feedsVersion;
 
     private Upstream upstream;
     private volatile long streamId = StreamId.UNKNOWN;
@@ -63,7 +71,10 @@ final class SubscriberSources implements AutoCloseable {
             Chain chain,
             Cursor cursor,
             StalenessTracker staleness) {
-        FeedChoice feeds = FeedChoice.of(cluster, options.feeds(), host.random());
+        this.directory = new MemberDirectory(host, cluster);
+        this.choices = () -> FeedChoice.of(directory.cluster(), options.feeds(), host.random());
+        this.feeds = choices.get();
+        this.feedsVersion = cluster.memberList().version();
         Geometry geometry = cluster.settings().geometry();
         this.standstillNs = 4 * cluster.settings().backgroundTickNs();
         this.via = options.via();
@@ -73,11 +84,11 @@ final class SubscriberSources implements AutoCloseable {
                 network,
                 cluster.settings(),
                 key.asClient(),
-                feeds.asked(),
-                feeds.wantsRelay(),
+                feeds().asked(),
+                feeds().wantsRelay(),
                 options.needsFirstFeed(),
                 via == Via.UDP ? null : new SharedReplayReader(host, geometry));
-        this.local = new LocalStream(host, via == Via.UDP ? List.of() : feeds.mapped(), geometry, standstillNs);
+        this.local = new LocalStream(host, () -> via == Via.UDP ? List.of() : feeds().mapped(), geometry, standstillNs);
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.chain = chain;
         this.cursor = cursor;
@@ -166,6 +177,9 @@ final class SubscriberSources implements AutoCloseable {
                                 + "); mend that, and it goes on when it is next polled.",
                         e);
             }
+            if (feeds.mayUseAnyNode()) {
+                upstream.followMembers(directory);
+            }
             upstream.keepTo(cursor.history().id());
             upstream.keepToStream(streamId);
             upstream.showPass(pass);
@@ -184,6 +198,14 @@ final class SubscriberSources implements AutoCloseable {
             upstream.close();
             upstream = null;
         }
+    }
+
+    private FeedChoice feeds() {
+        if (feedsVersion != directory.committed().version() && feeds.mayUseAnyNode()) {
+            feedsVersion = directory.committed().version();
+            feeds = choices.get();
+        }
+        return feeds;
     }
 
     /** A node cannot see who reads its shared memory, so a reader that is behind there says so over UDP, for the operator's gauge. */

@@ -69,6 +69,11 @@ public final class FollowerProgress {
         return durable;
     }
 
+    /** The leader's time on the latest heartbeat that the node has seen. */
+    public long echoNs() {
+        return echoNs;
+    }
+
     /** How far the node's archive has room for the log. */
     public long roomEnd() {
         return roomEnd;

@@ -30,6 +30,11 @@ interface LogState {
     /** Goes back to the state of an empty log, which is also what a checkpoint without this section means. */
     void clear();
 
+    /** Whether the next checkpoint needs the section at all. */
+    default boolean hasSection() {
+        return true;
+    }
+
     /** The length of the section's body. */
     int sectionBytes();
 

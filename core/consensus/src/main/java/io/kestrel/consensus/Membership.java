@@ -18,7 +18,7 @@ public final class Membership {
     public static final int SLOTS = MemberList.SLOTS;
 
     /** @param ids by slot; -1 where there is no member */
-    private record Sets(int voters, int electorate, int members, List<Integer> ids, boolean isLogged) {}
+    private record Sets(int voters, int electorate, int members, int leaving, List<Integer> ids, boolean isLogged) {}
 
     private volatile Sets sets;
 
@@ -43,13 +43,15 @@ public final class Membership {
     public void set(MemberList latest, MemberList settled, boolean isLogged) {
         List<Integer> ids = new ArrayList<>(Collections.nCopies(SLOTS, -1));
         int members = 0;
+        int leaving = 0;
         for (MemberList list : List.of(settled, latest)) {
             for (MemberList.Member member : list.members()) {
                 ids.set(member.slot(), member.id());
                 members |= setOf(member.slot());
+                leaving |= latest.contains(member.id()) ? 0 : setOf(member.slot());
             }
         }
-        sets = new Sets(votersOf(latest), votersOf(latest) | votersOf(settled), members, ids, isLogged);
+        sets = new Sets(votersOf(latest), votersOf(latest) | votersOf(settled), members, leaving, ids, isLogged);
     }
 
     /** The set that holds only that node. */
@@ -75,6 +77,16 @@ public final class Membership {
     /** Whether that is a voter, a standby, or a node whose removal is not known to be committed. */
     public boolean isMember(int node) {
         return contains(sets.members, node);
+    }
+
+    /** Whether the node's removal is in the log, and not known to be committed. */
+    public boolean isLeaving(int node) {
+        return contains(sets.leaving, node);
+    }
+
+    public boolean isStandby(int node) {
+        Sets now = sets;
+        return contains(now.members & ~now.voters & ~now.leaving, node);
     }
 
     public boolean isVoter(int node) {

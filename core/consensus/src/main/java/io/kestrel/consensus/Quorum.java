@@ -1,6 +1,8 @@
 package io.kestrel.consensus;
 
 import io.kestrel.consensus.FollowerProgress.State;
+import io.kestrel.log.MemberList;
+import java.util.function.IntPredicate;
 
 /**
  * What a leader knows of its followers in one epoch: how far the log is committed, whether a majority still follows,
@@ -234,6 +236,33 @@ public final class Quorum {
             values[node] = !counts ? waitingNs : node == id ? Long.MAX_VALUE : Math.min(peer.heardNs, nowNs);
         }
         return members.majorityAtLeast(values);
+    }
+
+    /** The voters have changed, or that slot has a new member, of which nothing is known yet. */
+    public void onMembersChanged(int node, boolean isNew, long nowNs) {
+        allSavedNs = UNSET;
+        if (isNew) {
+            peers[node] = new FollowerProgress(State.UNHEARD, nowNs);
+        }
+    }
+
+    /** Whether the node is in good standing, and has saved every admission number up to that one. */
+    public boolean isAdmittedAndHasSaved(int node, long number) {
+        return peers[node].hasStanding() && peers[node].saved >= number;
+    }
+
+    /** Whether the disk of a voter, now or in that list, has only the operator's word for it. */
+    public boolean anyIsUnconfirmed(MemberList next) {
+        return Membership.those(members.voters() | Membership.votersOf(next), node -> peers[node].isUnconfirmed) != 0;
+    }
+
+    /**
+     * Whether the voters may become those of that list. The ones that are not ready must be no majority, even with one more. That
+     * one stands for a node's earlier host, which could otherwise win with voters that have never heard of its replacement.
+     */
+    public static boolean areEnoughReady(MemberList next, IntPredicate isReady) {
+        int voters = Membership.votersOf(next);
+        return Integer.bitCount(Membership.those(voters, isReady.negate())) + 1 < Membership.majorityOf(voters);
     }
 
     /** The leader was not listening for that long. */

@@ -29,6 +29,7 @@ public final class ReplicatedState implements Appender.Checkpoints {
     private final StreamIdState streamId = new StreamIdState();
     private final Revocations revocations = new Revocations(revokedKeys);
     private final LoggedTime time = new LoggedTime();
+    private final LoggedMembers members = new LoggedMembers();
     private final LoggedCommits commits = new LoggedCommits();
 
     /** In the order in which they get each record, and in which their sections are written and read. */
@@ -54,6 +55,7 @@ public final class ReplicatedState implements Appender.Checkpoints {
             epochs,
             revocations,
             streamId,
+            members,
             time
         };
     }
@@ -72,6 +74,10 @@ public final class ReplicatedState implements Appender.Checkpoints {
 
     public LoggedCommits commits() {
         return commits;
+    }
+
+    public LoggedMembers members() {
+        return members;
     }
 
     public LoggedTime time() {
@@ -226,7 +232,7 @@ public final class ReplicatedState implements Appender.Checkpoints {
     public int checkpointBytes() {
         int bytes = Checkpoint.HEAD_BYTES;
         for (LogState state : states) {
-            bytes += Section.HEADER_BYTES + state.sectionBytes();
+            bytes += state.hasSection() ? Section.HEADER_BYTES + state.sectionBytes() : 0;
         }
         if (bytes > CheckpointLimits.maxPayloadBytes(geometry)) {
             throw new IllegalStateException("a checkpoint of " + bytes + " bytes does not fit in a stride");
@@ -239,9 +245,11 @@ public final class ReplicatedState implements Appender.Checkpoints {
         Checkpoint.writeHead(buffer, offset, geometry.segmentBytes(), clusterId, commit);
         int at = offset + Checkpoint.HEAD_BYTES;
         for (LogState state : states) {
-            int body = state.section().putHeader(buffer, at, state.sectionBytes());
-            state.writeSection(buffer, body);
-            at = body + state.sectionBytes();
+            if (state.hasSection()) {
+                int body = state.section().putHeader(buffer, at, state.sectionBytes());
+                state.writeSection(buffer, body);
+                at = body + state.sectionBytes();
+            }
         }
     }
 

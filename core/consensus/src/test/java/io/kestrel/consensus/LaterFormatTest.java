@@ -31,9 +31,9 @@ class LaterFormatTest {
 
     @ParameterizedTest
     @CsvSource({
-        "2, MEMB, 255, the checkpoint section MEMB at position 40",
+        "2, VERS, 255, the checkpoint section VERS at position 40",
         "2, zzzz, 127, a record of type 127",
-        "2, zzzz, 17, a change of members",
+        "2, zzzz, 19, a record of type 19 (the cluster",
         "3, zzzz, 255, a checkpoint of file format 3"
     })
     void anythingUnknownAndMandatoryIsRefusedByName(int version, String tag, int type, String name) {

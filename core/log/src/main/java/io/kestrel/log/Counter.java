@@ -101,6 +101,10 @@ public enum Counter {
     LIFELINES_CONNECTED(
             "TCP connections by which this node would learn of a peer's death at once; two for each running peer."),
     MULTICAST_BYTES_SENT("Bytes of the stream sent to relays by multicast, each counted once."),
+    VOTERS("How many voters the cluster has, by this node's log."),
+    STANDBYS("How many standbys the cluster has, by this node's log."),
+    STANDBY_LAG_MILLISECONDS(
+            "On a leader: how long ago it committed the oldest bytes that some standby has not reported synced; or 0."),
     ;
 
     private final String help;

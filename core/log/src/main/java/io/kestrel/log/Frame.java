@@ -34,11 +34,8 @@ public final class Frame {
     /** A message whose payload starts with 8 bytes for its topic. A message without a topic pays nothing for it. */
     public static final int TOPIC_MESSAGE = 16;
 
-    /** Allotted: a new list of the cluster's members. */
+    /** Its payload is the next {@link MemberList}. */
     public static final int MEMBERS = 17;
-
-    /** Allotted: settles the last change of members. */
-    public static final int MEMBERS_SETTLED = 18;
 
     /** Allotted: raises the cluster's version. */
     public static final int CLUSTER_VERSION = 19;
@@ -76,7 +73,7 @@ public final class Frame {
      */
     public static void requireReadable(Batch frame) {
         switch (frame.type()) {
-            case MESSAGE, TOPIC_MESSAGE, MARKER, FENCE, REVOCATION, TWIN, SHUT_OUT -> {}
+            case MESSAGE, TOPIC_MESSAGE, MARKER, FENCE, REVOCATION, TWIN, SHUT_OUT, MEMBERS -> {}
             case CHECKPOINT -> Checkpoint.requireReadable(frame);
             default -> {
                 if (frame.type() < FIRST_OPTIONAL) {
@@ -88,7 +85,6 @@ public final class Frame {
 
     private static String describe(int type) {
         String name = switch (type) {
-            case MEMBERS, MEMBERS_SETTLED -> " (a change of members)";
             case CLUSTER_VERSION -> " (the cluster's version)";
             default -> "";
         };

@@ -1,6 +1,7 @@
 package io.kestrel.log;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * One version of the cluster's list of members. A <i>voter</i> counts toward majorities, and a <i>standby</i> only keeps a copy.
@@ -39,6 +41,10 @@ public record MemberList(long version, int nextId, List<Member> members) {
         public int slot() {
             return slotOf(id);
         }
+
+        public Member asVoter() {
+            return new Member(id, true, endpoint);
+        }
     }
 
     public MemberList {
@@ -66,6 +72,13 @@ public record MemberList(long version, int nextId, List<Member> members) {
         return members.stream().filter(Member::isVoter).map(Member::id).toList();
     }
 
+    public List<Integer> standbyIds() {
+        return members.stream()
+                .filter(member -> !member.isVoter)
+                .map(Member::id)
+                .toList();
+    }
+
     public Optional<Member> find(int id) {
         return members.stream().filter(member -> member.id == id).findAny();
     }
@@ -87,10 +100,11 @@ public record MemberList(long version, int nextId, List<Member> members) {
         return version > historyId;
     }
 
-    /** The ID that the next new member gets, or -1 if every slot is taken. */
-    public int freeId() {
+    /** The ID that the next new member gets, or -1 if every slot below that limit is taken. */
+    public int freeId(int usableSlots) {
         return IntStream.range(nextId, nextId + SLOTS)
-                .filter(id -> members.stream().noneMatch(member -> member.slot() == slotOf(id)))
+                .filter(id ->
+                        slotOf(id) < usableSlots && members.stream().noneMatch(member -> member.slot() == slotOf(id)))
                 .findFirst()
                 .orElse(-1);
     }
@@ -102,6 +116,14 @@ public record MemberList(long version, int nextId, List<Member> members) {
                 version,
                 Math.max(nextId, member.id + 1),
                 Stream.concat(others, Stream.of(member)).toList());
+    }
+
+    /**
+     * With a member that only a cluster file names. One that has a founder's slot is taken for a voter until a real list is known, so
+     * that there are always voters to ask. No log has this list, so no node can lead by it.
+     */
+    public MemberList withListed(int id, String endpoint) {
+        return with(new Member(id, voterIds().stream().anyMatch(voter -> slotOf(voter) == slotOf(id)), endpoint));
     }
 
     /** The version stays. */
@@ -135,6 +157,24 @@ public record MemberList(long version, int nextId, List<Member> members) {
             buffer.putByte(at + ENDPOINT_LENGTH, (byte) member.endpoint.length());
             at += MEMBER_HEAD_BYTES + buffer.putStringWithoutLengthAscii(at + MEMBER_HEAD_BYTES, member.endpoint);
         }
+    }
+
+    /** The written form, padded to whole words. */
+    public long[] toWords() {
+        long[] words = new long[Math.ceilDiv(bytes(), Long.BYTES)];
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[words.length * Long.BYTES]);
+        write(buffer, 0);
+        Arrays.setAll(words, i -> buffer.getLong(i * Long.BYTES));
+        return words;
+    }
+
+    /** As {@link #read}. */
+    public static MemberList fromWords(long[] words) {
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[words.length * Long.BYTES]);
+        for (int i = 0; i < words.length; i++) {
+            buffer.putLong(i * Long.BYTES, words[i]);
+        }
+        return read(buffer, 0, buffer.capacity());
     }
 
     /** Returns null if those bytes do not start with a whole list. */

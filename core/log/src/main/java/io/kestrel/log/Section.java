@@ -11,7 +11,7 @@ import org.agrona.MutableDirectBuffer;
  * and the body. As with the chunks of a PNG file, a tag that starts with a lower-case letter is optional: a reader that does
  * not know it skips it. Any other unknown tag stops the reader.
  *
- * <p>Allotted, and not yet written: {@code MEMB} for the members and {@code VERS} for the cluster's version.
+ * <p>Allotted, and not yet written: {@code VERS} for the cluster's version.
  */
 public enum Section {
     CLIENTS("CLNT"),
@@ -21,6 +21,7 @@ public enum Section {
     REVOKED_KEYS("RVOK"),
     STREAM_ID("STRM"),
     CLOCK("CLOK"),
+    MEMBERS("MEMB"),
     OPENING_TIMES("open"),
     DEPARTURES("evnt");
 

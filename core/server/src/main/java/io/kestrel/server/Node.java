@@ -80,7 +80,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * A voting member of a cluster, put together from its workers. The caller runs each on a thread of its own, and stops
+ * A member of a cluster, put together from its workers. The caller runs each on a thread of its own, and stops
  * the process if any of them throws anything but {@link io.kestrel.server.disaster.ImportNeededException}.
  */
 public final class Node implements AutoCloseable {
@@ -242,7 +242,8 @@ public final class Node implements AutoCloseable {
         }
         Feed.Station station = new Feed.Station(
                 node.key(),
-                List.of(),
+                node.directory(),
+                false,
                 new FeedGroup(host, settings, feedAddresses),
                 terms,
                 segments,
@@ -304,7 +305,8 @@ public final class Node implements AutoCloseable {
                 retention,
                 archiveServices,
                 archiveServices.coldTierCheck,
-                nodeStatus);
+                nodeStatus,
+                storage.members);
         consensusWorker = new ConsensusWorker(node, coreNetwork, peers, parts, storage, archives, mode);
         workers.addAll(List.of(new DiskWriterWorker(writer, storage.witness, writerNetwork), consensusWorker));
         workers.add(new TailCopyWorker(tail, tailNetwork));

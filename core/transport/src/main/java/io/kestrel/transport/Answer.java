@@ -55,6 +55,8 @@ public enum Answer {
     HOLDER(25),
     /** Unasked, and at once: the ID of the stream in which the next {@link #LEADING} is. */
     STREAM(24),
+    /** Unasked, from any node: one word of the committed list of members. The count says how many more follow. */
+    MEMBERS(128),
     /** Never sent: stands for a later version's kind that answers no request, and is skipped. */
     UNKNOWN_OPTIONAL(-1),
     /** Never sent: stands for a later version's kind without which no further answer can be matched with its request. */

@@ -51,7 +51,7 @@ public record Grant(long keyId, Role role, int firstClient, int lastClient, Read
         return role == Role.NODE || role == Role.RELAY;
     }
 
-    public boolean mayExpire() {
+    public boolean mayAdminister() {
         return role == Role.ADMIN || role == Role.NODE;
     }
 

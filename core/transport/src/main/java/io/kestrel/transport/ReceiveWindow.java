@@ -24,6 +24,7 @@ public final class ReceiveWindow {
     private long highest;
     private long nakDueNs = NEVER;
     private long nakDelayNs;
+    private long leastRetryNs;
     private long repairTimeNs = MIN_RETRY_NS;
 
     private static final class Gap {
@@ -43,6 +44,11 @@ public final class ReceiveWindow {
     /** How long to keep quiet about a new gap, so that many receivers with the same loss do not all speak at once. */
     public void delayNaks(long delayNs) {
         nakDelayNs = delayNs;
+    }
+
+    /** On a long path, asking again before an answer can have come would have each gap sent several times, which the sender takes for heavy loss. */
+    public void setRoundTrip(long roundTripNs) {
+        leastRetryNs = roundTripNs + roundTripNs / 4;
     }
 
     public boolean hasGaps() {
@@ -124,7 +130,7 @@ public final class ReceiveWindow {
                 written++;
                 gap.firstAskedNs = gap.asks == 0 ? nowNs : gap.firstAskedNs;
                 long waitNs = Math.max(MIN_RETRY_NS, 2 * repairTimeNs) << Math.min(gap.asks++, 8);
-                gap.dueNs = nowNs + nakDelayNs + Math.min(MAX_RETRY_NS, waitNs);
+                gap.dueNs = nowNs + nakDelayNs + Math.max(leastRetryNs, Math.min(MAX_RETRY_NS, waitNs));
             }
             nakDueNs = Math.min(nakDueNs, gap.dueNs);
         }
@@ -142,7 +148,7 @@ public final class ReceiveWindow {
                 repairTimeNs += (Math.min(nowNs - gap.firstAskedNs, MAX_RETRY_NS) - repairTimeNs) / 8;
             } else if (gap.asks > 1) {
                 repairTimeNs = Math.min(MAX_RETRY_NS / 8, repairTimeNs + repairTimeNs / 16);
-                gap.dueNs = Math.min(gap.dueNs, nowNs + nakDelayNs + 2 * repairTimeNs);
+                gap.dueNs = Math.min(gap.dueNs, nowNs + nakDelayNs + Math.max(leastRetryNs, 2 * repairTimeNs));
                 nakDueNs = Math.min(nakDueNs, gap.dueNs);
             }
             if (from <= gap.from && to >= gap.to) {

@@ -8,6 +8,9 @@ package io.kestrel.transport;
  * loss, and backing off for it would only starve the flow. Cuts that do not lessen the loss are undone: see {@link PathLoss}.
  */
 public final class SendWindow {
+    /** The most that may be on its way to another site: 800 MB/s at a round trip of 80 ms. */
+    public static final int DISTANT_WINDOW_BYTES = 64 << 20;
+
     private static final int MIN_WINDOW_BYTES = 8 << 10;
     private static final int FIRST_WINDOW_BYTES = 256 << 10;
     private static final int MAX_WINDOW_BYTES = 4 << 20;
@@ -45,6 +48,7 @@ public final class SendWindow {
     private final PathLoss pathLoss;
 
     private int leastRepairBytes = MIN_REPAIR_BYTES;
+    private int maxWindowBytes = MAX_WINDOW_BYTES;
     private int repairCount;
     /** How often the gap at {@code acknowledged} has been asked for. */
     private int firstGapAsks;
@@ -96,6 +100,14 @@ public final class SendWindow {
     /** Sets the size that {@link PathMtu} tries to return to. */
     void probeUpTo(int bytes) {
         pathMtu.setFullBytes(bytes);
+    }
+
+    /** For a receiver that may be at another site. Each doubling costs a long round trip there, so the window starts where others end. */
+    public void setDistant(boolean isDistant) {
+        maxWindowBytes = isDistant ? DISTANT_WINDOW_BYTES : MAX_WINDOW_BYTES;
+        windowBytes = isDistant && !sawCongestion
+                ? Math.max(windowBytes, MAX_WINDOW_BYTES)
+                : Math.min(windowBytes, maxWindowBytes);
     }
 
     public long sent() {
@@ -250,7 +262,7 @@ public final class SendWindow {
             sawCongestion = true;
             backOff(loss, loss > randomLoss + SEVERE_LOSS);
         } else if (windowWasFull) {
-            windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + (sawCongestion ? windowBytes / 8 : windowBytes));
+            windowBytes = Math.min(maxWindowBytes, windowBytes + (sawCongestion ? windowBytes / 8 : windowBytes));
         }
         followsCut = windowBytes < earlierWindowBytes;
         windowWasFull = false;

@@ -14,10 +14,12 @@ import io.kestrel.sim.check.Holder;
 import io.kestrel.sim.check.Publishing;
 import io.kestrel.sim.check.Reading;
 import io.kestrel.sim.check.Timeliness;
+import io.kestrel.sim.check.VoterLists;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The checks themselves must be able to fail. */
@@ -60,7 +62,7 @@ class CheckerTest {
     @Test
     void aTimeThatOnlyAMinoritysClocksHaveReachedIsAViolation() {
         List<Machine> hosts = Tools.hosts(venue.members);
-        Clocks clocks = new Clocks(hosts);
+        Clocks clocks = new Clocks(Map.of(0, hosts.get(0), 1, hosts.get(1), 2, hosts.get(2)), new VoterLists(3));
         hosts.getFirst().jumpWallClock(60 * SECOND);
         long aheadNs = hosts.getFirst().furthestWallTimeNs();
 
@@ -71,7 +73,7 @@ class CheckerTest {
 
     @Test
     void aForgottenVoteMayBeCastAgainstItsLeaderOnlyWithoutStanding() {
-        Elections elections = new Elections(3);
+        Elections elections = new Elections(new VoterLists(3));
         elections.onVote(0, true, 7, 1);
         elections.onLeading(1, 7);
         elections.forgetVotesOf(0);

@@ -43,7 +43,8 @@ final class Aftermath {
         List<Member> sound = new ArrayList<>(venue.members);
         sound.removeIf(member -> !member.hasStanding() || !member.hasWitness() || member.holder.isFaulty());
         sound.removeIf(member -> member.standing.mayHaveToRecover());
-        if (sound.size() < venue.majority()) {
+        sound.removeIf(member -> !venue.lists.committed().isVoter(member.id));
+        if (sound.size() < venue.majority() || venue.lists.inForce().size() > 1) {
             return;
         }
         Collections.shuffle(sound, random);

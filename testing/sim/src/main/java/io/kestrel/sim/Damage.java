@@ -22,7 +22,7 @@ final class Damage {
         this.venue = venue;
         this.world = venue.world;
         this.random = world.stream("disk damage");
-        this.backups = new Folder[venue.members.size()];
+        this.backups = new Folder[Venue.MAX_IDS];
     }
 
     /** A node is faulty until it is back in good standing and repaired. */
@@ -30,7 +30,7 @@ final class Damage {
         long faulty = venue.members.stream()
                 .filter(other -> other == member || other.holder.isFaulty())
                 .count();
-        return faulty < venue.majority();
+        return faulty <= venue.toleratedFaults();
     }
 
     void backUp(Member member) {

@@ -3,6 +3,7 @@ package io.kestrel.sim;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
 import io.kestrel.server.Node;
@@ -14,6 +15,7 @@ import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
+import io.kestrel.transport.Address;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -45,6 +47,9 @@ final class Member {
     private final World world;
     private final long[] earlierCounts = new long[Counter.values().length];
     private final long[] seenCounts = new long[Counter.values().length];
+    /** The last one that listed this node. */
+    private Cluster clusterFile;
+
     private Program program;
     private Node node;
     private NodeState state;
@@ -61,14 +66,18 @@ final class Member {
     /** Null unless somebody has asked for it since the present process started. */
     private MemoryDamage memory;
 
-    Member(Venue venue, int id) {
+    Member(Venue venue, int id, Machine machine) {
         this.venue = venue;
         this.world = venue.world;
         this.id = id;
-        this.machine = venue.fabric.addMachine();
+        this.machine = machine;
         this.drive = new Drive(world, venue.plan.diskLatencyNs(), venue.plan.interleaving());
         this.holder = new Holder(drive);
         this.standing = new Standing(venue, this);
+    }
+
+    static String endpointOn(Machine host) {
+        return Address.toString(host.address(PORT));
     }
 
     long address() {
@@ -87,6 +96,7 @@ final class Member {
         if (isRunning()) {
             return;
         }
+        clusterFile = venue.cluster.ids().contains(id) ? venue.cluster : clusterFile;
         world.note("%s starts", this);
         if (holder.isFaulty() && holder.counts()) {
             // Recovery ends the log at the damage, which also costs what the node has synced since.
@@ -103,7 +113,7 @@ final class Member {
         Store store = venue.connectStores(program);
         if (program.execute(() -> node = new Node(
                 program.host(),
-                ownCluster != null ? ownCluster : venue.cluster,
+                ownCluster != null ? ownCluster : clusterFile,
                 venue.nodeKey,
                 id,
                 disk,
@@ -295,8 +305,13 @@ final class Member {
         node = null;
     }
 
-    /** A node may stop only for a fault of its own disk, or of its own memory. */
+    /** A node may stop only for a fault of its own disk, or of its own memory, or because it has been removed. */
     private boolean isExcused(Throwable failure) {
+        if (failure instanceof KestrelException && failure.getMessage().contains("has been removed")) {
+            venue.chronicle.claimUntil(() -> venue.lists.committed().hasRemoved(id), this);
+            world.mark(Mark.REMOVED_NODE_STOPPED);
+            return true;
+        }
         if (failure instanceof DamagedMemoryException && memory != null && memory.isDamaged()) {
             world.mark(Mark.STOPPED_BY_MEMORY);
             return true;

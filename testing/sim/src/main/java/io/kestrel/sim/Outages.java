@@ -4,6 +4,7 @@ import static io.kestrel.sim.world.World.MS;
 
 import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.World;
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 
 /** How long the faults of a random run last, and how long the nodes that they stop stay down. */
@@ -20,8 +21,8 @@ final class Outages {
         this.world = venue.world;
         this.faults = faults;
         this.longestNs = longestNs;
-        this.restartIsDue = new BooleanSupplier[venue.members.size()];
-        venue.members.forEach(this::restartAtOnce);
+        this.restartIsDue = new BooleanSupplier[Venue.MAX_IDS];
+        Arrays.setAll(restartIsDue, _ -> () -> true);
     }
 
     long longestNs() {

@@ -23,9 +23,11 @@ final class Reader extends Actor {
     private final Reading check;
     private final Timeliness timeliness;
     private final Subscriber subscriber;
+    private final List<Long> namedFeeds;
 
     private Reader(Venue venue, Machine machine, From from, Subscriber.Options options) {
         super(venue, machine, "reader");
+        this.namedFeeds = options.feeds();
         this.check = new Reading(world, venue.chronicle, from, options.filter(), program.toString());
         this.timeliness = new Timeliness(venue.commits, venue.plan.settings().behindAfterNs(), from, check);
         Key key = venue.key(Grant.Role.SUBSCRIBE, 0, 0);
@@ -89,6 +91,10 @@ final class Reader extends Actor {
         List<Long> feed = List.of(venue.cluster.feedAddress(member.id));
         RandomStream random = venue.world.stream("start of a reader of " + member);
         return start(venue, venue.anyHost(random), from, new Subscriber.Options(Via.UDP, feed));
+    }
+
+    boolean isKeptTo(Member member) {
+        return namedFeeds.size() == 1 && venue.memberAt(namedFeeds.getFirst()) == member;
     }
 
     Via via() {

@@ -8,6 +8,7 @@ import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
+import io.kestrel.transport.Address;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -89,11 +90,15 @@ public final class Simulation {
         Nemesis nemesis = new Nemesis(venue, new Crowd(venue));
         long faultsNs = random.nextLong(1000 * MS, 2500 * MS);
         nemesis.start(faultsNs);
+        MemberChanges changes = new MemberChanges(venue);
+        changes.startInSomeRuns();
         world.runFor(faultsNs);
         nemesis.stop();
+        changes.stop();
         if (venue.plan.retention() == Plan.Retention.FILL_UP) {
             Cluster old = venue.cluster;
-            venue.cluster = new Cluster(old.id(), old.nodes(), old.relays(), venue.plan.withoutBudget());
+            venue.cluster = new Cluster(old.id(), old.nodes(), old.relays(), venue.plan.withoutBudget())
+                    .with(old.memberList(), Address::parse);
             venue.members.forEach(Member::kill);
         }
         Aftermath aftermath = new Aftermath(venue);

@@ -243,7 +243,8 @@ final class Strikes {
         }
 
         private void stepDown() {
-            OptionalInt successor = OptionalInt.of(random.nextInt(-1, venue.members.size()));
+            OptionalInt successor =
+                    OptionalInt.of(random.nextInt(-1, venue.lists.committed().nextId()));
             faults.undoAfter(longestNs, Operator.start(venue, venue.anyHost(random), successor)::kill);
         }
 
@@ -252,7 +253,7 @@ final class Strikes {
         }
 
         private void leapClock(Member member) {
-            if (haveLeapt.contains(member) || haveLeapt.size() + 1 < venue.majority()) {
+            if (haveLeapt.contains(member) || haveLeapt.size() < venue.toleratedFaults()) {
                 haveLeapt.add(member);
                 long byNs = random.spread(10 * SECOND, TimeUnit.DAYS.toNanos(40));
                 world.note("the clock of %s leaps %d s ahead", member, byNs / SECOND);
@@ -312,7 +313,7 @@ final class Strikes {
 
         private Member anotherMember(Member member) {
             int size = venue.members.size();
-            return venue.members.get((member.id + random.nextInt(1, size)) % size);
+            return venue.members.get((venue.members.indexOf(member) + random.nextInt(1, size)) % size);
         }
 
         private <T> void anyOf(List<T> choices, Consumer<T> action) {

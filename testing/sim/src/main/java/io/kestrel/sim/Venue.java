@@ -6,6 +6,7 @@ import io.kestrel.archive.cold.MirroredStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
 import io.kestrel.log.Counter;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.sim.check.Chronicle;
 import io.kestrel.sim.check.Clocks;
@@ -14,6 +15,7 @@ import io.kestrel.sim.check.Elections;
 import io.kestrel.sim.check.History;
 import io.kestrel.sim.check.Holder;
 import io.kestrel.sim.check.Vault;
+import io.kestrel.sim.check.VoterLists;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Fabric;
 import io.kestrel.sim.world.Machine;
@@ -22,18 +24,25 @@ import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.TraceLogging;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** One simulated installation: its hosts, nodes, relays and clients, and the checks that watch them. */
 final class Venue {
+    /** No run gets further, so arrays by ID have this length. */
+    static final int MAX_IDS = 64;
+
     private static final int CLIENT_HOSTS = 3;
     private static final int RELAY_PORT = 8000;
     private static final long AUDIT_GAP_NS = 5 * MS;
@@ -47,7 +56,12 @@ final class Venue {
     final Bucket bucket;
     final StoreRot storeRot;
     final Key nodeKey;
-    final List<Member> members = new ArrayList<>();
+
+    /** Those of the latest committed list, in the order of their IDs. */
+    final List<Member> members = new CopyOnWriteArrayList<>();
+
+    final List<Member> formerMembers = new ArrayList<>();
+    final VoterLists lists;
     final List<Machine> clientHosts = new ArrayList<>();
     final List<Gateway> gateways = new ArrayList<>();
     final List<Reader> readers = new ArrayList<>();
@@ -59,6 +73,8 @@ final class Venue {
     final Wiretap wiretap;
     Cluster cluster;
 
+    private final Map<Integer, Holder> disks = new TreeMap<>();
+    private final Map<Integer, Machine> hosts = new TreeMap<>();
     private final RandomStream keys;
     private final RandomStream audits;
     private BiConsumer<Moment, Member> aim;
@@ -77,9 +93,11 @@ final class Venue {
         this.keys = world.stream("keys");
         this.audits = world.stream("audits");
         this.nodeKey = Key.found(keys.nextLong(), keys);
-        this.elections = new Elections(plan.nodes());
+        this.lists = new VoterLists(plan.nodes());
+        lists.setListener(this::onMembers);
+        this.elections = new Elections(lists);
         this.relays = new Program[plan.relays()];
-        IntStream.range(0, plan.nodes()).forEach(id -> members.add(new Member(this, id)));
+        IntStream.range(0, plan.nodes()).forEach(id -> addMember(id, fabric.addMachine()));
         IntStream.range(0, CLIENT_HOSTS).forEach(i -> clientHosts.add(fabric.addMachine()));
         this.cluster = new Cluster(
                 nodeKey.clusterId(),
@@ -89,14 +107,15 @@ final class Venue {
                         .map(host -> host.address(RELAY_PORT))
                         .toList(),
                 plan.settings());
-        List<Holder> disks = members.stream().map(member -> member.holder).toList();
+
         this.chronicle = new Chronicle(
                 disks,
+                lists,
                 new Vault(buckets, plan.settings().segmentBytes()),
-                new Clocks(members.stream().map(member -> member.machine).toList()),
+                new Clocks(hosts, lists),
                 plan.settings().segmentBytes(),
                 plan::keptFrom);
-        this.commits = new CommitHistory(world, chronicle, plan.nodes());
+        this.commits = new CommitHistory(world, chronicle, members::size);
         this.history = new History(world, chronicle);
         this.wiretap = new Wiretap(this);
         TraceLogging.sendTo(world);
@@ -141,7 +160,39 @@ final class Venue {
     }
 
     int majority() {
-        return members.size() / 2 + 1;
+        return lists.committed().voterIds().size() / 2 + 1;
+    }
+
+    /** How many nodes may be faulty at once: a minority of every list that is in force. */
+    int toleratedFaults() {
+        return (lists.inForce().stream().mapToInt(List::size).min().orElseThrow() - 1) / 2;
+    }
+
+    private Member addMember(int id, Machine host) {
+        Member member = new Member(this, id, host);
+        members.add(member);
+        disks.put(id, member.holder);
+        hosts.put(id, member.machine);
+        return member;
+    }
+
+    /** Starts the node of a new member, and lists it in the cluster file. Programs that are running keep their old file, and a removed node is left running. */
+    private void onMembers(MemberList list) {
+        world.note("the members are now %s", list);
+        members.stream().filter(member -> !list.contains(member.id)).forEach(formerMembers::add);
+        members.removeAll(formerMembers);
+        MemberList inFile = MemberList.ofFounders(plan.nodes());
+        for (MemberList.Member listed : list.members()) {
+            inFile = listed.endpoint().isEmpty() ? inFile : inFile.withListed(listed.id(), listed.endpoint());
+            if (!hosts.containsKey(listed.id())) {
+                Machine host = fabric.machines().stream()
+                        .filter(machine -> Member.endpointOn(machine).equals(listed.endpoint()))
+                        .findAny()
+                        .orElseThrow();
+                world.after(0, addMember(listed.id(), host)::start);
+            }
+        }
+        cluster = cluster.with(inFile, Address::parse);
     }
 
     /** Of the nodes that believe that they lead, the one with the latest epoch. */
@@ -153,6 +204,11 @@ final class Venue {
 
     /** The node that has that address among its ports, or null. */
     Member memberAt(long address) {
+        Member present = memberAt(members, address);
+        return present != null ? present : memberAt(formerMembers, address);
+    }
+
+    private static Member memberAt(List<Member> members, long address) {
         for (Member member : members) {
             if (address >= member.address() && address < member.address() + Cluster.PORTS) {
                 return member;
@@ -210,6 +266,9 @@ final class Venue {
         chronicle.audit(audits);
         members.forEach(Member::checkHealing);
         gateways.removeIf(gateway -> !gateway.isAlive());
+        readers.stream()
+                .filter(reader -> formerMembers.stream().anyMatch(reader::isKeptTo))
+                .forEach(reader -> reader.program.kill());
         readers.removeIf(reader -> !reader.isAlive());
         world.after(AUDIT_GAP_NS, this::audit);
     }

@@ -56,9 +56,9 @@ final class Wiretap {
 
     Wiretap(Venue venue) {
         this.venue = venue;
-        this.relayed = new long[venue.plan.nodes()];
+        this.relayed = new long[Venue.MAX_IDS];
 
-        for (int i = 0; i < venue.plan.nodes(); i++) {
+        for (int i = 0; i < Venue.MAX_IDS; i++) {
             ballots.add(new ArrayDeque<>());
             chatter.add(new ArrayDeque<>());
         }

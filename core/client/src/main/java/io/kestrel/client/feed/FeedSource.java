@@ -97,13 +97,16 @@ final class FeedSource {
     /** Its last answer to the present search was that the place is missing. */
     boolean missesPlace;
 
+    /** It is a standby that the reader has not asked for. It may be far away, so it is used only while no voter will do. */
+    boolean isLastResort;
+
     private final CausalClock exchanges = new CausalClock();
 
     /** Since when an answer has been owed; {@link Long#MAX_VALUE} if none is. */
     private long askedSinceNs = Long.MAX_VALUE;
 
     /** The least that its last offer can have taken, which leaves out any wait for this reader. */
-    private long roundTripNs;
+    long roundTripNs;
 
     private long stalledUntilNs = Long.MIN_VALUE;
     private long avoidedNs = FIRST_AVOIDED_NS;
@@ -275,7 +278,7 @@ final class FeedSource {
             }
             return commit > Math.max(needed, 0) ? Fitness.USEFUL : Fitness.STALE;
         }
-        if (slowBytesPerSecond >= 0) {
+        if (slowBytesPerSecond >= 0 || isLastResort) {
             return Fitness.USEFUL;
         }
         Fitness asFollower = nowNs < crowdedUntilNs ? Fitness.CROWDED_FOLLOWER : Fitness.FOLLOWER;

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The term buffers of whichever node or relay on this host is current or has what comes next, mapped read-only. */
@@ -29,7 +30,7 @@ public final class LocalStream implements AutoCloseable {
 
     private final Host host;
     private final Geometry geometry;
-    private final List<Long> feeds;
+    private final Supplier<List<Long>> feeds;
     private final int marginBytes;
     private final long longestLeaseNs;
 
@@ -44,11 +45,11 @@ public final class LocalStream implements AutoCloseable {
     private long damagedAt = -1;
     private long tendedNs;
 
-    public LocalStream(Host host, List<Long> feeds, Geometry geometry, long leaseNs) {
+    public LocalStream(Host host, Supplier<List<Long>> feeds, Geometry geometry, long leaseNs) {
         this.host = host;
         this.longestLeaseNs = leaseNs + LEASE_SLACK_NS;
         this.geometry = geometry;
-        this.feeds = List.copyOf(feeds);
+        this.feeds = feeds;
         this.marginBytes = 2 * geometry.segmentBytes();
     }
 
@@ -99,7 +100,7 @@ public final class LocalStream implements AutoCloseable {
             return false;
         }
         retryDueNs = nowNs + RETRY_NS;
-        for (long feed : feeds) {
+        for (long feed : feeds.get()) {
             region = tryOpen(host.memory(), Cluster.streamName(host.current(feed)));
             terms = region == null ? null : TermBuffers.attach(region.buffer());
             boolean serves =

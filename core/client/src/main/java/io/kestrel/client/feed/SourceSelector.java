@@ -25,8 +25,8 @@ final class SourceSelector {
     private static final long FORGIVEN_NS = TimeUnit.SECONDS.toNanos(10);
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** In order of preference. */
-    final FeedSource[] sources;
+    /** In order of preference. {@link MemberSources} replaces them when the members change. */
+    FeedSource[] sources;
 
     final LagDetector lag;
 

@@ -31,6 +31,10 @@ final class StatusSender {
     Filter readerFilter;
 
     boolean isInGroup;
+    /** A source that knows a later list of members sends it. */
+    long membersVersion = Long.MAX_VALUE;
+
+    boolean isStandby;
 
     private long toldReceived;
     private long toldLimit;
@@ -120,6 +124,8 @@ final class StatusSender {
                 .flow(flow)
                 .history(filter.historyId())
                 .readPosition(readPosition)
+                .membersVersion(membersVersion)
+                .isStandby(Wire.flag(isStandby))
                 .wantsOffer(Wire.flag(wantsOffer))
                 .wasAway(Wire.flag(wasAway))
                 .timeNs(nowNs);

@@ -7,7 +7,7 @@ import io.kestrel.transport.wire.OfferDecoder;
 
 /** Keeps an {@link Upstream} to the sources of one stream and one history, and notes what other ones are on offer. */
 final class StreamFilter {
-    private final FeedSource[] sources;
+    private final SourceSelector selector;
 
     private long historyId;
     private History latestHistory = History.ORIGINAL;
@@ -15,8 +15,8 @@ final class StreamFilter {
     private long otherStream = StreamId.UNKNOWN;
     private long firstDoubtNs = Long.MAX_VALUE;
 
-    StreamFilter(FeedSource[] sources) {
-        this.sources = sources;
+    StreamFilter(SourceSelector selector) {
+        this.selector = selector;
     }
 
     /** The ID of the history that is asked for. */
@@ -42,7 +42,7 @@ final class StreamFilter {
      * leader may be one disk of a stream that was given up. So the others first get a moment to answer.
      */
     boolean mayTakePlaceFrom(FeedSource source, long nowNs) {
-        if (streamId == StreamId.UNKNOWN && !source.has(Feeds.CURRENT) && sources.length > 1) {
+        if (streamId == StreamId.UNKNOWN && !source.has(Feeds.CURRENT) && selector.sources.length > 1) {
             firstDoubtNs = Math.min(firstDoubtNs, nowNs);
             if (nowNs - firstDoubtNs < SourceSelector.SILENCE_NS) {
                 return false;
@@ -54,7 +54,7 @@ final class StreamFilter {
     /** No source is used until it has offered that history. */
     void keepToHistory(long id) {
         historyId = id;
-        for (FeedSource source : sources) {
+        for (FeedSource source : selector.sources) {
             source.isOfOtherHistory = true;
         }
     }
@@ -65,7 +65,7 @@ final class StreamFilter {
         }
         streamId = id;
         otherStream = StreamId.UNKNOWN;
-        for (FeedSource source : sources) {
+        for (FeedSource source : selector.sources) {
             source.isOfOtherHistory |= StreamId.differ(source.streamId, id);
         }
     }

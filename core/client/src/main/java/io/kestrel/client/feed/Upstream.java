@@ -2,6 +2,7 @@ package io.kestrel.client.feed;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
+import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.log.Chain;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Filter;
@@ -25,6 +26,7 @@ import io.kestrel.transport.wire.ExtractDecoder;
 import io.kestrel.transport.wire.FoundDecoder;
 import io.kestrel.transport.wire.GroupInvitationDecoder;
 import io.kestrel.transport.wire.LoanDecoder;
+import io.kestrel.transport.wire.MembersDecoder;
 import io.kestrel.transport.wire.OfferDecoder;
 import io.kestrel.transport.wire.ReferralDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
@@ -34,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
@@ -58,6 +61,7 @@ public final class Upstream implements AutoCloseable {
     private final Socket socket;
     private final Wire wire;
     private final SourceSelector sourceSelector;
+    private final LongFunction<FeedSource> sourceOpener;
     private final StreamFilter filter;
     private final FlowReceiver flow;
     private final MulticastReceiver multicast;
@@ -80,6 +84,9 @@ public final class Upstream implements AutoCloseable {
     private long spreadNs;
     private int ownRelay;
     private long pass;
+
+    /** Null unless the sources follow the members. */
+    private MemberSources memberSources;
 
     /** Tries the addresses in order of preference. With {@code wantsRelay}, it keeps looking for one, and goes back to the first. */
     public Upstream(Host host, Network network, Settings settings, Key key, List<Long> addresses, boolean wantsRelay) {
@@ -105,13 +112,12 @@ public final class Upstream implements AutoCloseable {
         this.network = network;
         this.socket = network.open(0);
         this.wire = new Wire(settings.datagramBytes());
-        FeedSource[] sources = addresses.stream()
-                .map(to -> new FeedSource(to, host.random().nextLong(), key, wire, socket))
-                .toArray(FeedSource[]::new);
+        this.sourceOpener = to -> new FeedSource(to, host.random().nextLong(), key, wire, socket);
+        FeedSource[] sources = addresses.stream().map(sourceOpener::apply).toArray(FeedSource[]::new);
         this.sourceSelector = new SourceSelector(
                 sources, wantsRelay, needsFirst, key.grant().role() != Grant.Role.NODE, new LagDetector(random));
         this.replayReader = replayReader;
-        this.filter = new StreamFilter(sources);
+        this.filter = new StreamFilter(sourceSelector);
         this.flow = new FlowReceiver(wire, replayReader);
         this.multicast = new MulticastReceiver(network, wire, socket, key, flow);
         this.statusSender = new StatusSender(wire, socket, flow.window, filter, replayReader);
@@ -156,6 +162,17 @@ public final class Upstream implements AutoCloseable {
     /** Always goes back to the first follower in the order of preference, so that all relays share one node's multicast. */
     public void keepToFirstFollower() {
         sourceSelector.keepsOrder = true;
+    }
+
+    /** From now on it learns of the cluster's members from its sources, tells that directory, and may read from any member. */
+    public void followMembers(MemberDirectory directory) {
+        memberSources = new MemberSources(directory, sourceSelector, sourceOpener, random);
+        updateSources();
+    }
+
+    /** Tells the sources that this node has no vote, so that they do not hurry its copy at the log's expense. */
+    public void markAsStandby() {
+        statusSender.isStandby = true;
     }
 
     /** For a relay: uses no source whose stream comes through the relay with that ID, which is not 0. */
@@ -446,6 +463,7 @@ public final class Upstream implements AutoCloseable {
 
     /** Keeps in touch with the present source, and with the others while that one is less than ideal. */
     private void review() {
+        updateSources();
         FeedSource left = sourceSelector.active();
         boolean isOwed = !flow.isOn() ? seekRequest.isOn() : left.holds(received()) && flow.limit > received();
         if (stallDetector.isStalled(isOwed && judge().fitness() != FeedSource.Fitness.SILENT, received(), nowNs)) {
@@ -475,6 +493,13 @@ public final class Upstream implements AutoCloseable {
             }
         }
         reviewDueNs = nowNs + gapNs / 2;
+    }
+
+    private void updateSources() {
+        if (memberSources != null) {
+            statusSender.membersVersion = memberSources.update();
+            showPass(pass);
+        }
     }
 
     private void ask(FeedSource source, long gapNs) {
@@ -516,6 +541,11 @@ public final class Upstream implements AutoCloseable {
                 case ExtractDecoder.TEMPLATE_ID -> onExtract(source);
                 case OfferDecoder.TEMPLATE_ID -> onOffer(source);
                 case GroupInvitationDecoder.TEMPLATE_ID -> onInvitation(source);
+                case MembersDecoder.TEMPLATE_ID -> {
+                    if (memberSources != null && filter.isOfOwnStream(source)) {
+                        memberSources.onMembers(wire);
+                    }
+                }
                 case FoundDecoder.TEMPLATE_ID -> onFound(source);
                 default -> {}
             }
@@ -604,6 +634,7 @@ public final class Upstream implements AutoCloseable {
             }
             judge().onCommit();
             spreadNs = TimeUnit.MICROSECONDS.toNanos(offer.spreadUs());
+            flow.window.setRoundTrip(statusSender.isStandby ? source.roundTripNs : 0);
             flow.window.delayNaks(spreadNs > 0 ? random.nextLong(spreadNs) : 0);
             flow.window.onSent(Math.min(offer.sent(), flow.limit), nowNs);
         }

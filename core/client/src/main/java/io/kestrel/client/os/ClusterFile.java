@@ -4,14 +4,21 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
+import io.kestrel.log.MemberList;
 import io.kestrel.transport.Address;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads and writes {@code cluster.toml}. Whatever is wrong with one is a {@link KestrelException}. */
 public final class ClusterFile {
@@ -19,6 +26,10 @@ public final class ClusterFile {
     /** These are for tests, so a new file lists only those that are set. */
     public static final List<String> FAULT_SETTINGS =
             List.of("loss", "duplication", "reordering", "delay", "jitter", "isolation_switch");
+
+    private static final Pattern ADDED_MEMBER = Pattern.compile("(\\d{1,9})=(.+)");
+    private static final Pattern ADDED_LINE = Pattern.compile("(?m)^\\h*added\\h*=\\h*\\[[^]]*]");
+    private static final Pattern NODES_LINE = Pattern.compile("(?m)^\\h*nodes\\h*=\\h*\\[[^]]*].*");
 
     private ClusterFile() {}
 
@@ -32,18 +43,29 @@ public final class ClusterFile {
 
     static Cluster read(Path file, HostNames names) {
         return Toml.read(file, "name one with --cluster, or make one with `kestrel dev` or `kestrel init`", table -> {
-            Toml.allowOnly(table, "id", "nodes", "relays", "settings");
+            Toml.allowOnly(table, "id", "nodes", "added", "relays", "settings");
             List<Endpoint> nodeEndpoints = endpoints(table, "nodes");
             List<Endpoint> relayEndpoints = endpoints(table, "relays");
             checkSize(nodeEndpoints.size());
-            List<Long> all = names.addressesOfCluster(nodeEndpoints, relayEndpoints);
+            List<MemberList.Member> added = added(table, nodeEndpoints.size());
+            List<Long> all = names.addressesOfCluster(
+                    Stream.concat(
+                                    nodeEndpoints.stream(),
+                                    added.stream().map(member -> Endpoint.parse(member.endpoint())))
+                            .toList(),
+                    relayEndpoints);
             List<Long> nodes = all.subList(0, nodeEndpoints.size());
-            List<Long> relays = all.subList(nodeEndpoints.size(), all.size());
+            List<Long> relays = all.subList(nodeEndpoints.size() + added.size(), all.size());
             checkMembers(resolvedWherePossible(nodeEndpoints, nodes), resolvedWherePossible(relayEndpoints, relays));
             Settings settings = SettingsTable.parse(settings(table.path("settings")), defaults());
             List<String> members =
                     table.path("nodes").valueStream().map(JsonNode::asText).toList();
-            return new Cluster(Toml.identifier(table, "id"), nodes, relays, settings, members);
+            MemberList list = MemberList.ofFounders(nodes.size());
+            for (MemberList.Member member : added) {
+                list = list.withListed(member.id(), member.endpoint());
+            }
+            return new Cluster(Toml.identifier(table, "id"), nodes, relays, settings, members)
+                    .with(list, text -> names.address(Endpoint.parse(text)));
         });
     }
 
@@ -53,9 +75,52 @@ public final class ClusterFile {
      * @throws KestrelException if that node's name does not resolve
      */
     public static Cluster forNode(Cluster cluster, int id) {
-        List<Long> nodes = new ArrayList<>(cluster.nodes());
-        nodes.set(id, HostNames.SYSTEM.require(nodes.get(id)));
-        return new Cluster(cluster.id(), nodes, cluster.relays(), cluster.settings(), cluster.members());
+        return cluster.withAddress(id, HostNames.SYSTEM.require(cluster.peerAddress(id)));
+    }
+
+    /** Lists in that file the members that are no founders, so that a program finds the cluster even when no founder answers. */
+    public static void writeAdded(Path file, MemberList list) {
+        List<String> added = list.members().stream()
+                .filter(member -> !member.endpoint().isEmpty())
+                .map(member -> member.id() + "=" + member.endpoint())
+                .toList();
+        try {
+            Path real = file.toRealPath();
+            String text = Files.readString(real);
+            String line = "added = " + Toml.array(added);
+            Matcher old = ADDED_LINE.matcher(text);
+            String next = old.find()
+                    ? old.replaceFirst(line)
+                    : NODES_LINE.matcher(text).replaceFirst("$0\n" + line);
+            if (!next.equals(text)) {
+                Toml.write(real, next, PosixFilePermissions.toString(Files.getPosixFilePermissions(real)));
+            }
+        } catch (IOException e) {
+            throw new KestrelException("Cannot update " + file + "; check its permissions.", e);
+        }
+    }
+
+    /** Throws unless every running node and client of that cluster could reach a new member there. */
+    public static void checkNewMember(Cluster cluster, Endpoint endpoint) {
+        if (endpoint.toString().length() > MemberList.Member.MAX_ENDPOINT_BYTES) {
+            throw new KestrelException("That host name is too long; use a shorter one.");
+        }
+        if (!endpoint.isLiteral() && cluster.nodes().stream().noneMatch(Address::isNamed)) {
+            throw new KestrelException(
+                    "The cluster file gives its nodes by address, so running programs look up no names; write the new member's address too.");
+        }
+        long address = endpoint.resolve();
+        if (cluster.nodes().stream().allMatch(Hosts::isLoopback) != Hosts.isLoopback(address)
+                && cluster.nodes().stream().allMatch(Address::isResolved)) {
+            throw new KestrelException(
+                    "A loopback address and another host's cannot reach each other; give the new member an address of the same kind as the nodes'.");
+        }
+        Map<Endpoint, Endpoint> users = new HashMap<>();
+        Stream.concat(cluster.ids().stream().map(cluster::peerAddress), Stream.of(address))
+                .map(HostNames.SYSTEM::current)
+                .filter(Address::isResolved)
+                .forEach(node -> claimPorts(Endpoint.parse(Address.toString(node)), Cluster.PORTS, users));
+        claimPorts(endpoint, Cluster.PORTS, new HashMap<>());
     }
 
     /** Checks all but the host names, which may be known only elsewhere, and then replaces the file. */
@@ -103,6 +168,22 @@ public final class ClusterFile {
             throw new KestrelException(name + " must be a list; write it as [\"HOST:PORT\", ...].");
         }
         return array.valueStream().map(text -> Endpoint.parse(text.asText())).toList();
+    }
+
+    /** Whether they vote is for the log to say. */
+    private static List<MemberList.Member> added(JsonNode table, int founders) {
+        JsonNode array = table.path("added");
+        return (array.isValueNode() ? Stream.of(array) : array.valueStream())
+                .map(entry -> {
+                    Matcher parts = ADDED_MEMBER.matcher(entry.asText());
+                    if (!parts.matches() || Integer.parseInt(parts.group(1)) < founders) {
+                        throw new KestrelException("added must be a list such as [\"" + founders
+                                + "=HOST:PORT\"], without the founders' IDs; correct it.");
+                    }
+                    return new MemberList.Member(Integer.parseInt(parts.group(1)), false, parts.group(2));
+                })
+                .sorted(Comparator.comparingInt(MemberList.Member::id))
+                .toList();
     }
 
     private static List<String> resolvedWherePossible(List<Endpoint> endpoints, List<Long> addresses) {

@@ -67,14 +67,18 @@ public final class Hosts {
     /** Nothing can be reached from another host unless the cluster file names one. */
     private static Supplier<Network> sockets(Cluster cluster) {
         boolean local = Stream.concat(cluster.nodes().stream(), cluster.relays().stream())
-                .allMatch(address -> Address.ip(address) >>> 24 == 127);
+                .allMatch(Hosts::isLoopback);
         return local ? () -> onLoopback(new UdpNetwork()) : UdpNetwork::new;
+    }
+
+    static boolean isLoopback(long address) {
+        return Address.ip(address) >>> 24 == 127;
     }
 
     /** With addresses alone, nothing is put in a datagram's way. */
     private static Supplier<Network> resolving(
             Supplier<Network> sockets, Cluster cluster, List<Long> others, HostNames names) {
-        boolean hasNames = Stream.of(cluster.nodes(), cluster.relays(), others)
+        boolean hasNames = Stream.of(cluster.nodes(), cluster.addedAddresses(), cluster.relays(), others)
                 .flatMap(List::stream)
                 .anyMatch(Address::isNamed);
         if (!hasNames) {

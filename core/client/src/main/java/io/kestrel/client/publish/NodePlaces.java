@@ -10,13 +10,14 @@ public final class NodePlaces {
     /** A refusal stands for so long unless it is repeated, as the leader may have died. One repetition may be lost. */
     private static final long REFUSAL_NS = Handshake.FULL_RETRY_NS * 5 / 2;
 
-    private final NodeSession[] sessions;
+    private NodeSession[] sessions = {};
 
     private NodeSession refuser;
     private long refusedUntilNs = Long.MIN_VALUE;
 
-    public NodePlaces(NodeSession[] sessions) {
-        this.sessions = sessions;
+    /** The connection has these sessions from now on, one for each member. */
+    public void setSessions(NodeSession[] present) {
+        sessions = present;
     }
 
     /** Passes on the open datagram. A leader of an epoch before {@code knownEpoch} is not believed. */

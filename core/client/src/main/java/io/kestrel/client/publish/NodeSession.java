@@ -2,6 +2,7 @@ package io.kestrel.client.publish;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Via;
+import io.kestrel.log.MemberList;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Answer;
@@ -19,6 +20,7 @@ import io.kestrel.transport.wire.CarryingEncoder;
 import io.kestrel.transport.wire.PieceDecoder;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -41,6 +43,9 @@ public final class NodeSession {
 
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
+    /** The ID of the node. */
+    public final int node;
+
     public final Handshake handshake;
 
     /** The ID of the history in which the node leads, if it has said so in this session. */
@@ -59,6 +64,7 @@ public final class NodeSession {
     private final Ring out;
     private final Ring in;
 
+    private final LongArrayList memberWords = new LongArrayList();
     private Session session;
     private UdpPipe udp;
     private Pipe pipe;
@@ -81,6 +87,7 @@ public final class NodeSession {
     private long silentSinceNs = NOT_WAITING;
 
     public NodeSession(Host host, Cluster cluster, int node, Key key, Via via, Wire wire, Socket socket) {
+        this.node = node;
         this.host = host;
         this.memory = host.memory();
         this.wire = wire;
@@ -124,6 +131,17 @@ public final class NodeSession {
         return lookAgainNs == NOT_WAITING
                 ? "it has not taken up this client's offer"
                 : "it is on another host, or its shared_memory folder is not this client's, is missing, or is not shared with this user's group";
+    }
+
+    /** Takes an {@link Answer#MEMBERS}. Returns the list if that was its last word, and otherwise null. */
+    public MemberList onMembersWord(long word, int wordsLeft) {
+        memberWords.addLong(word);
+        if (wordsLeft > 0) {
+            return null;
+        }
+        MemberList list = MemberList.fromWords(memberWords.toLongArray());
+        memberWords.clear();
+        return list;
     }
 
     public boolean sharesMemory() {
@@ -235,6 +253,7 @@ public final class NodeSession {
         session = opened;
         history = 0;
         refusedAnswer = null;
+        memberWords.clear();
         udp = new UdpPipe(opened, wire, socket, out, in, true);
         pipe = via == Via.SHM ? null : udp;
         if (handshake.sharesMemory() && offered != null && offeredAttempt == opened.attempt()) {

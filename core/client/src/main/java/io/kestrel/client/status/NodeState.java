@@ -4,6 +4,7 @@ import io.kestrel.client.Setting;
 import io.kestrel.client.Settings;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
+import io.kestrel.log.MemberList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
  * @param members the {@link io.kestrel.client.Cluster#membersChecksum} of its cluster file
  * @param streamId see {@link io.kestrel.log.StreamId}
  * @param history the position at which its history starts; 0 unless a loss has been accepted
- * @param differences by node ID, the settings in which each peer that it hears differs from it
+ * @param differences by slot, the settings in which each peer that it hears differs from it
  */
 public record NodeState(
         int node,
@@ -53,7 +54,14 @@ public record NodeState(
         LEADER,
         FOLLOWER,
         CANDIDATE,
-        RECOVERING
+        RECOVERING,
+        STANDBY
+    }
+
+    /** The settings in which the member with that ID differs from this node. */
+    public List<Setting> differencesWith(int id) {
+        int slot = MemberList.slotOf(id);
+        return slot < differences.size() ? differences.get(slot) : List.of();
     }
 
     /** Whether it is further behind than a live follower ever needs to be, and whether or not it is gaining. */
@@ -61,8 +69,9 @@ public record NodeState(
         return catchUpNs > 0 || behindBytes > settings.segmentBytes() / 2;
     }
 
-    /** Whether it counts toward commit now, so that another node may be stopped. */
+    /** Whether it counts toward commit now, so that another node may be stopped; or, for a standby, whether it is level. */
     public boolean isReady(Settings settings) {
-        return role == Role.LEADER || (role == Role.FOLLOWER && leader >= 0 && !isCatchingUp(settings));
+        return role == Role.LEADER
+                || ((role == Role.FOLLOWER || role == Role.STANDBY) && leader >= 0 && !isCatchingUp(settings));
     }
 }

@@ -1,8 +1,10 @@
 package io.kestrel.client.status;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
+import io.kestrel.log.MemberList;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -13,12 +15,15 @@ import io.kestrel.transport.VersionProbe;
 import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.InquiryEncoder;
+import io.kestrel.transport.wire.MembersDecoder;
 import io.kestrel.transport.wire.StateDecoder;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
@@ -29,16 +34,17 @@ public final class StatusClient implements AutoCloseable {
     public static final long PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final NanoClock clock;
-    private final Cluster cluster;
+    private final MemberDirectory directory;
     private final Key key;
     private final PacketMac mac;
     private final Socket socket;
     private final Wire wire;
     private final long nonce;
     private final StateDecoder decoder = new StateDecoder();
-    private final NodeState[] states;
-    private final VersionProbe[] probes;
+    private final Map<Integer, NodeState> states = new TreeMap<>();
+    private final Map<Integer, VersionProbe> probes = new TreeMap<>();
 
+    private final int[] lagsMs = new int[MemberList.SLOTS];
     private long dueNs = Long.MIN_VALUE;
     private NodeState confirmed;
     private long stampNs = Long.MIN_VALUE;
@@ -46,15 +52,17 @@ public final class StatusClient implements AutoCloseable {
 
     public StatusClient(Host host, Network network, Cluster cluster, Key key) {
         this.clock = host.clock();
-        this.cluster = cluster;
+        this.directory = new MemberDirectory(host, cluster);
         this.key = key;
         this.mac = new PacketMac(key.write());
         this.socket = network.open(0);
         this.wire = new Wire(cluster.settings().datagramBytes());
         this.nonce = host.random().nextLong();
-        this.states = new NodeState[cluster.size()];
-        this.probes = new VersionProbe[cluster.size()];
-        Arrays.setAll(probes, node -> new VersionProbe(cluster.laneAddress(node, 0), nonce + node, socket));
+    }
+
+    /** With the latest members that any node has told of. */
+    public Cluster cluster() {
+        return directory.cluster();
     }
 
     public int poll() {
@@ -67,6 +75,7 @@ public final class StatusClient implements AutoCloseable {
                     .clusterId(key.clusterId())
                     .nonce(nonce)
                     .stampNs(stampNs)
+                    .membersVersion(directory.committed().version())
                     .keyId(grant.keyId())
                     .role(grant.role().ordinal())
                     .firstTopic(grant.readLimit().firstTopic())
@@ -77,10 +86,8 @@ public final class StatusClient implements AutoCloseable {
             int answerBytes = StateDecoder.BLOCK_LENGTH + Counter.values().length * Long.BYTES;
             int padding = Math.clamp(answerBytes - InquiryEncoder.BLOCK_LENGTH, 0, wire.room());
             wire.out().setMemory(wire.extend(padding), padding, (byte) 0);
-            cluster.nodes().forEach(node -> wire.send(socket, node, mac));
-            for (VersionProbe probe : probes) {
-                probe.onRequest(wire, nowNs);
-            }
+            cluster().ids().forEach(node -> wire.send(socket, cluster().peerAddress(node), mac));
+            cluster().ids().forEach(node -> probe(node).onRequest(wire, nowNs));
             socket.flush();
         }
         return work;
@@ -98,12 +105,12 @@ public final class StatusClient implements AutoCloseable {
 
     /** The node's latest answer. */
     public Optional<NodeState> state(int node) {
-        return Optional.ofNullable(states[node]);
+        return Optional.ofNullable(states.get(node));
     }
 
     /** The wire versions that a node speaks, if it has not answered because this program speaks none of them. */
     public Optional<VersionRange> otherVersions(int node) {
-        return probes[node].otherVersions();
+        return probe(node).otherVersions();
     }
 
     /** The answer of a leader that a majority confirmed after this survey began. */
@@ -111,23 +118,39 @@ public final class StatusClient implements AutoCloseable {
         return Optional.ofNullable(confirmed);
     }
 
+    /** By the {@link #confirmedLeader}'s word, for how long that member has lacked something that is committed. */
+    public Duration lag(int node) {
+        return Duration.ofMillis(lagsMs[MemberList.slotOf(node)]);
+    }
+
     @Override
     public void close() {
         socket.close();
     }
 
+    private VersionProbe probe(int node) {
+        return probes.computeIfAbsent(
+                node, _ -> new VersionProbe(cluster().laneAddress(node, 0), nonce + node, socket));
+    }
+
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
         if (type == Wire.MALFORMED) {
-            for (VersionProbe probe : probes) {
+            for (VersionProbe probe : probes.values()) {
                 probe.onRefused(buffer, offset, length);
             }
+        }
+        if (type == MembersDecoder.TEMPLATE_ID
+                && wire.session() == nonce
+                && wire.bears(mac)
+                && directory.learn(MemberDirectory.readDatagram(wire, new MembersDecoder()))) {
+            dueNs = Long.MIN_VALUE;
         }
         if (type != StateDecoder.TEMPLATE_ID || !wire.read(decoder) || decoder.nonce() != nonce || !wire.bears(mac)) {
             return;
         }
         boolean knownRole = decoder.role() >= 0 && decoder.role() < NodeState.Role.values().length;
-        if (!knownRole || decoder.node() < 0 || decoder.node() >= states.length) {
+        if (!knownRole || !cluster().memberList().contains(decoder.node())) {
             return;
         }
         Map<Counter, Long> counters = new EnumMap<>(Counter.class);
@@ -152,13 +175,14 @@ public final class StatusClient implements AutoCloseable {
                 decoder.members(),
                 decoder.streamId(),
                 decoder.history(),
-                NodeState.differences(states.length, decoder::differences),
+                NodeState.differences(MemberList.SLOTS, decoder::differences),
                 counters);
-        states[state.node()] = state;
-        probes[state.node()].onUnderstood();
+        states.put(state.node(), state);
+        probe(state.node()).onUnderstood();
         stampedEnd = Math.max(stampedEnd, decoder.stampedEnd());
         if (state.confirmed() && (confirmed == null || state.epoch() >= confirmed.epoch())) {
             confirmed = state;
+            Arrays.setAll(lagsMs, decoder::lagMs);
         }
     }
 }

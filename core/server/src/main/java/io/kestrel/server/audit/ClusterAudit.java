@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 
 /** Checks that every node of a running cluster and its cold tier hold the same, sealed stream. */
 public final class ClusterAudit implements AutoCloseable {
@@ -76,6 +75,7 @@ public final class ClusterAudit implements AutoCloseable {
                 answers.put(account.node(), account);
             }
         });
+        asker.includeStandbys();
     }
 
     /**
@@ -159,12 +159,12 @@ public final class ClusterAudit implements AutoCloseable {
             answers.clear();
         }
         long startNs = host.clock().nanoTime();
-        for (long askDueNs = startNs; answers.size() < cluster.size(); asker.poll()) {
+        for (long askDueNs = startNs; answers.size() < cluster.ids().size(); asker.poll()) {
             long nowNs = host.clock().nanoTime();
             if (nowNs - startNs > PATIENCE_NS) {
-                int silent = IntStream.range(0, cluster.size())
+                int silent = cluster.ids().stream()
                         .filter(id -> !answers.containsKey(id))
-                        .min()
+                        .findFirst()
                         .orElseThrow();
                 throw new KestrelException("Node " + silent + " does not answer, so it cannot be verified; see `kestrel"
                         + " status`, or check its folder with `kestrel verify --data`.");

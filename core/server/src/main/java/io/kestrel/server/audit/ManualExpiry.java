@@ -26,7 +26,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** The operator's side of {@code kestrel expire}: works out what would go, and gives the nodes the order. Its methods block. */
 public final class ManualExpiry implements AutoCloseable {
@@ -57,7 +56,7 @@ public final class ManualExpiry implements AutoCloseable {
 
     /** @param timeoutNs for each step */
     public ManualExpiry(Host host, Cluster cluster, Key key, long timeoutNs) {
-        if (!key.grant().mayExpire()) {
+        if (!key.grant().mayAdminister()) {
             throw new KestrelException("Only an admin key may expire messages; pass one with --key.");
         }
         this.host = host;
@@ -67,8 +66,8 @@ public final class ManualExpiry implements AutoCloseable {
         this.network = host.networks().get();
         this.statusClient =
                 new ArchiveStatusClient(host, network, cluster, key, status -> answers.put(status.node(), status));
-        List<Long> feeds = IntStream.range(0, cluster.size())
-                .mapToObj(cluster::feedAddress)
+        List<Long> feeds = cluster.memberList().voterIds().stream()
+                .map(cluster::feedAddress)
                 .toList();
         this.upstream = new Upstream(host, network, cluster.settings(), key.asClient(), feeds, false);
     }
@@ -104,15 +103,14 @@ public final class ManualExpiry implements AutoCloseable {
         given = plan.order;
         Predicate<ArchiveStatus> hasOrder =
                 node -> node.history() == given.history() && node.expiryOrder().end() >= given.end();
-        int majority = new Membership(cluster.size()).majoritySize();
+        int majority = new Membership(cluster.memberList()).majoritySize();
         if (!await(() -> answers.values().stream().filter(hasOrder).count() >= majority, timeoutNs)) {
             throw new KestrelException("No majority confirmed the order in time, though it may yet take effect;"
                     + " check `kestrel status`, then try again.");
         }
         await(() -> answers.values().stream().allMatch(node -> node.oldest() >= given.end()), timeoutNs);
-        return IntStream.range(0, cluster.size())
+        return cluster.memberList().voterIds().stream()
                 .filter(id -> !answers.containsKey(id) || answers.get(id).oldest() < given.end())
-                .boxed()
                 .toList();
     }
 
@@ -124,7 +122,7 @@ public final class ManualExpiry implements AutoCloseable {
 
     private ArchiveStatus findLeader() {
         await(() -> answers.values().stream().anyMatch(ArchiveStatus::leads), timeoutNs);
-        await(() -> answers.size() == cluster.size(), STRAGGLER_NS);
+        await(() -> answers.size() == cluster.memberList().voterIds().size(), STRAGGLER_NS);
         return answers.values().stream()
                 .filter(ArchiveStatus::leads)
                 .max(Comparator.comparingLong(ArchiveStatus::history).thenComparingLong(ArchiveStatus::commit))

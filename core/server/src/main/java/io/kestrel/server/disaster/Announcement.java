@@ -18,6 +18,7 @@ import io.kestrel.server.replica.Founding;
  * @param stored where the cold tier ends, if it has the flag and its own log lacks some of that; otherwise empty
  * @param owesForkCheck it has yet to compare its committed log with the cold tier: see {@link io.kestrel.server.replica.ForkCheck}
  * @param highestHistory if it has the flag, the highest ID of any history that the cold tier or the operator has a record of
+ * @param namedVoters the set of nodes that the operator has named as the voters of the next history; otherwise 0
  */
 record Announcement(
         int node,
@@ -35,7 +36,8 @@ record Announcement(
         Founding founding,
         LogEnd stored,
         boolean owesForkCheck,
-        long highestHistory) {
+        long highestHistory,
+        int namedVoters) {
     int slot() {
         return MemberList.slotOf(node);
     }

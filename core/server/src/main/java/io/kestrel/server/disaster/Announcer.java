@@ -83,6 +83,7 @@ final class Announcer {
                 .acceptsLoss(Wire.flag(own.acceptsLoss()))
                 .owesForkCheck(Wire.flag(own.owesForkCheck()))
                 .highestHistory(own.highestHistory())
+                .namedVoters((short) own.namedVoters())
                 .fromStore(Wire.flag(own.founding().fromStore()));
         for (int peer = 0; peer < Membership.SLOTS; peer++) {
             out.founders(peer, own.founding().founder(peer));
@@ -210,9 +211,10 @@ final class Announcer {
                 in.hasLeader() != 0,
                 in.acceptsLoss() != 0,
                 history,
-                new Founding(founders, in.fromStore() != 0),
+                new Founding(founders, in.fromStore() != 0, null),
                 new LogEnd(in.storedEpoch(), in.storedEnd()),
                 in.owesForkCheck() != 0,
-                in.highestHistory());
+                in.highestHistory(),
+                in.namedVoters());
     }
 }

@@ -3,12 +3,15 @@ package io.kestrel.server.disaster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.ForkCheck;
 import io.kestrel.server.replica.Founding;
+import io.kestrel.server.replica.MemberTracker;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.replica.StartMode;
@@ -35,6 +38,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A founder may die before anyone has joined it, so a history binds others only once it has a leader. A node that has a
  * leader of its own gives way to nobody.
+ *
+ * <p>The operator may name other voters for the new history, as when standbys take over from a lost site. Then those nodes take
+ * the voters' place in all of this, and each of them must be present and have been given the same names.
  */
 public final class LossAcceptance {
     private static final Logger LOG = LoggerFactory.getLogger(LossAcceptance.class);
@@ -51,6 +57,7 @@ public final class LossAcceptance {
     private final Announcer announcer;
     private final LossRefusals refusals;
     private final StartMode mode;
+    private final MemberTracker members;
     private final ForkCheck forkCheck;
     private final long highestHistory;
     private final BooleanSupplier awaitsRollCall;
@@ -101,6 +108,7 @@ public final class LossAcceptance {
         this.peers = peers;
         this.announcer = new Announcer(node, peers);
         this.mode = mode;
+        this.members = storage.members;
         this.forkCheck = forkCheck;
         this.highestHistory =
                 Math.max(storage.highestStoredHistory(), mode.lastLoss().id());
@@ -161,11 +169,23 @@ public final class LossAcceptance {
             announceRevoked(own, nowNs);
             announcer.announce(own, nowNs);
             refusals.requireUsableCopy(nowNs);
-            Survivors survivors = new Survivors(announcer.present(own, nowNs), node.members());
+            List<Announcement> answering = announcer.present(own, nowNs);
+            Survivors survivors =
+                    Survivors.of(answering, node.id(), nextVoters(), it -> it.namedVoters() == own.namedVoters());
             if (own.hasLeader() || !meet(announcer.ofOtherHistories(own.history(), nowNs), survivors, nowNs)) {
-                review(survivors, nowNs);
+                boolean canGoOn = Survivors.of(answering, node.id(), node.members(), _ -> true)
+                        .canGoOn();
+                review(survivors, canGoOn, nowNs);
             }
         }
+    }
+
+    private Membership nextVoters() {
+        return members.proposed() == null ? node.members() : new Membership(members.proposed());
+    }
+
+    private boolean namesVoters() {
+        return members.proposed() != null;
     }
 
     /** A log of another history may lack any of them, even one that this node does not know to be committed. */
@@ -192,7 +212,8 @@ public final class LossAcceptance {
                 founding,
                 accepts ? stored : LogEnd.EMPTY,
                 forkCheck.isOwed(replica.committedEnd()),
-                highestHistory);
+                highestHistory,
+                namesVoters() ? nextVoters().voters() : 0);
     }
 
     /** For a node without a leader. Returns whether it has joined another history, or must stop because of one. */
@@ -274,8 +295,7 @@ public final class LossAcceptance {
                         .allMatch(commit -> commit.position() <= other.history().end());
     }
 
-    private void review(Survivors survivors, long nowNs) {
-        boolean canGoOn = survivors.canGoOn();
+    private void review(Survivors survivors, boolean canGoOn, long nowNs) {
         // One heartbeat alone shows no leader: it may have been on its way since before the loss.
         if (canGoOn && accepts && (survivors.present().size() > 1 || hasKeptLeader)) {
             LOG.warn(
@@ -289,7 +309,9 @@ public final class LossAcceptance {
             survivors.present().forEach(refusals::requireNothingGivenUp);
         }
         offersToAccept = accepts && !awaitsRollCall.getAsBoolean() && mayGiveUpAbsent(survivors);
-        if (canGoOn || !survivors.anyAcceptsLoss() || !survivors.areAMajority() || hearsOfLaterHistory(nowNs)) {
+        boolean areEnough = survivors.members().isVoter(node.slot())
+                && (namesVoters() ? survivors.areEveryone() : survivors.areAMajority());
+        if (canGoOn || !survivors.anyAcceptsLoss() || !areEnough || hearsOfLaterHistory(nowNs)) {
             stuckSinceNs = NOT_YET;
             forkCheck.request(LogEnd.EMPTY);
             return;
@@ -306,14 +328,14 @@ public final class LossAcceptance {
             replica.truncateTo(replica.commit());
             return;
         }
-        if (stuckSinceNs == NOT_YET && !survivors.areEveryone()) {
+        if (stuckSinceNs == NOT_YET && !absent(survivors.nonces()).isEmpty()) {
             LOG.warn("Waiting a moment for nodes {}, which may have a longer copy", absent(survivors.nonces()));
         }
         stuckSinceNs = Math.min(stuckSinceNs, nowNs);
         long waitNs = mode.imports()
                 ? waitAfterImportNs
                 : WAIT_FOR_ABSENT_NS - (survivors.areBehindTheStore() ? waitAfterImportNs : 0);
-        boolean isTime = survivors.areEveryone() || nowNs - stuckSinceNs >= waitNs;
+        boolean isTime = absent(survivors.nonces()).isEmpty() || nowNs - stuckSinceNs >= waitNs;
         if (survivors.areBehindTheStore()) {
             if (isTime && survivors.seesMoreInStore(announcement(nowNs))) {
                 LOG.warn(
@@ -336,14 +358,22 @@ public final class LossAcceptance {
         if (isTime && damaged != null && accepts) {
             throw refusals.refusalOf(damaged);
         }
-        if (isTime && damaged == null && longest.node() == node.id() && replica.durable() == replica.end()) {
+        Announcement leftOut = survivors.uncountedWithMore().orElse(null);
+        if (isTime && leftOut != null && accepts) {
+            throw refusals.refusalToLeaveOut(leftOut);
+        }
+        if (isTime
+                && damaged == null
+                && leftOut == null
+                && longest.node() == node.id()
+                && replica.durable() == replica.end()) {
             if (hasForgottenItsHistory()) {
                 throw new KestrelException(
                         "This log goes on past an earlier loss, and without its own file named ballot its"
                                 + " positions are unknown; put that file back, or start the node on an empty folder.");
             }
             survivors.present().forEach(refusals::requireNoEndInAHole);
-            Founding how = new Founding(survivors.nonces(), longest.disk() == DiskState.RESTORED);
+            Founding how = new Founding(survivors.nonces(), longest.disk() == DiskState.RESTORED, null);
             join(HistoryStart.after(replica, survivors, node), how, survivors, nowNs);
         }
     }
@@ -366,7 +396,7 @@ public final class LossAcceptance {
     }
 
     private boolean mayGiveUpAbsent(Survivors survivors) {
-        boolean may = survivors.areEveryone()
+        boolean may = absent(survivors.nonces()).isEmpty()
                 || isCompletingFounding
                 || (mode.lostHistory() == replica.history().id() && survivors.knowTheirHistory());
         if (!may && survivors.areAMajority() && !hasAskedForHistory) {
@@ -386,9 +416,12 @@ public final class LossAcceptance {
         boolean isFounder = how.founder(node.slot()) == nonce;
         if (isFounder) {
             report(next, how, survivors.knownEnd());
+            MemberList list = namesVoters() ? members.proposed().nextVersionIn(next.id()) : null;
+            members.onFounding(list);
             setAccepts(false);
-            replica.saveFounding(next, how);
+            replica.saveFounding(next, new Founding(how.founders(), how.fromStore(), list));
         } else {
+            members.onFounding(null);
             LOG.info("Node {} joins the history that starts at position {}", node.id(), next.id());
         }
         boolean hasTheCopy =
@@ -443,7 +476,12 @@ public final class LossAcceptance {
                 endOnceReached > next.end()
                         ? "the stream is known to have reached position " + old.positionOf(endOnceReached)
                         : "nothing within reach shows how much that was",
-                absent.isEmpty() ? "" : " Nodes " + absent + " were absent, and can come back only with empty disks.",
+                absent.isEmpty()
+                        ? ""
+                        : " Nodes " + absent
+                                + (namesVoters()
+                                        ? " are members no longer."
+                                        : " were absent, and can come back only with empty disks."),
                 next.id());
     }
 
@@ -451,6 +489,9 @@ public final class LossAcceptance {
     private void setAccepts(boolean doesAccept) {
         accepts = doesAccept;
         election.voter().abstain(doesAccept);
+        if (!doesAccept) {
+            members.withdrawProposal();
+        }
     }
 
     private List<Integer> absent(List<Long> nonces) {

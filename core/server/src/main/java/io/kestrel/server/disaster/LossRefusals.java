@@ -87,6 +87,12 @@ final class LossRefusals {
         }
     }
 
+    KestrelException refusalToLeaveOut(Announcement longer) {
+        return new KestrelException(
+                "Node " + longer.node()
+                        + " holds committed messages that none of the next voters has; accept the loss with --voters and name it there, or stop it to give those messages up.");
+    }
+
     KestrelException refusalOf(Announcement damaged) {
         long segment = node.geometry().segmentStart(damaged.logBreak().position());
         return new KestrelException("The only copy of the stream is damaged in " + Segments.name(segment) + " of node "

@@ -4,8 +4,10 @@ import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Membership;
 import io.kestrel.log.DiskState;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -13,9 +15,26 @@ import java.util.stream.Stream;
  * What the nodes that are present have left of the stream. Each node judges this for itself, and those that hear each
  * other come to the same answer.
  *
- * @param present in the order of their IDs, and all of one history
+ * @param present this node and the voters, in the order of their slots, and all of one history
+ * @param others the rest of that history's nodes that answer, such as standbys. The next history cannot start from their logs
  */
-record Survivors(List<Announcement> present, Membership members) {
+record Survivors(List<Announcement> present, List<Announcement> others, Membership members) {
+    /** Of the voters among those that answer, only the ones that pass the test are counted. */
+    static Survivors of(List<Announcement> answering, int ownId, Membership members, Predicate<Announcement> counts) {
+        Map<Boolean, List<Announcement>> parts = answering.stream()
+                .collect(Collectors.partitioningBy(
+                        it -> it.node() == ownId || (members.isVoter(it.slot()) && counts.test(it))));
+        return new Survivors(parts.get(true), parts.get(false), members);
+    }
+
+    /** A node that is not counted, and holds committed bytes that no counted one does. */
+    Optional<Announcement> uncountedWithMore() {
+        long end = longest().log().position();
+        return others.stream()
+                .filter(it -> Math.min(it.commit().position(), it.log().position()) > end)
+                .findFirst();
+    }
+
     boolean areAMajority() {
         return hasMajorityThat(_ -> true);
     }
@@ -124,7 +143,8 @@ record Survivors(List<Announcement> present, Membership members) {
     /** By node; 0 for one that is absent. */
     List<Long> nonces() {
         return IntStream.range(0, Membership.SLOTS)
-                .mapToObj(id -> present.stream()
+                .mapToObj(id -> Stream.concat(
+                                present.stream(), others.stream().filter(it -> members.isStandby(it.slot())))
                         .filter(it -> it.slot() == id)
                         .mapToLong(Announcement::nonce)
                         .sum())

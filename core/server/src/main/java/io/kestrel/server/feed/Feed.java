@@ -3,6 +3,7 @@ package io.kestrel.server.feed;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.client.Settings;
+import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
@@ -39,7 +40,6 @@ import io.kestrel.transport.wire.ReceiptDecoder;
 import io.kestrel.transport.wire.SeekDecoder;
 import io.kestrel.transport.wire.SupplyEncoder;
 import io.kestrel.transport.wire.TicketRequestDecoder;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
@@ -66,10 +66,11 @@ public final class Feed implements Worker {
     /** The link's bucket holds little, so a feed that waits for it must look often. */
     private static final long LINK_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
-    /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. Only a relay's first feed is given {@code nodeFeeds}. {@code multicastGroup} is 0 unless a node multicasts. */
+    /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. Only a relay's first feed {@code tellsNodes} of revocations. {@code multicastGroup} is 0 unless a node multicasts. */
     public record Station(
             Key key,
-            List<Long> nodeFeeds,
+            MemberDirectory directory,
+            boolean tellsNodes,
             FeedGroup feedGroup,
             TermBuffers terms,
             StrideSource strideSource,
@@ -300,6 +301,7 @@ public final class Feed implements Worker {
                 if (subscriberSession.member != null) {
                     multicast.invite(subscriberSession.member, demand.timeNs());
                 }
+                tellMembers(subscriberSession.session, demand.membersVersion());
             }
             return true;
         }
@@ -344,6 +346,13 @@ public final class Feed implements Worker {
     /** A peer is never offered the cold tier: it needs no copy of it, and must not come to wait for the store. */
     long oldestFor(Session session) {
         return session.grant().role() == Grant.Role.NODE ? reader.oldest() : archive.oldest();
+    }
+
+    private void tellMembers(Session session, long knownVersion) {
+        if (knownVersion < station.directory.committed().version()) {
+            station.directory.beginDatagram(wire, session.id());
+            session.send(wire, socket);
+        }
     }
 
     private void sendOffer(SubscriberSession subscriberSession, long echoNs) {

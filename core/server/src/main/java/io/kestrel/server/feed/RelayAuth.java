@@ -49,9 +49,14 @@ final class RelayAuth implements ReaderAuth {
         this.wire = feed.wire;
         this.key = station.key();
         this.receipts = new RevocationReceipts(
-                key, station.replicatedState().revokedKeys(), station.nodeFeeds(), wire, uplink, nonce);
+                key,
+                station.replicatedState().revokedKeys(),
+                () -> station.directory().cluster().memberFeeds(),
+                wire,
+                uplink,
+                nonce);
         this.uplink = uplink;
-        this.keepsReceipts = !station.nodeFeeds().isEmpty();
+        this.keepsReceipts = station.tellsNodes();
     }
 
     /** For the relay receiver's thread: the feed from which the relay takes the stream. */

@@ -10,6 +10,7 @@ import io.kestrel.transport.wire.ReceiptDecoder;
 import io.kestrel.transport.wire.ReceiptEncoder;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -25,7 +26,7 @@ final class RevocationReceipts {
     private final Grant relay;
     private final PacketMac mac;
     private final RevokedKeys revoked;
-    private final List<Long> nodeFeeds;
+    private final Supplier<List<Long>> nodeFeeds;
     private final Wire wire;
     private final Socket socket;
     /** Mixed with a key's ID, it names the request to the relays that route its answer. */
@@ -38,7 +39,8 @@ final class RevocationReceipts {
     private long dueNs = Long.MIN_VALUE;
     private int next;
 
-    RevocationReceipts(Key key, RevokedKeys revoked, List<Long> nodeFeeds, Wire wire, Socket socket, long nonce) {
+    RevocationReceipts(
+            Key key, RevokedKeys revoked, Supplier<List<Long>> nodeFeeds, Wire wire, Socket socket, long nonce) {
         this.relay = key.grant();
         this.mac = new PacketMac(key.read());
         this.revoked = revoked;
@@ -60,7 +62,7 @@ final class RevocationReceipts {
             long keyId = keyIds[next];
             if (!isInTouch || !proofs.containsKey(keyId) || revoked.isUnlogged(keyId)) {
                 sent++;
-                for (long feed : isInTouch ? List.of(source) : nodeFeeds) {
+                for (long feed : isInTouch ? List.of(source) : nodeFeeds.get()) {
                     send(keyId, feed);
                 }
             }

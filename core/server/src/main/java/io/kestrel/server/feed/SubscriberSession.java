@@ -57,7 +57,6 @@ final class SubscriberSession implements SendWindow.Source {
     /** Earned by getting on, so that a reader that only ever asks again gets a trickle, but one that lost much does not. */
     private final TokenBucket repairs;
 
-    private final StrideCache.Ticket strides;
     private final ReaderDelay.Path path = new ReaderDelay.Path();
     private final boolean isPeer;
     private final boolean takesLink;
@@ -69,6 +68,8 @@ final class SubscriberSession implements SendWindow.Source {
     /** How far the reader has handled the stream; negative if it does not say, as a node does not. */
     private long readPosition = -1;
 
+    private StrideCache.Ticket strides;
+    private boolean isStandby;
     private boolean flowing;
     private boolean borrows;
     private boolean isFiltered;
@@ -150,7 +151,7 @@ final class SubscriberSession implements SendWindow.Source {
         if (!takesLink) {
             return null;
         }
-        if (isPeer) {
+        if (isPeer && !isStandby) {
             return TrafficClass.CATCH_UP;
         }
         boolean trails =
@@ -183,6 +184,12 @@ final class SubscriberSession implements SendWindow.Source {
         nowNs = atNs;
         if (demand.received() > MAX_POSITION) {
             return;
+        }
+        if (isPeer && !isStandby && demand.isStandby() != 0) {
+            isStandby = true;
+            sendWindow.setDistant(true);
+            strides.cancel();
+            strides = feed.strides.ticketOfStandby();
         }
         if (demand.flow() > flow || (demand.flow() == flow && !flowing)) {
             flow = demand.flow();

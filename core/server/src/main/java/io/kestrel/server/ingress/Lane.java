@@ -162,6 +162,7 @@ public final class Lane implements Worker, AutoCloseable {
     /** Tells that client that this node leads, if it does and has not said so yet, and any change in its credit. */
     void call(PublisherSession publisherSession) {
         boolean isAnnounced = publisherSession.announce(leadership, nowNs);
+        isAnnounced |= publisherSession.tellMembers(node.directory().committed());
         if (publisherSession.tellCredit(leadership, nowNs) || isAnnounced) {
             markDirty(publisherSession);
         }

@@ -1,6 +1,7 @@
 package io.kestrel.server.ingress;
 
 import io.kestrel.client.Settings;
+import io.kestrel.log.MemberList;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import io.kestrel.log.Topic;
@@ -66,6 +67,7 @@ final class PublisherSession {
 
     private int epoch;
     private int announcedEpoch;
+    private long toldMembersVersion;
     private int unanswered;
     private int toldCreditBytes;
     private long creditDueNs;
@@ -118,6 +120,23 @@ final class PublisherSession {
             answer(Answer.HISTORY, leadership.history.id());
         }
         answer(Answer.LEADING, leadership.epoch);
+        return true;
+    }
+
+    /** Tells the client who the members are, if they have changed. Returns whether it did so now. */
+    boolean tellMembers(MemberList list) {
+        if (list.version() <= toldMembersVersion) {
+            return false;
+        }
+        long[] words = list.toWords();
+        if (pipe.writable() < (words.length + 3) * Answer.BYTES) {
+            return false;
+        }
+        toldMembersVersion = list.version();
+        for (int i = 0; i < words.length; i++) {
+            Answer.MEMBERS.put(pipe.out(), pipe.written(), words.length - 1 - i, words[i]);
+            pipe.write(Answer.BYTES);
+        }
         return true;
     }
 

@@ -2,7 +2,7 @@ package io.kestrel.server.integrity;
 
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.client.Cluster;
-import io.kestrel.client.MemberDirectory;
+import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.log.MemberList;
 import io.kestrel.log.StreamId;
 import io.kestrel.server.peer.PeerChallenges;
@@ -18,6 +18,7 @@ import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.AccountDecoder;
 import io.kestrel.transport.wire.QueryEncoder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -39,6 +40,7 @@ public final class ArchiveStatusClient {
     private final NanoClock clock;
     private final long lifeNs;
 
+    private boolean asksStandbys;
     private long nonce;
     /** Queries up to this one expire at that time. */
     private long expiringNonce;
@@ -103,12 +105,21 @@ public final class ArchiveStatusClient {
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient());
         Cluster cluster = directory.cluster();
-        for (int node : cluster.memberList().voterIds()) {
+        for (int node : askedIds()) {
             if (node != except) {
                 wire.send(socket, cluster.notaryAddress(node), mac);
             }
         }
         socket.flush();
+    }
+
+    public void includeStandbys() {
+        asksStandbys = true;
+    }
+
+    private List<Integer> askedIds() {
+        MemberList members = directory.cluster().memberList();
+        return asksStandbys ? members.ids() : members.voterIds();
     }
 
     public void poll() {
@@ -128,9 +139,7 @@ public final class ArchiveStatusClient {
         }
         int node = account.node();
         int slot = MemberList.slotOf(node);
-        if (!directory.cluster().memberList().isVoter(node)
-                || account.nonce() <= answered[slot]
-                || account.nonce() > nonce) {
+        if (!askedIds().contains(node) || account.nonce() <= answered[slot] || account.nonce() > nonce) {
             return;
         }
         answered[slot] = account.nonce();

@@ -243,7 +243,7 @@ public final class DigestWorker implements Worker {
     /** A node that has not committed that far leaves the order to its peers, and then takes it from them. */
     private void takeOrder(Grant grant) {
 
-        if (grant.mayExpire() && query.orderedEnd() > 0 && query.orderedEnd() <= parts.storage.terms.commit()) {
+        if (grant.mayAdminister() && query.orderedEnd() > 0 && query.orderedEnd() <= parts.storage.terms.commit()) {
             parts.expiryRule.take(new ExpiryOrder(
                     query.streamId(), query.orderedHistory(), node.geometry().segmentStart(query.orderedEnd())));
         }

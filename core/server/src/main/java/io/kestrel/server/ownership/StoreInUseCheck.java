@@ -93,7 +93,10 @@ public final class StoreInUseCheck {
                 makeCall();
             } else if (!isCleared) {
                 gapNs = Math.max(gapNs, listen());
-            } else if (hasLeader) {
+            } else if (hasLeader && node.isVoter()) {
+                // Voters do not ask standbys whether they are cleared, so a standby's answer would shut its own cluster
+                // out.
+
                 answer(isUnreadable);
             }
         } catch (UncheckedIOException e) {

@@ -40,12 +40,12 @@ public final class PeerChallenges {
         return MIN_LIFE_NS + LIFE_TICKS * backgroundTickNs;
     }
 
-    long issue(long nowNs) {
+    public long issue(long nowNs) {
         return offset + (nowNs >> TICK_SHIFT);
     }
 
     /** Another thread may have read the clock later than the caller, so a challenge may seem to be from the future. */
-    boolean isCurrent(long echo, long nowNs) {
+    public boolean isCurrent(long echo, long nowNs) {
         long ageTicks = issue(nowNs) - echo;
         long lifeTicks = lifeNs >> TICK_SHIFT;
         return ageTicks <= lifeTicks && ageTicks >= -lifeTicks;

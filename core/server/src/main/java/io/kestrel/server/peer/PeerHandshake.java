@@ -1,7 +1,9 @@
 package io.kestrel.server.peer;
 
 import io.kestrel.client.Setting;
+import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.consensus.Membership;
+import io.kestrel.log.MemberList;
 import io.kestrel.log.StreamId;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Address;
@@ -9,8 +11,10 @@ import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.GreetingDecoder;
 import io.kestrel.transport.wire.GreetingEncoder;
+import io.kestrel.transport.wire.MembersDecoder;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,8 +24,11 @@ import org.slf4j.LoggerFactory;
  * nothing, so it is only answered. Each later step echoes the challenge of the step before, and is believed if that is current.
  *
  * <p>Greetings are under a key that all the cluster's nodes share, and say what the sender's cluster file holds. So they are also
- * how nodes learn that their files differ. All other datagrams are under keys that depend on the list of members and on {@code
+ * how nodes learn that their files differ. All other datagrams are under keys that depend on the list of founders and on {@code
  * segment}, so nodes that differ in either cannot work together.
+ *
+ * <p>A greeting also shows which list of members its sender knows, and is answered with any later one. So a node that has been away
+ * learns of a leader that is new to it, and one that has been removed learns that.
  */
 public final class PeerHandshake {
     private static final Logger LOG = LoggerFactory.getLogger(PeerHandshake.class);
@@ -38,6 +45,7 @@ public final class PeerHandshake {
     private final PeerChallenges challenges;
     private final Listener listener;
     private final LongSupplier streamId;
+    private final Consumer<MemberList> onMembers;
     private final PacketMac mac;
     private final long members;
     private final SettingDigests digests;
@@ -60,7 +68,13 @@ public final class PeerHandshake {
         boolean onDifferences(int peer, long bits);
     }
 
-    public PeerHandshake(NodeContext node, PeerChannel peers, Listener listener, LongSupplier streamId) {
+    public PeerHandshake(
+            NodeContext node,
+            PeerChannel peers,
+            Listener listener,
+            LongSupplier streamId,
+            Consumer<MemberList> onMembers) {
+        this.onMembers = onMembers;
         this.streamId = streamId;
         long tickNs = node.settings().backgroundTickNs();
         this.node = node;
@@ -101,8 +115,9 @@ public final class PeerHandshake {
             return false;
         }
         int sender = node.members().slotOfId(in.sender());
-        boolean isMember = in.members() == members;
-        if (isMember && !peers.isPeer(sender)) {
+        boolean hasSameFounders = in.members() == members;
+        boolean isMember = hasSameFounders && sender >= 0;
+        if (hasSameFounders && in.sender() == node.id()) {
             return false;
         }
         boolean isCurrent = challenges.isCurrent(wire.echo(), nowNs);
@@ -119,11 +134,33 @@ public final class PeerHandshake {
             }
             if (isMember) {
                 onMember(sender, nowNs);
+            }
+            if (hasSameFounders) {
+                tellMembers(address);
             } else {
                 onStranger(from, nowNs);
             }
         }
         return true;
+    }
+
+    /** Takes the open datagram, a list that answers this node's greeting. Returns false if it is malformed or forged. */
+    public boolean onMembers(long nowNs) {
+        Wire wire = peers.wire;
+        MemberList list =
+                wire.bears(mac) && wire.readTrailer() ? MemberDirectory.readDatagram(wire, new MembersDecoder()) : null;
+        if (list != null && challenges.isCurrent(wire.echo(), nowNs)) {
+            onMembers.accept(list);
+        }
+        return list != null;
+    }
+
+    private void tellMembers(long address) {
+        if (in.membersVersion() < node.directory().committed().version()
+                && !StreamId.differ(in.streamId(), streamId.getAsLong())) {
+            node.directory().beginDatagram(peers.wire, node.id());
+            peers.send(address, mac, in.challenge());
+        }
     }
 
     private void onMember(int sender, long nowNs) {
@@ -193,6 +230,7 @@ public final class PeerHandshake {
                 .sender(node.id())
                 .segmentBytes(node.settings().segmentBytes())
                 .members(members)
+                .membersVersion(node.directory().committed().version())
                 .streamId(streamId.getAsLong())
                 .challenge(challenges.issue(nowNs))
                 .step(step);

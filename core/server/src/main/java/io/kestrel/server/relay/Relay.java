@@ -5,6 +5,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
 import io.kestrel.client.feed.Upstream;
+import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.Counters;
 import io.kestrel.log.TermBuffers;
@@ -29,7 +30,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -99,21 +99,23 @@ public final class Relay implements AutoCloseable {
             DiskScheduler scheduler = new DiskScheduler(clock, settings, terms::commit, counters);
             ArchiveReader archive =
                     new ArchiveReader(host, terms, StrideSource.NONE, settings.geometry(), scheduler, null, _ -> -1);
+            MemberDirectory directory = new MemberDirectory(host, cluster);
             boolean sharesSender = settings.multicast() != 0;
             List<Long> shuffled = cluster.feeds(0, host.random());
             List<Long> ofTheNodes = sharesSender
-                    ? IntStream.range(0, cluster.size())
-                            .mapToObj(cluster::feedAddress)
+                    ? cluster.memberList().voterIds().stream()
+                            .map(cluster::feedAddress)
                             .toList()
                     : shuffled;
             FeedGroup group = new FeedGroup(host, settings, List.of(listenAddress));
             ChunkDigests digests = new ChunkDigests(host.memory(), terms.ring(), settings.datagramBytes());
             List<Feed> senders = new ArrayList<>();
             for (Map.Entry<Network, Socket> bound : sockets.entrySet()) {
-                List<Long> nodeFeeds = senders.isEmpty() ? ofTheNodes : List.of();
+
                 Feed.Station station = new Feed.Station(
                         key,
-                        nodeFeeds,
+                        directory,
+                        senders.isEmpty(),
                         group,
                         terms,
                         StrideSource.NONE,
@@ -128,11 +130,12 @@ public final class Relay implements AutoCloseable {
             ofTheNodes.stream().filter(node -> !upstreams.contains(node)).forEach(feeds::add);
             Network network = resources.network();
             // Or a relay that started before its parent would stay on a node, and the tree would flatten.
-            boolean wantsRelay = !ofTheNodes.containsAll(upstreams);
+            boolean wantsRelay = !cluster.memberFeeds().containsAll(upstreams);
             Upstream upstream = new Upstream(host, network, settings, key, feeds, wantsRelay);
             if (sharesSender) {
                 upstream.keepToFirstFollower();
             }
+            upstream.followMembers(directory);
             workers.add(archive.addThread(resources.network()));
             workers.addAll(senders);
             workers.add(new RelayReceiver(

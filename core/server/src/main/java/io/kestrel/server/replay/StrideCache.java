@@ -199,6 +199,11 @@ public final class StrideCache implements AutoCloseable {
         return new Ticket(grant.role() == Grant.Role.NODE ? ofPeers : grant.keepsCopy() ? ofRelays : ofSubscribers);
     }
 
+    /** No commit waits for a standby, so it reads as a relay does, with what the log's writes leave. */
+    public Ticket ticketOfStandby() {
+        return new Ticket(ofRelays);
+    }
+
     /** Whether slots can be lent to readers on this host. */
     public boolean canLend() {
         return shared.open();

@@ -4,6 +4,7 @@ import io.kestrel.archive.Fields;
 import io.kestrel.archive.RecordType;
 import io.kestrel.consensus.Membership;
 import io.kestrel.log.History;
+import io.kestrel.log.MemberList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -13,9 +14,10 @@ import java.util.stream.Stream;
  *
  * @param founders by node, the nonce of each that was present when the loss was accepted, or 0
  * @param fromStore the history starts from the cold tier's copy, of which the founders' logs may be no prefix
+ * @param members the list with which the history begins, if the operator named its voters; otherwise null
  */
-public record Founding(List<Long> founders, boolean fromStore) {
-    public static final Founding UNSEEN = new Founding(List.of(), false);
+public record Founding(List<Long> founders, boolean fromStore, MemberList members) {
+    public static final Founding UNSEEN = new Founding(List.of(), false, null);
 
     /** The file {@code founders}. It counts only while the node is in the history that it names. */
     public record Saved(long history, Founding founding) {
@@ -26,12 +28,13 @@ public record Founding(List<Long> founders, boolean fromStore) {
             boolean fromStore = in.nextLong() != 0;
             List<Long> founders =
                     Stream.generate(in::nextLong).limit(Membership.SLOTS).toList();
-            return new Saved(history, new Founding(founders, fromStore));
+            return new Saved(history, new Founding(founders, fromStore, MemberList.fromWords(in.nextLongs())));
         }
 
         private void write(Fields out) {
             out.putLong(history).putLong(founding.fromStore ? 1 : 0);
             IntStream.range(0, Membership.SLOTS).forEach(node -> out.putLong(founding.founder(node)));
+            out.putLongs(founding.members == null ? new long[0] : founding.members.toWords());
         }
     }
 

@@ -55,6 +55,7 @@ public final class NodeStorage implements AutoCloseable {
     public final StoreGuard guard;
 
     public final StartMode mode;
+    public final MemberTracker members;
     public final TailClearance clearance;
 
     private final NodeContext node;
@@ -96,6 +97,8 @@ public final class NodeStorage implements AutoCloseable {
         this.startup = new Startup(node, this);
         try {
             this.cold = open();
+            this.members = new MemberTracker(node, this);
+            MembersFile.save(node, files);
         } catch (RuntimeException e) {
             close();
             throw e;

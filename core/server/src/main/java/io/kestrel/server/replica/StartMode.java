@@ -1,6 +1,7 @@
 package io.kestrel.server.replica;
 
 import io.kestrel.log.History;
+import java.util.List;
 
 /**
  * What the operator has said about one start of a node.
@@ -14,6 +15,7 @@ import io.kestrel.log.History;
  * @param imports not the operator's word, but that of the node's last start: see {@link io.kestrel.server.disaster.ImportNeededException}
  * @param trustsHistory the cold tier's record of an earlier loss is sound, though it has no checksum and cannot be checked
  * @param lastLoss the latest history of which the operator has a record; the original one if there is none
+ * @param namedVoters with a loss, the IDs of the new history's voters; empty if they stay as they are
  */
 public record StartMode(
         boolean trustsDisk,
@@ -23,7 +25,8 @@ public record StartMode(
         boolean skipsColdCheck,
         boolean imports,
         boolean trustsHistory,
-        History lastLoss) {
+        History lastLoss,
+        List<Integer> namedVoters) {
     /** The operator's word on a folder that may be a copy. */
     public enum Origin {
         UNSTATED,
@@ -35,14 +38,14 @@ public record StartMode(
 
     /** The node recovers unless its witness shows the disk to be current. */
     public static final StartMode NORMAL =
-            new StartMode(false, Origin.UNSTATED, false, 0, false, false, false, History.ORIGINAL);
+            new StartMode(false, Origin.UNSTATED, false, 0, false, false, false, History.ORIGINAL, List.of());
 
     public static final StartMode TRUST_DISK =
-            new StartMode(true, Origin.UNSTATED, false, 0, false, false, false, History.ORIGINAL);
+            new StartMode(true, Origin.UNSTATED, false, 0, false, false, false, History.ORIGINAL, List.of());
     public static final StartMode ACCEPT_LOSS = acceptLossIn(0);
 
     public static StartMode acceptLossIn(long history) {
-        return new StartMode(false, Origin.UNSTATED, true, history, false, false, false, History.ORIGINAL);
+        return new StartMode(false, Origin.UNSTATED, true, history, false, false, false, History.ORIGINAL, List.of());
     }
 
     boolean isFromBackup() {
@@ -63,20 +66,58 @@ public record StartMode(
 
     private StartMode from(Origin stated) {
         return new StartMode(
-                trustsDisk, stated, acceptsLoss, lostHistory, skipsColdCheck, imports, trustsHistory, lastLoss);
+                trustsDisk,
+                stated,
+                acceptsLoss,
+                lostHistory,
+                skipsColdCheck,
+                imports,
+                trustsHistory,
+                lastLoss,
+                namedVoters);
     }
 
     public StartMode skippingColdCheck() {
-        return new StartMode(trustsDisk, origin, acceptsLoss, lostHistory, true, imports, trustsHistory, lastLoss);
+        return new StartMode(
+                trustsDisk, origin, acceptsLoss, lostHistory, true, imports, trustsHistory, lastLoss, namedVoters);
     }
 
     public StartMode withRecords(boolean trustsStoredHistory, History notedLoss) {
         return new StartMode(
-                trustsDisk, origin, acceptsLoss, lostHistory, skipsColdCheck, imports, trustsStoredHistory, notedLoss);
+                trustsDisk,
+                origin,
+                acceptsLoss,
+                lostHistory,
+                skipsColdCheck,
+                imports,
+                trustsStoredHistory,
+                notedLoss,
+                namedVoters);
+    }
+
+    public StartMode withVoters(List<Integer> ids) {
+        return new StartMode(
+                trustsDisk,
+                origin,
+                acceptsLoss,
+                lostHistory,
+                skipsColdCheck,
+                imports,
+                trustsHistory,
+                lastLoss,
+                List.copyOf(ids));
     }
 
     public StartMode importing() {
         return new StartMode(
-                trustsDisk, origin, acceptsLoss, lostHistory, skipsColdCheck, true, trustsHistory, lastLoss);
+                trustsDisk,
+                origin,
+                acceptsLoss,
+                lostHistory,
+                skipsColdCheck,
+                true,
+                trustsHistory,
+                lastLoss,
+                namedVoters);
     }
 }

@@ -4,12 +4,14 @@ import io.kestrel.archive.Retention;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.Membership;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.dedup.RetryLookups;
 import io.kestrel.server.ingress.SequencerPipe;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.peer.PeerHandshake;
 import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.replica.ColdTierCheck;
+import io.kestrel.server.replica.MemberTracker;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.replica.StartMode;
@@ -39,7 +41,8 @@ public final class ConsensusWorker implements Worker {
             Retention retention,
             Retention.Custody custody,
             ColdTierCheck coldTierCheck,
-            NodeStatus nodeStatus) {}
+            NodeStatus nodeStatus,
+            MemberTracker members) {}
 
     private final NodeContext node;
     private final Network network;
@@ -75,8 +78,8 @@ public final class ConsensusWorker implements Worker {
         this.parts = parts;
         this.replica = parts.replica;
         this.peers = peers;
-        this.peerHandshake =
-                new PeerHandshake(node, peers, parts.nodeStatus::setDifferences, replica.replicatedState::streamId);
+        this.peerHandshake = new PeerHandshake(
+                node, peers, parts.nodeStatus::setDifferences, replica.replicatedState::streamId, this::onMembers);
         this.catchUp = new CatchUp(node, replica, archives, network);
         this.statusService = new StatusService(node, peers, parts.nodeStatus, replica.replicatedState);
         this.nowNs = node.nowNs();
@@ -138,6 +141,7 @@ public final class ConsensusWorker implements Worker {
         peerHandshake.poll(nowNs);
         roles.lossAcceptance.poll(nowNs);
         int work = roles.doWork();
+        roles.followMembers();
         election.tick(nowNs);
         if (nowNs >= statusDueNs || election.leader() != leaderInStatus || !statusService.isEmpty()) {
             attendToOperator();
@@ -152,12 +156,17 @@ public final class ConsensusWorker implements Worker {
         return dueNs <= nowNs ? 0 : dueNs - nowNs;
     }
 
+    private void onMembers(MemberList committed) {
+        parts.members.learn(committed);
+        roles.followMembers();
+    }
+
     private void attendToOperator() {
         statusDueNs = nowNs + STATUS_GAP_NS;
         leaderInStatus = election.leader();
         Follower follower = roles.follower();
         parts.nodeStatus.update(election, replica, follower == null ? 0 : follower.behindBytes(), catchUp.timeLeftNs());
-        statusService.answer(roles.leader(), nowNs);
+        statusService.answer(roles.leader(), roles.memberAdmin(), nowNs);
         if (retiring) {
             election.voter().retire();
             if (roles.leader() != null) {

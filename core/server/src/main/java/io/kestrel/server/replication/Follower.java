@@ -11,6 +11,7 @@ import io.kestrel.server.replica.ColdTierCheck;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.ReceiveWindow;
+import io.kestrel.transport.SendWindow;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.MatchDecoder;
@@ -111,7 +112,9 @@ final class Follower {
         this.clockSync = new FollowerClockSync(node, replica);
         this.lease = new FollowerLease(replica);
         this.replicatorAddress = node.cluster().replicatorAddress(leader, node.id());
-        this.windowBytes = Math.min(MAX_WINDOW_BYTES, node.geometry().segmentBytes() / 2);
+        this.windowBytes = !node.isVoter()
+                ? Math.min(SendWindow.DISTANT_WINDOW_BYTES, node.geometry().segmentBytes())
+                : Math.min(MAX_WINDOW_BYTES, node.geometry().segmentBytes() / 2);
         this.matcher = new LogMatcher(node, replica, peers, catchUp, leader, epoch);
         LOG.info(
                 "Node {} follows node {} in epoch {}", node.id(), node.members().idAt(leader), epoch);
@@ -152,6 +155,7 @@ final class Follower {
     private void followLog(HeartbeatDecoder heartbeat) {
         leaderCommit = Math.max(leaderCommit, heartbeat.commit());
         leaderFloor = heartbeat.floor();
+        receiveWindow.setRoundTrip(node.isVoter() ? 0 : heartbeat.roundTripNs());
         mayAskAgain = true;
         reportOwed = true;
         wantOwed = true;

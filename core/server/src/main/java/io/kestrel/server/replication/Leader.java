@@ -50,6 +50,8 @@ final class Leader implements StatusService.ReadIndex {
     private static final long STAMP_GAP_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(1);
 
+    final LeaderMembers members;
+
     private final NodeContext node;
     private final Replica replica;
     private final Retention.Custody custody;
@@ -128,6 +130,15 @@ final class Leader implements StatusService.ReadIndex {
                 handover::onOperatorsRequest);
         this.events = new EventWriter(node, replica, sequencerPipes, sequencer, leadership.gateways, quorum, clock);
         this.admissions = new LeaderAdmissions(node, replica, election, quorum, this::seekConfirmation);
+        this.members = new LeaderMembers(
+                node,
+                parts.members(),
+                election,
+                quorum,
+                leadership,
+                list -> !handover.isUnderWay()
+                        && coldTierCheck.letsClientsIn(replica.end())
+                        && sequencer.appendMembers(list));
         this.lease = new LeaderLease(node, replica, quorum);
         this.clockSync = new LeaderClockSync(node, replica, clock, logClock, nowNs);
         clock.compare(replica.chain.timeNs());
@@ -146,6 +157,7 @@ final class Leader implements StatusService.ReadIndex {
         node.counters().set(Counter.TIMESTAMPS_UNCERTAIN, 0);
         node.counters().set(Counter.BOTTLENECK, Bottleneck.NONE.ordinal());
         node.counters().set(Counter.AWAITING_COLD_CHECK, 0);
+        node.counters().set(Counter.STANDBY_LAG_MILLISECONDS, 0);
         sequencer.close();
         announce(null);
         warningDueNs = Long.MIN_VALUE;
@@ -380,6 +392,7 @@ final class Leader implements StatusService.ReadIndex {
         }
 
         quorum.onHeartbeat(nowNs);
+        members.review(nowNs);
         lease.renew(confirmedNs(nowNs), nowNs);
         clockSync.review(nowNs);
         sequencer.setTimestampsUncertain(clockSync.areTimestampsUncertain());

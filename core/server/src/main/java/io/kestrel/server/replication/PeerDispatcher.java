@@ -14,10 +14,12 @@ import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.AnnouncementDecoder;
 import io.kestrel.transport.wire.CanvassDecoder;
+import io.kestrel.transport.wire.ChangeMembersDecoder;
 import io.kestrel.transport.wire.GreetingDecoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.InquiryDecoder;
 import io.kestrel.transport.wire.MatchDecoder;
+import io.kestrel.transport.wire.MembersDecoder;
 import io.kestrel.transport.wire.ProbeDecoder;
 import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
@@ -79,6 +81,9 @@ final class PeerDispatcher implements Socket.Listener {
                 || switch (type) {
                     case Wire.MALFORMED, WantDecoder.TEMPLATE_ID -> false;
                     case InquiryDecoder.TEMPLATE_ID -> statusService.onInquiry(from, nowNs);
+                    case ChangeMembersDecoder.TEMPLATE_ID ->
+                        statusService.onChangeMembers(roles.memberAdmin(), from, nowNs);
+                    case MembersDecoder.TEMPLATE_ID -> peerHandshake.onMembers(nowNs);
                     case GreetingDecoder.TEMPLATE_ID -> peerHandshake.onDatagram(from, nowNs);
                     default -> onPeer(type);
                 };

@@ -3,6 +3,8 @@ package io.kestrel.server.replication;
 import io.kestrel.log.Counter;
 import io.kestrel.log.History;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.link.MeteredSocket;
+import io.kestrel.server.link.TrafficClass;
 import io.kestrel.server.peer.PeerChallenges;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.NodeStorage;
@@ -39,6 +41,9 @@ public final class Replicator implements Worker, SendWindow.Source {
 
     /** Once nothing has been committed for so long, the majority may be waiting for a follower that trails. */
     private static final long STALL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Nobody wakes the replicator of a standby, which so costs the consensus thread nothing, and sends full datagrams. */
+    private static final long STANDBY_POLL_NS = TimeUnit.MICROSECONDS.toNanos(400);
 
     private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -138,7 +143,15 @@ public final class Replicator implements Worker, SendWindow.Source {
     }
 
     @Override
+    public boolean latencyMatters() {
+        return node.members().isVoter(follower);
+    }
+
+    @Override
     public long patienceNs() {
+        if (flow > 0 && !node.members().isVoter(follower)) {
+            return STANDBY_POLL_NS;
+        }
         long dueNs = flow > 0 ? noticeDueNs() : Long.MAX_VALUE;
         return dueNs <= nowNs ? 0 : Math.min(dueNs, nowNs + IDLE_NS) - nowNs;
     }
@@ -152,7 +165,9 @@ public final class Replicator implements Worker, SendWindow.Source {
                 .position(position)
                 .commit(commit);
         int bytes = Math.min(maxBytes, payloadBytes);
-        if ((bytes > 0 && !terms.copy(position, wire.out(), wire.extend(bytes), bytes)) || announced != leadership) {
+        if ((bytes > 0 && !terms.copy(position, wire.out(), wire.extend(bytes), bytes))
+                || announced != leadership
+                || node.members().isLeaving(follower)) {
             return 0;
         }
         wire.send(socket, node.cluster().peerAddress(follower), mac, number++, challenges.of(follower));
@@ -161,9 +176,17 @@ public final class Replicator implements Worker, SendWindow.Source {
         return bytes;
     }
 
+    /**
+     * A node is never sent the record of its own removal. It could not stand with that in its log, and would refuse its vote to every
+     * shorter log, so a leader's death just then might leave no node able to win.
+     */
+    private int wantedFollowerId() {
+        return node.members().isLeaving(follower) ? -1 : node.members().idAt(follower);
+    }
+
     /** Returns whether the slot has passed to another member, or to none. */
     private boolean followSlot() {
-        int id = node.members().idAt(follower);
+        int id = wantedFollowerId();
         if (id == followerId) {
             return false;
         }
@@ -187,11 +210,25 @@ public final class Replicator implements Worker, SendWindow.Source {
         long end = nowNs < movingUntilNs
                 ? Math.min(leadership.end(), sendWindow.acknowledged() + leadership.maxInFlightBytes)
                 : leadership.end();
-        bytes += sendWindow.advance(end, burstBytes, this);
+        bytes += node.members().isVoter(follower) ? sendWindow.advance(end, burstBytes, this) : advanceStandby();
         if (nowNs >= noticeDueNs()) {
             send(sendWindow.sent(), 0);
         }
         socket.flush();
+        return bytes;
+    }
+
+    /** No commit waits for a standby, so on a full link it gets what the voters and the publishers leave, as a relay does. */
+    private int advanceStandby() {
+        long end = leadership.end();
+        if (sendWindow.sendable(end) == 0
+                || !MeteredSocket.leavesHost(socket, node.cluster().peerAddress(follower))) {
+            return sendWindow.advance(end, burstBytes, this);
+        }
+        int allowedBytes = Math.min(burstBytes, node.link().available(TrafficClass.LIVE, nowNs));
+        int bytes = sendWindow.advance(end, allowedBytes, this);
+        node.link()
+                .onServed(TrafficClass.LIVE, bytes, allowedBytes < burstBytes && sendWindow.sendable(end) > 0, nowNs);
         return bytes;
     }
 
@@ -231,6 +268,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         echoNs = Math.max(echoNs, want.echoNs());
         if (want.flow() > flow && storage.clearance.askToReplicate()) {
             flow = want.flow();
+            sendWindow.setDistant(!node.members().isVoter(follower));
             sendWindow.restartAt(want.received());
             wire.begin(replicate);
             payloadBytes = wire.roomWithin(wire.agreeOn(want.datagramBytes())) - Wire.TRAILER_BYTES;

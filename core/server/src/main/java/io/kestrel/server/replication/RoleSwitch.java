@@ -108,6 +108,11 @@ final class RoleSwitch implements Election.Member {
         return leader;
     }
 
+    /** Null unless the node leads. */
+    LeaderMembers memberAdmin() {
+        return leader == null ? null : leader.members;
+    }
+
     /** Null unless the node follows. */
     Follower follower() {
         return follower;
@@ -142,6 +147,20 @@ final class RoleSwitch implements Election.Member {
     void onDeathNotices(int nodes) {
         if (follower != null && (nodes & Membership.setOf(election.leader())) != 0) {
             follower.onDeathNotice(nowNs);
+        }
+    }
+
+    /** Takes in any change of the members. A leader that hears of a list which its log lacks has been replaced. */
+    void followMembers() {
+        parts.members().poll();
+        if (parts.members().isRemoved() && stopping == null) {
+            stop(
+                    DiskState.LOST,
+                    "Node " + node.id() + " has been removed from the cluster, whose voters are now "
+                            + parts.members().latest().voterIds()
+                            + "; do not start it again. To use this host, give it a new ID with `kestrel member add`, and an empty folder.");
+        } else if (leader != null && !node.members().mayLead(node.slot())) {
+            election.resign(nowNs);
         }
     }
 

@@ -1,9 +1,9 @@
 package io.kestrel.server.runtime;
 
 import io.kestrel.client.Cluster;
-import io.kestrel.client.MemberDirectory;
 import io.kestrel.client.Settings;
 import io.kestrel.client.feed.Upstream;
+import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.consensus.Membership;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
@@ -89,6 +89,10 @@ public record NodeContext(
     public Upstream peerUpstream(Network network) {
         List<Long> feeds = new ArrayList<>(cluster().feeds(0, host.random()));
         feeds.remove(Long.valueOf(cluster().feedAddress(id)));
-        return new Upstream(host, network, settings(), key, feeds, false);
+        Upstream upstream = new Upstream(host, network, settings(), key, feeds, false);
+        if (!isVoter()) {
+            upstream.markAsStandby();
+        }
+        return upstream;
     }
 }

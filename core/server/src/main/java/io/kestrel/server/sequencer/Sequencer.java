@@ -12,6 +12,7 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
+import io.kestrel.log.MemberList;
 import io.kestrel.log.Ring;
 import io.kestrel.log.trace.StageTrace;
 import io.kestrel.log.trace.TraceStage;
@@ -166,6 +167,16 @@ public final class Sequencer implements IngressScheduler.Sink {
         replicatedState.appendRevocation(appender, keyId);
         flushRecords();
         return 1;
+    }
+
+    /** Returns false if the disk or the followers must first make room. A full archive is no obstacle, as a new member may be its remedy. */
+    public boolean appendMembers(MemberList list) {
+        boolean hasRoom = appender.position() < bufferLimit();
+        if (hasRoom) {
+            replicatedState.members().append(appender, list);
+            flushRecords();
+        }
+        return hasRoom;
     }
 
     /** Events share the reserve of fences, so an engine still learns of a departure when messages are being refused. */

@@ -48,7 +48,7 @@ public final class NodeStatus {
             case FOLLOWER -> NodeState.Role.FOLLOWER;
             case TRIAL, CANDIDATE -> leader == Ballot.NOBODY ? NodeState.Role.CANDIDATE : NodeState.Role.FOLLOWER;
         };
-        role = replica.hasStanding() ? current : NodeState.Role.RECOVERING;
+        role = !replica.hasStanding() ? NodeState.Role.RECOVERING : node.isVoter() ? current : NodeState.Role.STANDBY;
         epoch = election.epoch();
         disk = election.voter().state().disk();
         streamId = replica.replicatedState.streamId();

@@ -1,19 +1,28 @@
 package io.kestrel.server.status;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.log.MemberChange;
+import io.kestrel.log.MemberChange.Verdict;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReadLimit;
 import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.ChangeMembersDecoder;
 import io.kestrel.transport.wire.InquiryDecoder;
 import io.kestrel.transport.wire.StateEncoder;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 
 /**
  * Answers requests for the node's state. A leader first waits for a majority to answer a heartbeat that left after the
@@ -34,6 +43,14 @@ public final class StatusService {
 
         /** A position before which is every message that will ever be stamped before that time; or -1 if that is not settled yet. */
         long stampedEnd(long stampNs);
+    }
+
+    /** What only a leader can do about the members. */
+    public interface MemberAdmin {
+        Verdict change(MemberChange change, long keyId, long nowNs);
+
+        /** For how long the member in that slot has lacked something that is committed. */
+        long lagNs(int slot, long nowNs);
     }
 
     private record Waiting(long from, long nonce, PacketMac mac, long sinceNs, int bodyBytes, long stampNs) {}
@@ -71,6 +88,64 @@ public final class StatusService {
                         inquiry.lastClient(),
                         new ReadLimit(inquiry.firstTopic(), inquiry.endTopic(), inquiry.hasOwnClients() != 0))
                 : null;
+        return ifAuthentic(grant, nowNs, mac -> {
+            if (inquiry.membersVersion() < node.directory().committed().version()) {
+                // The asker asks again at once, and then knows every node.
+                node.directory().beginDatagram(peers.wire, inquiry.nonce());
+                peers.wire.send(peers.socket, from, mac);
+            } else if (waiting.size() < MAX_WAITING) {
+                waiting.add(new Waiting(from, inquiry.nonce(), mac, nowNs, peers.wire.bodyBytes(), inquiry.stampNs()));
+            }
+        });
+    }
+
+    /**
+     * As {@link #onInquiry}. A change is made only to the version that it names, and only with a recent challenge of this process, so a
+     * repeated or replayed one does nothing. {@code admin} is null unless this node leads.
+     */
+    public boolean onChangeMembers(MemberAdmin admin, long from, long nowNs) {
+        Wire wire = peers.wire;
+        ChangeMembersDecoder in = new ChangeMembersDecoder();
+        boolean isWhole = wire.read(in)
+                && wire.restBytes() >= MemberList.MAX_BYTES
+                && in.kind() < MemberChange.Kind.values().length;
+        Grant grant = isWhole && in.clusterId() == node.cluster().id()
+                ? Grant.decode(in.keyId(), in.role(), in.firstClient(), in.lastClient(), ReadLimit.NONE)
+                : null;
+        return grant != null
+                && grant.mayAdminister()
+                && ifAuthentic(grant, nowNs, mac -> {
+                    String endpoint = wire.in().getStringWithoutLengthAscii(wire.restOffset(), in.endpointBytes());
+                    MemberChange change =
+                            new MemberChange(MemberChange.Kind.values()[in.kind()], in.member(), endpoint);
+                    Verdict verdict = Verdict.NONE;
+                    if (admin != null
+                            && peers.challenges.isCurrent(in.challenge(), nowNs)
+                            && in.membersVersion()
+                                    == node.directory().committed().version()) {
+                        verdict = change.kind() != MemberChange.Kind.ADD || isAddress(endpoint)
+                                ? admin.change(change, grant.keyId(), nowNs)
+                                : Verdict.INVALID;
+                    }
+                    node.directory()
+                            .beginDatagram(wire, in.nonce())
+                            .challenge(peers.challenges.issue(nowNs))
+                            .verdict((byte) verdict.ordinal());
+                    wire.send(peers.socket, from, mac);
+                });
+    }
+
+    /** Every node and client will have to parse it. */
+    private boolean isAddress(String endpoint) {
+        try {
+            return Address.port(node.host().locator().applyAsLong(endpoint)) > 0;
+        } catch (KestrelException _) {
+            return false;
+        }
+    }
+
+    /** Acts on the open datagram if it bears that key's tag, unless too many have been checked lately. Returns false if it is forged. */
+    private boolean ifAuthentic(Grant grant, long nowNs, Consumer<PacketMac> action) {
         if (grant == null || replicatedState.isRevoked(grant.keyId())) {
             return false;
         }
@@ -79,17 +154,15 @@ public final class StatusService {
         }
         checks.spend(1);
         PacketMac mac = new PacketMac(Key.proof(node.key().root(), grant));
-        if (!peers.wire.bears(mac)) {
-            return false;
+        boolean isAuthentic = peers.wire.bears(mac);
+        if (isAuthentic) {
+            action.accept(mac);
         }
-        if (waiting.size() < MAX_WAITING) {
-            waiting.add(new Waiting(from, inquiry.nonce(), mac, nowNs, peers.wire.bodyBytes(), inquiry.stampNs()));
-        }
-        return true;
+        return isAuthentic;
     }
 
-    /** {@code leader} is null unless this node leads. */
-    public void answer(ReadIndex leader, long nowNs) {
+    /** {@code leader} and {@code admin} are null unless this node leads. */
+    public void answer(ReadIndex leader, MemberAdmin admin, long nowNs) {
         long confirmedNs = leader == null ? Long.MIN_VALUE : leader.confirmedNs(nowNs);
         while (!waiting.isEmpty()) {
             boolean confirmed = confirmedNs >= waiting.element().sinceNs;
@@ -101,11 +174,12 @@ public final class StatusService {
             send(
                     asker,
                     nodeStatus.state(confirmed && nodeStatus.leads()),
-                    confirmed ? leader.stampedEnd(asker.stampNs) : -1);
+                    confirmed ? leader.stampedEnd(asker.stampNs) : -1,
+                    slot -> admin == null ? 0 : admin.lagNs(slot, nowNs));
         }
     }
 
-    private void send(Waiting asker, NodeState state, long stampedEnd) {
+    private void send(Waiting asker, NodeState state, long stampedEnd, IntToLongFunction lagNs) {
         Wire wire = peers.wire;
         StateEncoder out = wire.begin(new StateEncoder())
                 .nonce(asker.nonce)
@@ -126,6 +200,7 @@ public final class StatusService {
                 .history(state.history());
         for (int peer = 0; peer < StateEncoder.differencesLength(); peer++) {
             out.differences(peer, nodeStatus.differences(peer));
+            out.lagMs(peer, Math.clamp(TimeUnit.NANOSECONDS.toMillis(lagNs.applyAsLong(peer)), 0, Integer.MAX_VALUE));
         }
         // An answer is never longer than its inquiry, so the smallest MTU leaves out the last counters.
         int roomBytes = Math.min(wire.room(), asker.bodyBytes - StateEncoder.BLOCK_LENGTH);

@@ -66,6 +66,7 @@ public final class UploadAhead {
             next = end;
         }
         return node.nowNs() - storedNs >= (failures > failuresBefore ? STANDSTILL_NS : HANG_NS)
+                && node.isVoter()
                 && parts.guard().mayWrite()
                 && parts.peers().furthest(peer -> node.id() - peer.node()) <= 0;
     }

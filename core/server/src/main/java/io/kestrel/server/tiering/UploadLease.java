@@ -174,7 +174,7 @@ public final class UploadLease {
             highestNumber = (highestNumber / nodes + 1) * nodes + node.slot();
             hold(highestNumber);
         }
-        mayUpload = number > 0 ? !passesOn : isNext && storedEnd >= 0 && (mayUpload || !isFit);
+        mayUpload = number > 0 ? !passesOn : isNext && node.isVoter() && storedEnd >= 0 && (mayUpload || !isFit);
     }
 
     /** A node whose readings take longer than this is passed over. The quickest of the fit nodes never is. */

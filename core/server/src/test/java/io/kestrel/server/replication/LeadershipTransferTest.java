@@ -65,8 +65,8 @@ class LeadershipTransferTest {
             assertThat(retention.room().watermarkBytes()).isEqualTo(20L * SEGMENT);
             assertThat(retention.room().isBeingFreed()).isEqualTo(storeSilentNs == 0);
             Quorum quorum = new Quorum(0, node.context.members(), null, 0);
-            ConsensusWorker.Parts parts =
-                    new ConsensusWorker.Parts(node.replica, null, null, null, null, retention, CUSTODY, null, null);
+            ConsensusWorker.Parts parts = new ConsensusWorker.Parts(
+                    node.replica, null, null, null, null, retention, CUSTODY, null, null, null);
             LeadershipTransfer transfer = new LeadershipTransfer(node.context, parts, null, quorum, 1);
             for (int follower = 1; follower <= 2; follower++) {
                 quorum.onReport(follower, 1, true, 0, othersHadRoomNs, othersHadRoomNs);

@@ -1,11 +1,14 @@
 package io.kestrel.sim.check;
 
+import io.kestrel.log.Frame;
+import io.kestrel.log.MemberList;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -13,13 +16,17 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The one true stream. It grows only when somebody claims that more is committed, and then only by batches that a
  * majority of disks hold, synced, at that very moment. It never shrinks, so whatever is lost or moved shows.
  */
 public final class Chronicle {
-    private final List<Holder> disks;
+    /** By node ID. */
+    private final Map<Integer, Holder> disks;
+
+    private final VoterLists lists;
     private final Vault vault;
     private final Clocks clocks;
     private final int segmentBytes;
@@ -33,8 +40,15 @@ public final class Chronicle {
     private Consumer<Entry> listener = entry -> {};
 
     /** @param keptFrom given the stream's end, the position from which the settings let nothing expire */
-    public Chronicle(List<Holder> disks, Vault vault, Clocks clocks, int segmentBytes, LongUnaryOperator keptFrom) {
+    public Chronicle(
+            Map<Integer, Holder> disks,
+            VoterLists lists,
+            Vault vault,
+            Clocks clocks,
+            int segmentBytes,
+            LongUnaryOperator keptFrom) {
         this.disks = disks;
+        this.lists = lists;
         this.vault = vault;
         this.clocks = clocks;
         this.segmentBytes = segmentBytes;
@@ -89,7 +103,7 @@ public final class Chronicle {
     }
 
     /** Somebody says that the committed stream makes that true. */
-    void claimUntil(BooleanSupplier isShown, Object who) {
+    public void claimUntil(BooleanSupplier isShown, Object who) {
         while (!isShown.getAsBoolean()) {
             extend(who);
         }
@@ -212,16 +226,16 @@ public final class Chronicle {
     }
 
     private void extend(Object who) {
-        for (Holder holder : disks) {
+        for (Holder holder : disks.values()) {
             StoredBatch batch = next(holder.folder());
-            if (batch != null && isMajority(holders(batch, false))) {
+            if (batch != null && isOnMajority(batch, false)) {
                 append(batch);
                 return;
             }
         }
         List<Folder> folders = new ArrayList<>();
-        disks.forEach(holder -> folders.add(holder.folder()));
-        disks.forEach(holder -> folders.addAll(holder.beforeDamage()));
+        disks.values().forEach(holder -> folders.add(holder.folder()));
+        disks.values().forEach(holder -> folders.addAll(holder.beforeDamage()));
         folders.removeIf(folder -> !hasHadMajority(next(folder)));
         if (folders.isEmpty()) {
             throw new Violation(
@@ -241,7 +255,7 @@ public final class Chronicle {
     }
 
     private boolean hasHadMajority(StoredBatch batch) {
-        return batch != null && isMajority(holders(batch, true));
+        return batch != null && isOnMajority(batch, true);
     }
 
     private int latestEpochOnMajority(Folder folder) {
@@ -289,6 +303,9 @@ public final class Chronicle {
             } else {
                 fences.onRecord(frame);
             }
+            if (frame.type() == Frame.MEMBERS) {
+                onMembers(MemberList.read(new UnsafeBuffer(frame.payload()), 0, frame.payload().length), batch);
+            }
         }
     }
 
@@ -302,21 +319,28 @@ public final class Chronicle {
         listener.accept(entry);
     }
 
+    private void onMembers(MemberList list, StoredBatch batch) {
+        if (!isOnMajorityOf(list.voterIds(), batch, true)) {
+            throw new Violation("%s was committed without a majority of its own voters", list);
+        }
+        lists.onCommitted(list);
+    }
+
     private void requireMajority(StoredBatch batch) {
-        if (!isMajority(holders(batch, true)) && !vault.holds(batch)) {
+        if (!isOnMajority(batch, true) && !vault.holds(batch)) {
             throw new Violation("the sequenced batch at %d is no longer on a majority of disks", batch.position());
         }
     }
 
-    private int holders(StoredBatch batch, boolean countRobbed) {
-        int count = 0;
-        for (Holder holder : disks) {
-            count += (countRobbed ? holder.holdsOrWasRobbedOf(batch) : holder.vouchesFor(batch)) ? 1 : 0;
-        }
-        return count;
+    private boolean isOnMajority(StoredBatch batch, boolean countRobbed) {
+        return lists.inForce().stream().anyMatch(voters -> isOnMajorityOf(voters, batch, countRobbed));
     }
 
-    private boolean isMajority(int count) {
-        return count > disks.size() / 2;
+    private boolean isOnMajorityOf(List<Integer> voters, StoredBatch batch, boolean countRobbed) {
+        return VoterLists.isMajority(
+                voters,
+                id -> countRobbed
+                        ? disks.get(id).holdsOrWasRobbedOf(batch)
+                        : disks.get(id).vouchesFor(batch));
     }
 }

@@ -11,12 +11,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 
 /** When each position was truly committed, by the world's own clock, and what has left any memory. */
 public final class CommitHistory {
     private final World world;
     private final Chronicle chronicle;
-    private final int nodes;
+    private final IntSupplier nodes;
     /** From a commit position to the time at which any node first knew of it. */
     private final NavigableMap<Long, Long> first = new TreeMap<>();
     /** For each life of each node, from a commit position to when it was published there. */
@@ -31,7 +32,7 @@ public final class CommitHistory {
     private long lastElectionNs;
     private long unknownAgeEnd;
 
-    public CommitHistory(World world, Chronicle chronicle, int nodes) {
+    public CommitHistory(World world, Chronicle chronicle, IntSupplier nodes) {
         this.nodes = nodes;
         this.chronicle = chronicle;
         this.world = world;
@@ -112,7 +113,7 @@ public final class CommitHistory {
         long knewOfIt = lives.stream()
                 .filter(life -> ageNs(life, position, 0) > sinceInheritedNs)
                 .count();
-        return knewOfIt == nodes ? ageNs(position) : sinceAppendedNs;
+        return knewOfIt == nodes.getAsInt() ? ageNs(position) : sinceAppendedNs;
     }
 
     boolean hasLeftSomeMemory(long position) {

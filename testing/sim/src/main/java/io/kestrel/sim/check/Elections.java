@@ -1,18 +1,23 @@
 package io.kestrel.sim.check;
 
 import io.kestrel.sim.world.Violation;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Checks what nodes say to each other: one leader an epoch, one vote an epoch from each disk, and no leader without the
  * votes of a majority in good standing or of every node.
  */
 public final class Elections {
-    private final int nodes;
+    private final VoterLists lists;
+
+    /** By epoch, the period of {@link #lists} in which its first vote was cast. */
+    private final Map<Integer, Integer> periods = new HashMap<>();
+
     private final Map<Integer, Integer> leaders = new HashMap<>();
     private final Map<Ballot, Integer> votes = new HashMap<>();
     private final Map<Candidacy, Map<Integer, Boolean>> standingOfVoters = new HashMap<>();
@@ -22,8 +27,8 @@ public final class Elections {
 
     private record Candidacy(int candidate, int epoch) {}
 
-    public Elections(int nodes) {
-        this.nodes = nodes;
+    public Elections(VoterLists lists) {
+        this.lists = lists;
     }
 
     /** Returns whether this is the first sign of that epoch's leader. */
@@ -34,13 +39,16 @@ public final class Elections {
         }
         if (earlier == null
                 && !wasUnanimous(node, epoch)
-                && Collections.frequency(voters(node, epoch).values(), true) < nodes / 2) {
+                && listsOf(node, epoch)
+                        .noneMatch(list -> VoterLists.isMajority(
+                                list, id -> id == node || voters(node, epoch).getOrDefault(id, false)))) {
             throw new Violation("node %d leads epoch %d without enough votes that count", node, epoch);
         }
         return earlier == null;
     }
 
     public void onVote(int voter, boolean standing, int epoch, int candidate) {
+        periods.putIfAbsent(epoch, lists.period());
         Integer earlier = votes.putIfAbsent(new Ballot(voter, epoch), candidate);
         if (earlier != null && earlier != candidate) {
             throw new Violation("node %d voted for both %d and %d in epoch %d", voter, earlier, candidate, epoch);
@@ -65,7 +73,7 @@ public final class Elections {
         if (position > commit && !wasUnanimous(leader, epoch)) {
             throw new Violation("node %d admits a node at position %d, which is not committed", leader, position);
         }
-        if (position > commit && reporters.getOrDefault(epoch, Set.of()).size() < nodes - 1) {
+        if (position > commit && !areAllOthers(reporters.getOrDefault(epoch, Set.of()), leader, epoch)) {
             throw new Violation("node %d admits a node in epoch %d before every voter has reported", leader, epoch);
         }
     }
@@ -86,7 +94,17 @@ public final class Elections {
     }
 
     private boolean wasUnanimous(int candidate, int epoch) {
-        return voters(candidate, epoch).size() == nodes - 1;
+        return areAllOthers(voters(candidate, epoch).keySet(), candidate, epoch);
+    }
+
+    private boolean areAllOthers(Set<Integer> nodes, int candidate, int epoch) {
+        return listsOf(candidate, epoch)
+                .anyMatch(list -> list.stream().allMatch(id -> id == candidate || nodes.contains(id)));
+    }
+
+    /** The sets of voters by which that candidate may have counted. */
+    private Stream<List<Integer>> listsOf(int candidate, int epoch) {
+        return lists.since(periods.getOrDefault(epoch, lists.period())).filter(list -> list.contains(candidate));
     }
 
     private Map<Integer, Boolean> voters(int candidate, int epoch) {

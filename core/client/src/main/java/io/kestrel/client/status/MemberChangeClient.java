@@ -1,0 +1,120 @@
+package io.kestrel.client.status;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.members.MemberDirectory;
+import io.kestrel.log.MemberChange;
+import io.kestrel.log.MemberChange.Verdict;
+import io.kestrel.log.MemberList;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.ChangeMembersEncoder;
+import io.kestrel.transport.wire.MembersDecoder;
+import java.util.HashMap;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * Asks for one change of the members, again and again until a committed list has it. It asks every node, and whichever leads acts. It needs an admin key.
+ */
+public final class MemberChangeClient implements AutoCloseable {
+    private final NanoClock clock;
+    private final MemberDirectory directory;
+    private final Key key;
+    private final MemberChange change;
+    private final PacketMac mac;
+    private final Socket socket;
+    private final Wire wire;
+
+    /** A node's ID is added to this, so an answer shows whose it is. */
+    private final long nonce;
+
+    private final Map<Long, Long> challengeByNonce = new HashMap<>();
+    private Verdict verdict = Verdict.NONE;
+    private long dueNs = Long.MIN_VALUE;
+
+    public MemberChangeClient(Host host, Network network, Cluster cluster, Key key, MemberChange change) {
+        if (!key.grant().mayAdminister()) {
+            throw new KestrelException("Only an admin key may change the members; pass one with --key.");
+        }
+        this.clock = host.clock();
+        this.directory = new MemberDirectory(host, cluster);
+        this.key = key;
+        this.change = change;
+        this.mac = new PacketMac(key.write());
+        this.socket = network.open(0);
+        this.wire = new Wire(cluster.settings().datagramBytes());
+        this.nonce = host.random().nextLong();
+    }
+
+    /** The owner may sleep for {@link StatusClient#PATIENCE_NS} between polls. */
+    public int poll() {
+        int work = socket.receive(this::onDatagram);
+        if (clock.nanoTime() >= dueNs && !isDone()) {
+            dueNs = clock.nanoTime() + StatusClient.PATIENCE_NS;
+            cluster().ids().forEach(this::ask);
+            socket.flush();
+        }
+        return work;
+    }
+
+    public boolean isDone() {
+        return directory.committed().version() > 0 && change.isDoneIn(directory.committed());
+    }
+
+    /** The last that a leader has said of the change. */
+    public Verdict verdict() {
+        return verdict;
+    }
+
+    /** With the latest members that any node has told of. */
+    public Cluster cluster() {
+        return directory.cluster();
+    }
+
+    @Override
+    public void close() {
+        socket.close();
+    }
+
+    private void ask(int node) {
+        Grant grant = key.grant();
+        wire.begin(new ChangeMembersEncoder())
+                .clusterId(key.clusterId())
+                .nonce(nonce + node)
+                .keyId(grant.keyId())
+                .role(grant.role().ordinal())
+                .firstClient(grant.firstClient())
+                .lastClient(grant.lastClient())
+                .member(change.id())
+                .challenge(challengeByNonce.getOrDefault(nonce + node, 0L))
+                .membersVersion(directory.committed().version())
+                .kind((short) change.kind().ordinal())
+                .endpointBytes((short) change.endpoint().length());
+        int at = wire.extend(MemberList.MAX_BYTES);
+        wire.out().setMemory(at, MemberList.MAX_BYTES, (byte) 0);
+        wire.out().putStringWithoutLengthAscii(at, change.endpoint());
+        wire.send(socket, cluster().peerAddress(node), mac);
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        MembersDecoder in = new MembersDecoder();
+        boolean isAnswer = wire.open(buffer, offset, length) == MembersDecoder.TEMPLATE_ID
+                && cluster().ids().stream().anyMatch(node -> wire.session() == nonce + node)
+                && wire.bears(mac);
+        MemberList list = isAnswer ? MemberDirectory.readDatagram(wire, in) : null;
+        if (list != null) {
+            boolean isFirstChallenge = challengeByNonce.put(in.session(), in.challenge()) == null;
+            dueNs = directory.learn(list) || isFirstChallenge ? Long.MIN_VALUE : dueNs;
+            verdict = in.verdict() > 0 && in.verdict() < Verdict.values().length
+                    ? Verdict.values()[in.verdict()]
+                    : verdict;
+        }
+    }
+}

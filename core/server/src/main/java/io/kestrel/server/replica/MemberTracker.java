@@ -1,0 +1,192 @@
+package io.kestrel.server.replica;
+
+import io.kestrel.client.KestrelException;
+import io.kestrel.consensus.LoggedMembers;
+import io.kestrel.log.Counter;
+import io.kestrel.log.History;
+import io.kestrel.log.MemberList;
+import io.kestrel.server.runtime.NodeContext;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node's {@link io.kestrel.consensus.Membership} and directory up to date. For the consensus thread only.
+ *
+ * <p>Majorities are counted by the latest list in the node's own log. A peer may tell of a later, committed list. The node then talks
+ * to those members, but cannot lead until its log has that list too. After an accepted loss, the voters that the operator named hold
+ * until the new history's log has a list of its own.
+ */
+public final class MemberTracker {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberTracker.class);
+
+    private final NodeContext node;
+    private final NodeStorage storage;
+    private final LoggedMembers logged;
+    private final MemberList founders;
+    private final MemberList atStart;
+
+    /** The latest list that is known to be committed, from the log or from a peer. */
+    private MemberList committed;
+
+    /** The list with which the present history began, if the operator named its voters; otherwise null. */
+    private MemberList imposed;
+
+    /** The voters that the operator has named, for as long as the loss is neither accepted nor found needless. */
+    private List<Integer> namedVoters;
+
+    private MemberList latest;
+    private MemberList seenLatest;
+    private MemberList seenCommitted;
+    private long seenHistory;
+
+    MemberTracker(NodeContext node, NodeStorage storage) {
+        this.node = node;
+        this.storage = storage;
+        this.logged = storage.replicatedState.members();
+        this.founders = MemberList.ofFounders(node.cluster().size());
+        this.atStart = node.cluster().memberList();
+        this.committed = atStart;
+        this.latest = atStart;
+        this.imposed = Founding.of(storage.founders.read(), storage.history()).members();
+        this.namedVoters = storage.mode.namedVoters();
+        update();
+    }
+
+    /** The list by which majorities are counted. */
+    public MemberList latest() {
+        return latest;
+    }
+
+    /** Whether {@link #latest} is in the log of the present history, or is the founders' own. */
+    public boolean isRecorded() {
+        return !isImposed()
+                && (latest.version() == 0
+                        || latest.isMadeSince(storage.history().id()));
+    }
+
+    /** Whether the log holds a list that is not committed yet. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean isChanging() {
+        return logged.latest() != logged.committed();
+    }
+
+    /** Whether a committed list lacks this node. A list from before an accepted loss may be about to be overruled. */
+    public boolean isRemoved() {
+        return node.members().slotOfId(node.id()) < 0
+                && committed.hasRemoved(node.id())
+                && committed.isMadeSince(storage.history().id());
+    }
+
+    /** Takes in what has happened to the log. It is cheap if that has not touched the members. */
+    @SuppressWarnings("ReferenceEquality")
+    public void poll() {
+        if (logged.latest() != seenLatest || logged.committed() != seenCommitted || reachedHistory() != seenHistory) {
+            update();
+        }
+    }
+
+    /** Takes a committed list from a peer. */
+    public void learn(MemberList list) {
+        if (list.version() > committed.version() && knowsThisNode(list)) {
+            committed = list;
+            update();
+        }
+    }
+
+    /** The list with which a new history would begin; null unless the operator has named voters. The other voters are left out. */
+    public MemberList proposed() {
+        if (namedVoters.isEmpty()) {
+            return null;
+        }
+        MemberList list = latest;
+        for (MemberList.Member member : latest.members()) {
+            if (namedVoters.contains(member.id())) {
+                list = list.with(member.asVoter());
+            } else if (member.isVoter()) {
+                list = list.without(member.id());
+            }
+        }
+        return list;
+    }
+
+    /** The named voters no longer matter, as the loss has been accepted or found needless. */
+    public void withdrawProposal() {
+        namedVoters = List.of();
+        update();
+    }
+
+    /** The node enters a history, which begins with that list unless it is null. */
+    public void onFounding(MemberList list) {
+        imposed = list;
+        update();
+    }
+
+    private void update() {
+        seenLatest = logged.latest();
+        seenCommitted = logged.committed();
+        seenHistory = reachedHistory();
+        MemberList inLog = Objects.requireNonNullElse(seenLatest, founders);
+        MemberList committedInLog = Objects.requireNonNullElse(seenCommitted, founders);
+        // A list that only a peer has told of may have been given up with the rest of the loss.
+        boolean mayBeLost = seenHistory != 0 && committed.version() > 0 && !committed.isMadeSince(seenHistory);
+        if (knowsThisNode(committedInLog) && (committedInLog.version() > committed.version() || mayBeLost)) {
+            committed = committedInLog;
+        }
+        MemberList next = inLog.version() > committed.version() && knowsThisNode(inLog) ? inLog : committed;
+        boolean isInLog = next.version() == inLog.version() && next.voterIds().equals(inLog.voterIds());
+        next = withNamedVoters(isImposed() ? imposed : next);
+        boolean isOverruled = isImposed() || !namedVoters.isEmpty();
+        requirePortsFor(next);
+        node.directory().replace(next, committed);
+        node.members().set(next, isOverruled ? next : committed, isImposed() || isInLog);
+        node.counters().set(Counter.VOTERS, next.voterIds().size());
+        node.counters().set(Counter.STANDBYS, next.standbyIds().size());
+        if (!next.members().equals(latest.members())) {
+            LOG.info("Node {} has the voters {} and the standbys {}", node.id(), next.voterIds(), next.standbyIds());
+        }
+        latest = next;
+    }
+
+    private boolean isImposed() {
+        return imposed != null && committed.version() < imposed.version();
+    }
+
+    /** A new member copies lists from before its time, in which another node may have its slot. */
+    private boolean knowsThisNode(MemberList list) {
+        return list.nextId() > node.id();
+    }
+
+    /** The ID of the present history, if the log has all that the history began with; otherwise 0. */
+    private long reachedHistory() {
+        History history = storage.history();
+        return history.id() != 0 && storage.chain.position() >= history.end() ? history.id() : 0;
+    }
+
+    /** The named nodes must hear each other, even those that only the cluster file knows. */
+    private MemberList withNamedVoters(MemberList known) {
+        MemberList list = known;
+        for (int id : namedVoters) {
+            String endpoint = atStart.find(id)
+                    .or(() -> known.find(id))
+                    .orElseThrow(() -> new KestrelException("--voters names node " + id
+                            + ", which is no member; list it under `added` in the cluster file, or leave it out."))
+                    .endpoint();
+            list = list.with(new MemberList.Member(id, known.isVoter(id), endpoint));
+        }
+        return list;
+    }
+
+    private void requirePortsFor(MemberList list) {
+        int missing =
+                list.members().stream().mapToInt(MemberList.Member::slot).max().orElseThrow()
+                        + 1
+                        - node.cluster().usableSlots();
+        if (missing > 0) {
+            throw new KestrelException(
+                    "This node's lanes leave too few of its ports for the cluster's members; set lanes to "
+                            + (node.settings().lanes() - missing) + " or fewer.");
+        }
+    }
+}

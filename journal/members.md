@@ -1,0 +1,36 @@
+# Members in the log, and standbys
+
+An independent check tried the runbook as a new user would. A new address was an outage, growing from 3 to 5 was refused, and a recovery at another site lost 54,080 of 120,000
+messages, because the cold tier takes only full segments. The list of members was in the cluster file, in the peers' key and in the store's identity.
+
+## Decisions
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| IDs are never reused, but arrays by node have 8 slots. | A slot is the ID modulo 8, and a new member gets the lowest unused ID whose slot is free. Datagrams carry the ID, so a removed node cannot pass for its slot's next tenant. | A table from IDs to slots would itself have to be agreed before any datagram could be read. |
+| The list is in the peers' key and the store's identity. | Those keep the *founders'* list for good. It only names the cluster. | A key for each list would cut off exactly the nodes that most need to hear of a change. |
+| What settles a change? | The marker that already restates each commit. Until a node knows a list to be committed, a unanimous election needs both lists' voters. | A record of its own would say the same thing. |
+| How does a stale or removed node learn? | Each greeting has a version, and is answered with any later committed list. A node whose log lacks that list cannot stand. | From the log alone: it would ignore a leader that it has never heard of. |
+| How do clients learn? | In the sessions that they have: an optional answer to publishers, and a datagram to readers whose demand shows an old version. | Polling: 4,000 gateways would use up the 4,000 checks of keys a second that the consensus thread allows. |
+| How is a change asked for? | A datagram to the consensus thread, with a challenge and the expected version. | A request through a lane would add a branch to the messages' path, and has no room for a verdict such as "not level yet". |
+| May a leader remove itself? | No, it hands over first. Nor is any node sent the record of its own removal. | In Raft, a node that holds its uncommitted removal must still be able to lead. Otherwise, with four voters, the leader's death leaves no winner. |
+| A node has ports for 5 replicators, and needs up to 7. | Slots 5 to 7 take the ports of the last three lanes. | Sharing a thread would let a standby delay a voter. A port chosen by the kernel would not pass a firewall. |
+| How do standbys take over? | `--accept-loss --voters`: the existing founding of a history, among the named nodes. A version counts on from the history's ID, so the new list outranks any of the old site. | A separate tool would repeat the choice of the longest copy, the jump and the report. |
+
+An ordinary accepted loss now refuses to go on while a standby that answers holds more than any voter. It would otherwise give those messages up without a word.
+
+**Admission numbers must survive a change.** A replaced host is ignored because a majority without it has saved a higher number. Two removals could leave a list in which that host and one
+ignorant voter are a majority. So a change needs the new list's voters that are not ready, plus any one more, to be no majority. *Ready* includes having saved every number. This is argued, and is not in the model.
+
+## What the checks found
+
+- The simulator changes members in a fifth of its runs. With changes in every run, 1 of the first 150 seeds failed. After a power loss of the voters, a standby answered their roll call in the cold store.
+  Voters do not ask standbys whether they are cleared, so they took it for a clone and stopped uploading. The same trace showed standbys uploading while no voter was fit. Now a standby does neither.
+- The model shows a limit. Just after 4 voters become 5, two restored disks and two voters that never got the change are a unanimous old list. No rule can help, as those four have no trace of the change. It is now a stated assumption.
+
+## A standby across 80 ms
+
+The peak is about 275 MB/s, so 22 MB are on their way at 80 ms. The sender's window ended at 4 MiB and the follower's at 8 MiB, which allows 52 MB/s. A standby's windows now go to 64 MiB, both live and in a catch-up,
+and start at 4 MiB, because each doubling costs a round trip. Voters keep their windows, so a cluster without standbys sends as before.
+
+The consensus thread does not wake a standby's replicator, which polls every 400 µs instead. A standby's delays are no signal to the link's scheduler, and its catch-up reads the disk as a relay's replay does.
