@@ -8,7 +8,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * While the {@link SegmentDigester} is behind, hashes later segments before they leave memory. So what the digester must read from
- * the disk is a fixed amount, and it catches up however slowly it reads. One thread drives it, and never waits for a disk.
+ * the disk is a fixed amount, and it catches up however slowly it reads. The digester takes over an unfinished segment
+ * where this has got to, so no stride is hashed twice, and the two seal at twice one thread's speed. One thread drives it, and never waits for a disk.
  */
 public final class HashAhead {
     private final SegmentDigester digester;
@@ -57,6 +58,8 @@ public final class HashAhead {
         hashedEnd += stride.capacity();
         if (hashedEnd == geometry.segmentStart(hashedEnd)) {
             digester.offer(hashedEnd - geometry.segmentBytes(), hasher.finish());
+        } else {
+            digester.offer(new SegmentDigester.PartialDigest(hashedEnd, hasher.save()));
         }
         return true;
     }

@@ -10,7 +10,7 @@ public final class Hasher {
     private static final int SCRATCH_BYTES = 4096;
     private static final int BYTES_WITHOUT_GIVING_WAY = 32 << 10;
 
-    private final MessageDigest sha256 = sha256();
+    private MessageDigest sha256 = sha256();
     private final byte[] scratch = new byte[SCRATCH_BYTES];
     private final Runnable giveWay;
 
@@ -47,6 +47,20 @@ public final class Hasher {
             buffer.getBytes(offset + at, scratch, 0, part);
             sha256.update(scratch, 0, part);
         }
+    }
+
+    /** A copy of the state so far, from which another hasher can {@link #resume}. */
+    MessageDigest save() {
+        try {
+            return (MessageDigest) sha256.clone();
+        } catch (CloneNotSupportedException e) {
+            throw new IllegalStateException("the JDK's SHA-256 can be cloned", e);
+        }
+    }
+
+    /** Goes on from that state, which nobody else may use afterwards. */
+    void resume(MessageDigest saved) {
+        sha256 = saved;
     }
 
     public Hash finish() {

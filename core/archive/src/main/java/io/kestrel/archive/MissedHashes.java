@@ -23,6 +23,11 @@ final class MissedHashes {
         this.hashes = known.newHashes();
     }
 
+    /** The next strides are of a segment whose start it has not been given. */
+    void skipSegment() {
+        isMissed = false;
+    }
+
     /** Takes a segment's strides in order. One that is not full yet at its first stride is left to the log's hasher. */
     void onStride(long stride, DirectBuffer bytes, boolean isSegmentFull) {
         long segment = geometry.segmentStart(stride);

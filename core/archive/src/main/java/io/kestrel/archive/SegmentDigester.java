@@ -1,5 +1,7 @@
 package io.kestrel.archive;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.security.MessageDigest;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
@@ -27,6 +29,9 @@ public final class SegmentDigester {
 
     private static final long REVIEW_REST_NS = TimeUnit.HOURS.toNanos(1);
 
+    /** The state of SHA-256 over a segment's bytes before {@code end}, which is inside that segment. */
+    record PartialDigest(long end, MessageDigest state) {}
+
     private final Segments segments;
     private final Geometry geometry;
     private final StreamReader reader;
@@ -38,6 +43,7 @@ public final class SegmentDigester {
     private final NavigableSet<Long> doubts = new ConcurrentSkipListSet<>();
 
     private final NavigableMap<Long, Hash> offered = new ConcurrentSkipListMap<>();
+    private final AtomicReference<PartialDigest> offeredPart = new AtomicReference<>();
     /** In the order in which they were computed. */
     private final Map<Long, Hash> recentDigests = Collections.synchronizedMap(new LinkedHashMap<>());
 
@@ -83,6 +89,11 @@ public final class SegmentDigester {
         if (offered.size() < MAX_SEGMENTS_AHEAD) {
             offered.put(ahead, itsDigest);
         }
+    }
+
+    /** For any thread: the start of a committed segment that the chain has yet to reach. It replaces the last such offer. */
+    void offer(PartialDigest part) {
+        offeredPart.set(part);
     }
 
     /**
@@ -174,6 +185,12 @@ public final class SegmentDigester {
             hashedEnd = end;
             return true;
         }
+        PartialDigest part = hashedEnd == segment && end <= readyEnd ? offeredPart.getAndSet(null) : null;
+        if (part != null && geometry.segmentStart(part.end) == segment) {
+            hasher.resume(part.state);
+            hashedEnd = part.end;
+            missed.skipSegment();
+        }
         if (hashedEnd + stride.capacity() > readyEnd || reader.read(hashedEnd, stride) != stride.capacity()) {
             return false;
         }
@@ -237,6 +254,7 @@ public final class SegmentDigester {
         catalog.eraseFrom(changed);
         recentDigests.clear();
         offered.clear();
+        offeredPart.set(null);
         doubts.clear();
         storedAnchor = null;
         sealedEnd = Math.min(sealedEnd, changed);

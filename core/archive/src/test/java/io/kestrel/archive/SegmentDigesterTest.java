@@ -58,6 +58,24 @@ class SegmentDigesterTest {
     }
 
     @Test
+    void twoThreadsTogetherSealHalfAsFastAgainAsOneCan() throws Exception {
+        int stridesPerSegment = SEGMENT / STRIDE;
+        for (long step = 1; step <= 20L * stridesPerSegment; step++) {
+            archive.commitUntil(step * STRIDE * 3 / 2);
+            hashAhead.advance();
+            long sealedEnd = digester.sealedEnd();
+            digester.advance(archive.writer.durable());
+            if (digester.sealedEnd() > sealedEnd) {
+                digester.advance(archive.writer.durable()); // That step wrote an imprint, and hashed nothing.
+            }
+        }
+
+        assertThat(archive.end() - digester.sealedEnd()).isLessThan(4L * SEGMENT);
+        seal();
+        assertAllIsSealedAsItIsOnDisk();
+    }
+
+    @Test
     void hashAheadRestsWhileTheSealerKeepsUp() {
         for (int step = 0; step < 12; step++) {
             archive.commitUntil(archive.end() + SEGMENT / 2);

@@ -7,8 +7,8 @@ import io.kestrel.log.Ring;
  * {@link #written} and reads from {@link #in} at {@link #consumed}, and then says how much.
  */
 public abstract sealed class Pipe permits MemoryPipe, UdpPipe {
-    private final Ring out;
-    private final Ring in;
+    private Ring out;
+    private Ring in;
 
     // The two ends of a pipe between threads lie side by side in the heap. The padding keeps each end's counters off
     // the other's lines.
@@ -45,6 +45,18 @@ public abstract sealed class Pipe permits MemoryPipe, UdpPipe {
 
     public final void consume(int bytes) {
         consumed += bytes;
+    }
+
+    /** Moves to larger rings, which then hold the same bytes at the same positions. */
+    final void replaceRings(Ring newOut, Ring newIn) {
+        if (newOut != out) {
+            newOut.put(written - out.capacity(), out, written - out.capacity(), out.capacity());
+        }
+        if (newIn != in) {
+            newIn.put(consumed, in, consumed, in.capacity());
+        }
+        out = newOut;
+        in = newIn;
     }
 
     public abstract int writable();

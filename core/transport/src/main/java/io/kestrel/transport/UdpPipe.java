@@ -10,10 +10,18 @@ import java.util.concurrent.TimeUnit;
  * needed. Only the asking end keeps timers: when it waits too long it probes, and the reply reveals losses either way.
  */
 public final class UdpPipe extends Pipe implements SendWindow.Source {
+    /** What a window grows to. It carries 1.5 million messages of 120 bytes a second over a round trip of 9 ms. */
+    public static final int WIDE_WINDOW_BYTES = 2 << 20;
+
     private static final int FROM_ASKER = 1;
     private static final int PROBE = 2;
     /** The sender has heard nothing since its last probe. */
     private static final int UNANSWERED = 4;
+
+    /** The sender has over half of its ring in flight, so the window may soon hold it back. */
+    private static final int WINDOW_IN_USE = 64;
+    /** A single burst may fill the window on any path, so this many windows of such datagrams must come close together. */
+    private static final int WINDOWS_UNTIL_WIDE = 8;
 
     private static final int BURST_BYTES = 64 << 10;
 
@@ -32,6 +40,11 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
     private boolean isUnanswered;
     private long inTouchNs = Long.MIN_VALUE;
     private long toldConsumed;
+    /** Rises with bytes that come while the window is in use and yet little is waiting here, and falls with any others. */
+    private long crampedBytes;
+
+    private boolean isInWidened;
+    private int offeredBytes;
     private int paceToAskUs;
     private long paceNs;
     private long nextSendNs = Long.MIN_VALUE;
@@ -76,7 +89,10 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
         }
         long limit = consumed() + in().capacity();
         long before = receiveWindow.received();
+        offeredBytes = decoder.window();
         if (wire.restBytes() > 0) {
+            boolean isCramped = (decoder.flags() & WINDOW_IN_USE) != 0 && readable() < in().capacity() / 4;
+            crampedBytes = Math.max(0, crampedBytes + (isCramped ? wire.restBytes() : -wire.restBytes() / 4));
             receiveWindow.accept(decoder.position(), wire.in(), wire.restOffset(), wire.restBytes(), in(), limit, atNs);
         } else {
             receiveWindow.onSent(Math.min(decoder.position(), limit), atNs);
@@ -93,6 +109,30 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
     /** When the other end last showed that it hears this one, and that what it sends gets through. */
     public long inTouchNs() {
         return inTouchNs;
+    }
+
+    /** Whether the other end's bytes fill the window on their way here, rather than by waiting here. */
+    public boolean isWindowTooNarrow() {
+        return crampedBytes > (long) WINDOWS_UNTIL_WIDE * in().capacity() && in().capacity() < WIDE_WINDOW_BYTES;
+    }
+
+    /** From now on it receives into that ring, and offers the other end a window to match. */
+    public void widenIn(Ring wide) {
+        replaceRings(out(), wide);
+        isInWidened = true;
+    }
+
+    public boolean isInWidened() {
+        return isInWidened;
+    }
+
+    /** Whether the other end offers a wider window than this end's ring could fill. */
+    public boolean isOutTooNarrow() {
+        return out().capacity() < Math.min(offeredBytes, WIDE_WINDOW_BYTES);
+    }
+
+    public void widenOut(Ring wide) {
+        replaceRings(wide, in());
     }
 
     /** Asks the other end to answer at once. */
@@ -150,12 +190,13 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
 
     private PieceEncoder begin(long position, int flags) {
         toldConsumed = consumed();
+        int usage = position - sendWindow.acknowledged() > out().capacity() / 2 ? WINDOW_IN_USE : 0;
         return wire.begin(encoder)
                 .session(session.id())
                 .position(position)
                 .received(receiveWindow.received())
                 .window(in().capacity() - readable())
                 .paceUs((short) paceToAskUs)
-                .flags((byte) (flags | (isUnanswered ? UNANSWERED : 0)));
+                .flags((byte) (flags | usage | (isUnanswered ? UNANSWERED : 0)));
     }
 }

@@ -48,6 +48,32 @@ class UdpPipeTest {
         assertThat(pair.there.doomed).isZero();
     }
 
+    @Property(tries = 4)
+    void windowThatALongPathFillsIsWidenedWithoutLosingAByte(@ForAll long seed, @ForAll boolean isLossy) {
+        int ringBytes = 64 << 10;
+        Pair pair = new Pair(seed, ringBytes);
+        pair.there.delayNs = 2_000_000;
+        pair.there.loss = isLossy ? 0.002 : 0;
+        while (!pair.answerer.isWindowTooNarrow()) {
+            assertThat(pair.answerer.consumed()).isLessThan(100L * ringBytes);
+            Pair.use(pair.asker, Long.MAX_VALUE);
+            pair.isAnswererPrompt = true;
+            pair.step();
+        }
+
+        pair.answerer.widenIn(Pair.ring(UdpPipe.WIDE_WINDOW_BYTES));
+        while (!pair.asker.isOutTooNarrow()) {
+            Pair.use(pair.asker, Long.MAX_VALUE);
+            pair.step();
+        }
+        Pair.use(pair.asker, Long.MAX_VALUE);
+        pair.asker.widenOut(Pair.ring(UdpPipe.WIDE_WINDOW_BYTES));
+        long startNs = pair.nowNs;
+        pair.transfer(pair.asker.written() + 100L * ringBytes, 0);
+
+        assertThat(pair.nowNs - startNs).as("a hundred narrow windows").isLessThan(30 * pair.there.delayNs);
+    }
+
     @Test
     void senderWaitsForAReaderThatDoesNotConsume() {
         Pair pair = new Pair(1, 16 << 10);
@@ -99,6 +125,8 @@ class UdpPipeTest {
         final UdpPipe asker;
         final UdpPipe answerer;
         long nowNs;
+        /** Whether it reads after each datagram, as a lane does after each few. */
+        boolean isAnswererPrompt;
 
         Pair(long seed, int ringBytes) {
             Grant grant = new Grant(1, Grant.Role.PUBLISH, 1, 1);
@@ -144,6 +172,9 @@ class UdpPipeTest {
             link.receive((_, buffer, offset, length) -> {
                 wire.open(buffer, offset, length);
                 assertThat(to.onPiece(nowNs)).isTrue();
+                if (isAnswererPrompt) {
+                    use(answerer, 0);
+                }
             });
         }
 

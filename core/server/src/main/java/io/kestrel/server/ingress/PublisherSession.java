@@ -162,6 +162,9 @@ final class PublisherSession {
      * served nearly in the order of arrival, however unequal their rates.
      */
     Progress forward(SequencerPipe sequencerPipe, Leadership leadership, Lane lane, long nowNs) {
+        if (region == null) {
+            sequencerPipe.wideWindows.offerTo(udp);
+        }
         long end = pipe.consumed() + pipe.readable();
         turnEnd = isTurnInterrupted ? turnEnd : end;
         Progress progress;

@@ -239,6 +239,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         lane.sequencerPipe.queue(publisherSession.slot).account.onSessionEnded();
         if (publisherSession.region == null) {
             spareRings.add(publisherSession.rings);
+            lane.sequencerPipe.wideWindows.reclaimFrom(publisherSession.udp);
         } else {
             inMemory.remove(publisherSession);
             publisherSession.region.close();

@@ -38,6 +38,9 @@ public final class SequencerPipe {
 
     final ConnectedKeys keys = new ConnectedKeys();
 
+    /** For the lane. */
+    final WideWindows wideWindows;
+
     private final int index;
     private final Memory memory;
     private final int queueBytes;
@@ -54,6 +57,7 @@ public final class SequencerPipe {
         this.sequencer = MemoryPipe.answering(region, ringBytes);
         this.quantumBytes = Math.min(windowBytes / 16, settings.geometry().strideBytes() / 4);
         this.laneNetwork = laneNetwork;
+        this.wideWindows = new WideWindows(memory);
         this.index = index;
         this.memory = memory;
         this.queueBytes =
