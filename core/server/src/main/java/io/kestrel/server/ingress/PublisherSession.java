@@ -41,6 +41,9 @@ final class PublisherSession {
 
     private static final int ENVELOPES_PER_CREDIT = 4;
 
+    private static final int TURNS_PER_BACKLOG = 8;
+    private static final int MIN_TURN_BYTES = 4 << 10;
+
     final Session session;
     final int slot;
     final UdpPipe udp;
@@ -158,23 +161,31 @@ final class PublisherSession {
     }
 
     /**
-     * Takes a turn, in which it forwards all that had arrived when the turn began. Sessions that take such turns in a round are
-     * served nearly in the order of arrival, however unequal their rates.
+     * Takes a turn, in which it forwards all that has arrived. While the sequencer is behind, a turn is instead the same part of
+     * each session's backlog. Backlogs that span the same time are thus served nearly oldest first, however unequal their sizes.
      */
     Progress forward(SequencerPipe sequencerPipe, Leadership leadership, Lane lane, long nowNs) {
         if (region == null) {
             sequencerPipe.wideWindows.offerTo(udp);
         }
         long end = pipe.consumed() + pipe.readable();
-        turnEnd = isTurnInterrupted ? turnEnd : end;
+        turnEnd = isTurnInterrupted ? turnEnd : pipe.consumed() + turnBytes((int) (end - pipe.consumed()), leadership);
         Progress progress;
         long before;
         do {
             before = pipe.consumed();
             progress = forwardEnvelope(sequencerPipe, (int) (end - before), leadership, lane, nowNs);
-        } while (progress == Progress.HELD && pipe.consumed() > before && pipe.consumed() < turnEnd);
+        } while (progress == Progress.HELD && pipe.consumed() > before && (turnEnd == end || turnEnd - pipe.consumed() >= MIN_TURN_BYTES));
         isTurnInterrupted = progress == Progress.NO_ROOM;
         return progress;
+    }
+
+    /** A window that is over half full probably hides a longer backlog, at the client. */
+    private int turnBytes(int waitingBytes, Leadership leadership) {
+        boolean isShared = leadership != null && leadership.isSequencerBehind;
+        return isShared && waitingBytes < pipe.in().capacity() / 2
+                ? Math.min(waitingBytes, Math.max(MIN_TURN_BYTES, waitingBytes / TURNS_PER_BACKLOG))
+                : waitingBytes;
     }
 
     /** Moves up to a quantum of whole requests into one envelope. It drops them if they are not for this leader. */
@@ -197,7 +208,7 @@ final class PublisherSession {
         // taken, as in Nagle's algorithm, so the longer the backlog is, the less each message costs.
         boolean isGathering =
                 isServing && leadership.isSequencerBehind && available < quantumBytes && account.hasWaiting();
-        int bytes = Math.clamp(quantumBytes, firstBytes, available);
+        int bytes = Math.clamp(Math.min(quantumBytes, Math.max(MIN_TURN_BYTES, turnEnd - pipe.consumed())), firstBytes, available);
         if (isServing) {
             bytes = account.roomFor(Envelope.HEADER_BYTES + bytes) - Envelope.HEADER_BYTES;
         }

@@ -86,6 +86,9 @@ public final class Replicator implements Worker, SendWindow.Source {
     private long sentNs;
     private long heardNs;
 
+    @SuppressWarnings("UnusedVariable")
+    private int prefetched;
+
     public Replicator(NodeContext node, int follower, NodeStorage storage, PeerChallenges challenges, Network network) {
         this.node = node;
         this.follower = follower;
@@ -210,7 +213,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         long end = nowNs < movingUntilNs
                 ? Math.min(leadership.end(), sendWindow.acknowledged() + leadership.maxInFlightBytes)
                 : leadership.end();
-        bytes += node.members().isVoter(follower) ? sendWindow.advance(end, burstBytes, this) : advanceStandby();
+        bytes += node.members().isVoter(follower) ? advanceVoter(end) : advanceStandby();
         if (nowNs >= noticeDueNs()) {
             send(sendWindow.sent(), 0);
         }
@@ -230,6 +233,12 @@ public final class Replicator implements Worker, SendWindow.Source {
         node.link()
                 .onServed(TrafficClass.LIVE, bytes, allowedBytes < burstBytes && sendWindow.sendable(end) > 0, nowNs);
         return bytes;
+    }
+
+    /** The bytes are in the sequencer's cache. Fetching a whole burst at once is quicker than one datagram's between two tags. */
+    private int advanceVoter(long end) {
+        prefetched += terms.ring().prefetch(sendWindow.sent(), Math.min(burstBytes, sendWindow.sendable(end)));
+        return sendWindow.advance(end, burstBytes, this);
     }
 
     /** A datagram without bytes says how far the log has been sent and committed; more rarely, the longer in vain. */
