@@ -58,10 +58,10 @@ class SegmentDigesterTest {
     }
 
     @Test
-    void twoThreadsTogetherSealHalfAsFastAgainAsOneCan() throws Exception {
+    void twoThreadsTogetherSealNearlyTwiceAsFastAsOneCan() throws Exception {
         int stridesPerSegment = SEGMENT / STRIDE;
         for (long step = 1; step <= 20L * stridesPerSegment; step++) {
-            archive.commitUntil(step * STRIDE * 3 / 2);
+            archive.commitUntil(step * STRIDE * 7 / 4);
             hashAhead.advance();
             long sealedEnd = digester.sealedEnd();
             digester.advance(archive.writer.durable());
@@ -70,7 +70,7 @@ class SegmentDigesterTest {
             }
         }
 
-        assertThat(archive.end() - digester.sealedEnd()).isLessThan(4L * SEGMENT);
+        assertThat(archive.counters.get(Counter.ARCHIVE_BYTES_READ)).as("bytes that left memory unhashed").isZero();
         seal();
         assertAllIsSealedAsItIsOnDisk();
     }

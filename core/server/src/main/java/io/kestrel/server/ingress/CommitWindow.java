@@ -78,9 +78,14 @@ public final class CommitWindow {
         return commitNs;
     }
 
-    /** How much may be on its way to one follower. A probe empties the link as well, once the log is nearly all committed. */
+    /**
+     * How much may be on its way to one follower. A probe empties the link as well, step by step as the log is committed. Going
+     * straight to a probe's few kilobytes would make a fast cluster's window of megabytes take seconds to drain.
+     */
     public long maxInFlightBytes(long uncommittedBytes) {
-        return isProbing && uncommittedBytes <= windowBytes ? PROBE_BYTES : isNarrow ? windowBytes : Integer.MAX_VALUE;
+        return isProbing && uncommittedBytes <= windowBytes
+                ? Math.max(PROBE_BYTES, isLinkFull ? uncommittedBytes / 2 : uncommittedBytes)
+                : isNarrow ? windowBytes : Integer.MAX_VALUE;
     }
 
     /** Whether commits have been slow, and the window is what holds gateways back. */
