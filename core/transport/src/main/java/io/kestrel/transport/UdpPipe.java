@@ -18,10 +18,13 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
     /** The sender has heard nothing since its last probe. */
     private static final int UNANSWERED = 4;
 
-    /** The sender has over half of its ring in flight, so the window may soon hold it back. */
+    /** The sender has over half of its ring in flight on a long path, so the window may soon hold it back. */
     private static final int WINDOW_IN_USE = 64;
     /** A single burst may fill the window on any path, so this many windows of such datagrams must come close together. */
     private static final int WINDOWS_UNTIL_WIDE = 8;
+
+    /** On a shorter round trip a wide window gains nothing, and its bursts could overflow the receiver's socket. */
+    private static final long LONG_PATH_NS = TimeUnit.MICROSECONDS.toNanos(750);
 
     private static final int BURST_BYTES = 64 << 10;
 
@@ -45,6 +48,11 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
 
     private boolean isInWidened;
     private int offeredBytes;
+    /** The position whose round trip is being timed, or a negative. */
+    private long timedPosition = -1;
+
+    private long timedSinceNs;
+    private long leastRoundTripNs = Long.MAX_VALUE;
     private int paceToAskUs;
     private long paceNs;
     private long nextSendNs = Long.MIN_VALUE;
@@ -81,6 +89,10 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
         }
         sendWindow.onStatus(decoder.received(), decoder.window());
         sendWindow.onGaps(wire, decoder.gaps());
+        if (timedPosition >= 0 && decoder.received() > timedPosition) {
+            timedPosition = -1;
+            leastRoundTripNs = Math.min(leastRoundTripNs, atNs - timedSinceNs);
+        }
         if (sendWindow.acknowledged() == written()) {
             out().rewindTo(written());
         }
@@ -181,6 +193,10 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
 
     @Override
     public int send(long position, int maxBytes) {
+        if (timedPosition < 0 && position == sendWindow.sent()) {
+            timedPosition = position;
+            timedSinceNs = nowNs;
+        }
         begin(position, direction).gaps((byte) receiveWindow.writeGaps(wire, nowNs));
         int bytes = Math.min(maxBytes, wire.roomWithin(session.datagramBytes()));
         out().get(position, wire.out(), wire.extend(bytes), bytes);
@@ -190,7 +206,8 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
 
     private PieceEncoder begin(long position, int flags) {
         toldConsumed = consumed();
-        int usage = position - sendWindow.acknowledged() > out().capacity() / 2 ? WINDOW_IN_USE : 0;
+        boolean isHalfInFlight = position - sendWindow.acknowledged() > out().capacity() / 2;
+        int usage = isHalfInFlight && leastRoundTripNs >= LONG_PATH_NS ? WINDOW_IN_USE : 0;
         return wire.begin(encoder)
                 .session(session.id())
                 .position(position)

@@ -65,6 +65,20 @@ class CommitWindowTest {
         assertThat(window.limit(commit) - commit).isGreaterThanOrEqualTo(CAPACITY);
     }
 
+    @Test
+    void probeOfAFastLogLetsItsBacklogBeReplicatedAtFullSpeed() {
+        int probingMs = 0;
+        for (int ms = 0; ms < 12_000; ms++) {
+            run(1, 4_000);
+            if (window.limit(commit) == commit + 1 && end - commit <= CAPACITY / 4) {
+                probingMs++;
+                assertThat(window.maxInFlightBytes(end - commit)).isGreaterThanOrEqualTo(end - commit);
+            }
+        }
+
+        assertThat(probingMs).isPositive();
+    }
+
     private void run(int ms, int bytesPerStep) {
         for (long endNs = nowNs + ms * MS; nowNs < endNs; nowNs += STEP_NS) {
             written = Math.min(end, written + bytesPerStep);
