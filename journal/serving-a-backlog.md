@@ -36,6 +36,12 @@ every line of the fair queue was a cache miss, about 2.5 µs for an envelope of 
 The benchmark's `sequenced_per_s` misleads under overload. Fair shares put the whole shortfall on the busiest gateway, which then drains alone at the
 1.3M a second of its own thread, and that time is in the denominator.
 
+## The probe that stopped the cluster
+
+On a quiet machine, a run offered 5M answered 4.4M, 1.3M, **43,000 and 35,000** in successive seconds. Every five seconds of overload, the commit window drains the pipeline to
+measure its base time. For the last window of that drain it let only 4 KiB be on the way to a follower, which acknowledges so little only once a millisecond. On the slow
+links of the tests a window is 10 KB, and here it was megabytes. The limit now shrinks with what is left to commit. Averages had hidden this; the answers in each second showed it.
+
 ## The order within a burst
 
 The leader does not know how old a message is. But after a stall all backlogs span the same time, so taking the same part of each is oldest first.
@@ -66,6 +72,9 @@ Copying by a loop of words was slower by half. Having the lanes lay out finished
 A window of 256 KiB carries 0.73M messages a second over a round trip of 2.5 ms. A larger default would multiply the memory of 4,096 sessions. So a client flags
 datagrams while over half its ring is in flight, and a lane lends one of its four rings of 2 MiB to a session whose bytes fill the path and not the lane's own ring.
 `--gateways 1 --delay 1250us --rate 1500000` then held 1.50M, with a median of 7.5 ms. It had held 0.53M at 9013643.
+
+The first form also widened the window of a bursty sender on a short path. In the simulator that sender then stalled for 40 ms at a time, probably as its bursts overflowed
+the lane's socket, and `oneGatewayAloneIsNotHeldBackBySlowCommits` failed. So the flag is set only if the least round trip is 750 µs or more.
 
 ## Sealing on two threads
 

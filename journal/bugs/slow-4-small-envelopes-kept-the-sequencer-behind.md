@@ -25,3 +25,6 @@ Those took all of its time, so it stayed overloaded. The copy only made the firs
 **What it does not cover.** If each envelope costs a fifth more than in the test, the simulated sequencer stays behind with the fix too.
 
 **Open again.** The test had passed by the luck of its seed: [it is slow on 13 seeds of 16](../timing-tests-on-many-seeds.md#other-tests-on-other-seeds).
+
+**Closed** by [serving a backlog where it lies](../serving-a-backlog.md). A small envelope now waits only until its session's last has been taken, and does so as soon as
+the sequencer is 100 µs behind, so this load never becomes overload. The test is fast on all 16 seeds, and again requires the usual 14.
