@@ -8,6 +8,6 @@
 
 **Fix.** Each slot has a fixed table of 1,021 tags outside the heap, and IDs are hashed into it, as in stochastic fair queueing.
 
-**Test.** `SessionQueueTest.sessionThatNamesThousandsOfClientIdsTakesNoHeapForThem`.
+**Test.** `ClientTagsTest.sessionThatNamesThousandsOfClientIdsTakesNoHeapForThem`.
 
 **Cost.** 12 KiB outside the heap for each slot that has been used. Busy client IDs of one connection that are equal modulo 1,021 have one share between them.

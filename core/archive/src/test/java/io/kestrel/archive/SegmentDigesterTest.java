@@ -70,7 +70,9 @@ class SegmentDigesterTest {
             }
         }
 
-        assertThat(archive.counters.get(Counter.ARCHIVE_BYTES_READ)).as("bytes that left memory unhashed").isZero();
+        assertThat(archive.counters.get(Counter.ARCHIVE_BYTES_READ))
+                .as("bytes that left memory unhashed")
+                .isZero();
         seal();
         assertAllIsSealedAsItIsOnDisk();
     }

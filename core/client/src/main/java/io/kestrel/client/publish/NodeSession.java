@@ -171,8 +171,8 @@ public final class NodeSession {
         } else if (type == PieceDecoder.TEMPLATE_ID && session != null && wire.bears(session.seal())) {
             if (udp.onPiece(nowNs)) {
                 if (udp.isOutTooNarrow()) {
- udp.widenOut(new Ring(memory.allocate(UdpPipe.WIDE_WINDOW_BYTES)));
-}
+                    udp.widenOut(new Ring(memory.allocate(UdpPipe.WIDE_WINDOW_BYTES)));
+                }
                 silentSinceNs = NOT_WAITING;
                 if (nowNs < offerAgainNs) {
                     handshake.abandon();

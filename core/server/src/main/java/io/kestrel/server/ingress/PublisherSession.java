@@ -175,7 +175,9 @@ final class PublisherSession {
         do {
             before = pipe.consumed();
             progress = forwardEnvelope(sequencerPipe, (int) (end - before), leadership, lane, nowNs);
-        } while (progress == Progress.HELD && pipe.consumed() > before && (turnEnd == end || turnEnd - pipe.consumed() >= MIN_TURN_BYTES));
+        } while (progress == Progress.HELD
+                && pipe.consumed() > before
+                && (turnEnd == end || turnEnd - pipe.consumed() >= MIN_TURN_BYTES));
         isTurnInterrupted = progress == Progress.NO_ROOM;
         return progress;
     }
@@ -208,7 +210,8 @@ final class PublisherSession {
         // taken, as in Nagle's algorithm, so the longer the backlog is, the less each message costs.
         boolean isGathering =
                 isServing && leadership.isSequencerBehind && available < quantumBytes && account.hasWaiting();
-        int bytes = Math.clamp(Math.min(quantumBytes, Math.max(MIN_TURN_BYTES, turnEnd - pipe.consumed())), firstBytes, available);
+        int bytes = Math.clamp(
+                Math.min(quantumBytes, Math.max(MIN_TURN_BYTES, turnEnd - pipe.consumed())), firstBytes, available);
         if (isServing) {
             bytes = account.roomFor(Envelope.HEADER_BYTES + bytes) - Envelope.HEADER_BYTES;
         }
