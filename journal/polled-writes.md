@@ -34,6 +34,7 @@ The second design is the commit "Poll for the end of the log's long writes". It 
 So after ENOSPC the same bytes are written the ordinary way. If that is refused too, the disk is full; if it succeeds, the sync is taken to have failed.
 
 A kernel that ignored the flag would sync nothing, silently. So the first request carries a flag that does not exist, and AIO is used only if that is refused.
+A trace of the block layer under a running cluster showed 2,381 long writes, and 2,376 flushes by the kernel's threads that finish them.
 
 Only writes of 16 KiB or more are polled for, for 1 ms at most, and only while the node's threads may spin. So a light load, a small host and a slow disk spend no core on it.
 
@@ -67,3 +68,10 @@ So the copy no longer pays even on small pages, and a kernel without `MADV_COLLA
 
 A long cycle is likelier to contain anything, so the last column blames too much. We guessed that the commit record made the tail, and turned it off: p99 was 4,190, 2,132 and 2,400, against 4,985, 2,394 and 2,490.
 With the scrub off too it was 2,378 and 1,920, against 2,685 and 1,847, and a write's own p99 fell by 100 µs. Both guard a promise, and so small a gain does not pay for weakening either. They stay as they were.
+
+## What is left
+
+In the two quiet rounds, the acknowledgment's p50 was 1.6 and 1.8 times the floor's, where it had been 2.3 to 2.5 times; its p99 was 2.2 times, where it had been 2.3 and 3.0. The aims are 1.25 and 1.5.
+A write takes 250 to 310 µs, and a message waits for about 1.7 of them. The other 340 to 570 µs of the median are outside the disk's stages. These runs had spinning forced on, and a budget of 512 MiB.
+
+Fresh files and 4M msg/s were not measured on a quiet host. The one attempt, beside 25 cores of other work, gave the floor itself a p50 of 10 ms. [Spare segments](spare-segments.md) are prepared as before.
