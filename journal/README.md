@@ -100,6 +100,8 @@ Each entry records one decision: the problem, what was tried and measured, and w
 
 - [Feeding 2,000 sockets from one sender](feeding-a-crowd.md)
 - [Replaying 8M messages a second](lending-replays.md)
+- [What one delivery from shared memory costs](cost-of-a-delivery.md)
+- [A relay's threads, its turns, and one digest for all its readers](sharing-a-datagrams-digest.md)
 - [Multicast from a follower to relays](multicast.md)
 - [Readers of a crowded follower](a-crowded-follower.md)
 - [Overload must cost readers time, never progress](leaving-a-relay.md)

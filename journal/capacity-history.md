@@ -208,3 +208,8 @@ the end. The fix is in the same journal entry. No rate above 400k was tried.
 With the nodes' links capped at 400 Mbit/s and 100k msg/s, 300 subscribers that were lapped at once raised the publishers'
 p99 from 9.5 ms to 21 ms, and to 38 ms with 0.5% loss. Without the allowance it was 5 s. On another set of machines it was 153 ms
 with them lapped and without, from one gap of 0.2 s that is not explained.
+
+## Figures that later runs replaced
+
+Before [the cheaper tick](cost-of-a-delivery.md) and [a relay's threads](sharing-a-datagrams-digest.md), the manual gave 35 to 50 ns for a delivery, and a delivery p99 of 9 to 33 ms for `wide` and 51 to 63 ms for `deep`.
+Those came from a much earlier build. Just before those changes, the same cases had 1.6 s and 4.4 s. Whether the machine or the build made that difference was not traced.
