@@ -27,8 +27,6 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
     private static final long LONG_PATH_NS = TimeUnit.MICROSECONDS.toNanos(750);
 
     private static final int BURST_BYTES = 64 << 10;
-    /** So much leaves at once, whatever the pace. */
-    private static final int UNPACED_BYTES = 16 << 10;
 
     private final Session session;
     private final Wire wire;
@@ -58,7 +56,6 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
     private int paceToAskUs;
     private long paceNs;
     private long nextSendNs = Long.MIN_VALUE;
-    private long nextFullSendNs = Long.MIN_VALUE;
     private long nowNs;
 
     public UdpPipe(Session session, Wire wire, Socket socket, Ring out, Ring in, boolean asks) {
@@ -162,7 +159,7 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
 
     /** When {@link #flush} next has something to do without further input. */
     public long dueNs() {
-        long dueNs = sendDueNs(sendWindow.sendable(written()));
+        long dueNs = sendWindow.sendable(written()) > 0 ? nextSendNs : Long.MAX_VALUE;
         return sendWindow.needsRepair() ? Long.MIN_VALUE : Math.min(dueNs, receiveWindow.nakDueNs());
     }
 
@@ -176,11 +173,10 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
         nowNs = atNs;
         int bytes = sendWindow.needsRepair() ? sendWindow.repair(BURST_BYTES, this) : 0;
         int waiting = sendWindow.sendable(written());
-        if (atNs >= sendDueNs(waiting)) {
+        if (waiting > 0 && (atNs >= nextSendNs || waiting >= fullBytes)) {
             int whole = atNs >= nextSendNs ? waiting : waiting - waiting % fullBytes;
             bytes += sendWindow.advance(written(), Math.min(whole, BURST_BYTES), this);
             nextSendNs = atNs + paceNs;
-            nextFullSendNs = atNs + paceNs / 2;
         }
         boolean windowOpened = consumed() - toldConsumed >= in().capacity() / 4;
         if (replyOwed || probeOwed || windowOpened || atNs >= receiveWindow.nakDueNs()) {
@@ -206,14 +202,6 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
         out().get(position, wire.out(), wire.extend(bytes), bytes);
         session.send(wire, socket);
         return bytes;
-    }
-
-    /** Full datagrams wait for half the pace, because a run of them crosses the kernel at little more than the cost of one. */
-    private long sendDueNs(int waitingBytes) {
-        if (waitingBytes < fullBytes) {
-            return waitingBytes == 0 ? Long.MAX_VALUE : nextSendNs;
-        }
-        return waitingBytes < UNPACED_BYTES ? nextFullSendNs : Long.MIN_VALUE;
     }
 
     private PieceEncoder begin(long position, int flags) {

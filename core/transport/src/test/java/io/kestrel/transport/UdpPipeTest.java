@@ -104,25 +104,6 @@ class UdpPipeTest {
     }
 
     @Test
-    void paceHoldsFullDatagramsForHalfItsTimeAndALongRunNotAtAll() {
-        Pair pair = new Pair(1, 256 << 10);
-        pair.answerer.askForPace(1000);
-        pair.transfer(8, 8);
-        long startNs = pair.nowNs + 1_000_000;
-        pair.asker.write(8);
-        assertThat(pair.asker.flush(startNs)).isTrue();
-
-        pair.asker.write(8);
-        assertThat(pair.asker.dueNs()).isEqualTo(startNs + 1_000_000);
-        pair.asker.write(3000);
-        assertThat(pair.asker.dueNs()).isEqualTo(startNs + 500_000);
-        assertThat(pair.asker.flush(startNs + 499_999)).isFalse();
-        assertThat(pair.asker.flush(startNs + 500_000)).isTrue();
-        pair.asker.write(16 << 10);
-        assertThat(pair.asker.flush(startNs + 500_001)).isTrue();
-    }
-
-    @Test
     void endRejectsItsOwnDatagramWhenItIsReflected() {
         Pair pair = new Pair(1, 16 << 10);
         pair.asker.write(8);
