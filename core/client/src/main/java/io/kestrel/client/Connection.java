@@ -184,7 +184,7 @@ public final class Connection implements AutoCloseable {
     private int cycle(long atNs) {
         nowNs = atNs;
         int work = socket.receive(receiver);
-        if (work == 0 && atNs < dueNs && !watchesMemory()) {
+        if (work == 0 && atNs < dueNs && !hasWorkInMemory()) {
             return 0;
         }
         for (NodeSession line : lines) {
@@ -396,6 +396,19 @@ public final class Connection implements AutoCloseable {
             leader = null;
             leaderPipe = null;
         }
+    }
+
+    /** Any node's pipe may hold news, since a new leader announces itself in its own. Unsent requests wait for room in the leader's. */
+    private boolean hasWorkInMemory() {
+        if (!watchesMemory()) {
+            return false;
+        }
+        for (NodeSession line : lines) {
+            if (line.answers() != null && line.answers().readable() > 0) {
+                return true;
+            }
+        }
+        return requests.outbox.unsentBytes() > 0;
     }
 
     private void touch() {
