@@ -16,7 +16,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** One thread's gateways. It offers whatever is due, sends it at once, and then takes the answers that have come. */
 final class Loader implements Worker {
-    private static final int MAX_OFFERS_PER_CYCLE = 512;
+    private static final int OFFERS_PER_CYCLE = 512;
+    /** A loader with many connections offers more in a cycle, so that their datagrams fill up when it is behind. */
+    private static final int OFFERS_PER_LINK = 16;
+
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** A connection, and those of its gateways that it has pushed back. */
@@ -157,7 +160,7 @@ final class Loader implements Worker {
 
     private int offerWhatIsDue(long nowNs) {
         int offers = 0;
-        for (; offers < MAX_OFFERS_PER_CYCLE && nextDueNs() <= nowNs; offers++) {
+        for (int most = Math.max(OFFERS_PER_CYCLE, OFFERS_PER_LINK * links.length); offers < most && nextDueNs() <= nowNs; offers++) {
             Gateway gateway = byDueTime.remove();
             Link link = gateway.link;
             Publisher.Offer offer = gateway.offer(payloads, scratch, nowNs);
