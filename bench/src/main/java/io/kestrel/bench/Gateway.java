@@ -5,7 +5,10 @@ import io.kestrel.client.Publisher;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One client: offers its arrivals, and books the answers. It belongs to its {@link Loader}'s thread. */
-final class Gateway implements Publisher.Listener, Comparable<Gateway> {
+final class Gateway implements Publisher.Listener {
+    /** Its place among its loader's gateways. */
+    final int slot;
+
     final Loader.Link link;
     final Ledger ledger;
     private final Loader loader;
@@ -19,11 +22,12 @@ final class Gateway implements Publisher.Listener, Comparable<Gateway> {
     /** Its waiting has been booked up to here. */
     private long bookedNs = Long.MIN_VALUE;
 
-    Gateway(Loader loader, Loader.Link link, int index, Ledger ledger, Arrivals arrivals) {
+    Gateway(Loader loader, int slot, Loader.Link link, int index, Ledger ledger, Arrivals arrivals) {
         this.loader = loader;
         this.tally = loader.tally;
         this.ownTally = new GatewayTally(index);
         tally.gateways.add(ownTally);
+        this.slot = slot;
         this.link = link;
         this.ledger = ledger;
         this.arrivals = arrivals;
@@ -89,11 +93,6 @@ final class Gateway implements Publisher.Listener, Comparable<Gateway> {
             recordLatency(nextDueNs, nowNs);
             tally.neverSent++;
         }
-    }
-
-    @Override
-    public int compareTo(Gateway other) {
-        return Long.compare(nextDueNs, other.nextDueNs);
     }
 
     private void recordLatency(long dueNs, long nowNs) {

@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -40,7 +39,7 @@ final class Loader implements Worker {
     private final Payloads payloads;
     private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Geometry.MAX_PAYLOAD_BYTES + Payloads.SLACK_BYTES]);
     private final List<Gateway> gateways = new ArrayList<>();
-    private final PriorityQueue<Gateway> byDueTime = new PriorityQueue<>();
+    private final DueTimes dueTimes = new DueTimes();
     private final ArrayDeque<Link> offeredTo = new ArrayDeque<>();
     private final AtomicLong answers = new AtomicLong();
 
@@ -71,9 +70,9 @@ final class Loader implements Worker {
 
     /** Before the thread starts. */
     void addGateway(Link link, int index, Ledger ledger, Arrivals arrivals) {
-        Gateway gateway = new Gateway(this, link, index, ledger, arrivals);
+        Gateway gateway = new Gateway(this, gateways.size(), link, index, ledger, arrivals);
         gateways.add(gateway);
-        byDueTime.add(gateway);
+        dueTimes.set(gateway.slot, gateway.nextDueNs());
     }
 
     @Override
@@ -161,19 +160,22 @@ final class Loader implements Worker {
     private int offerWhatIsDue(long nowNs) {
         int offers = 0;
         for (int most = Math.max(OFFERS_PER_CYCLE, OFFERS_PER_LINK * links.length); offers < most && nextDueNs() <= nowNs; offers++) {
-            Gateway gateway = byDueTime.remove();
+            Gateway gateway = gateways.get(dueTimes.earliestSlot());
             Link link = gateway.link;
             Publisher.Offer offer = gateway.offer(payloads, scratch, nowNs);
             if (offer == Publisher.Offer.ACCEPTED) {
                 accepted++;
-                byDueTime.add(gateway);
+                dueTimes.set(gateway.slot, gateway.nextDueNs());
                 if (!link.offeredTo) {
                     link.offeredTo = true;
                     offeredTo.add(link);
                 }
-            } else if (offer != Publisher.Offer.ENDED) {
-                blocked++;
-                link.blocked.add(gateway);
+            } else {
+                dueTimes.set(gateway.slot, Arrivals.NEVER);
+                if (offer != Publisher.Offer.ENDED) {
+                    blocked++;
+                    link.blocked.add(gateway);
+                }
             }
         }
         return offers;
@@ -187,14 +189,14 @@ final class Loader implements Worker {
             for (; !link.blocked.isEmpty(); blocked--) {
                 Gateway gateway = link.blocked.remove();
                 gateway.onUnblocked(clock.of(systemNs));
-                byDueTime.add(gateway);
+                dueTimes.set(gateway.slot, gateway.nextDueNs());
             }
         }
         return work;
     }
 
     private long nextDueNs() {
-        return byDueTime.isEmpty() ? Arrivals.NEVER : byDueTime.peek().nextDueNs();
+        return dueTimes.earliestNs();
     }
 
     private void publishProgress() {
