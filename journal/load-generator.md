@@ -32,3 +32,13 @@ compare running hashes with each other. The due time travels in the payload, mas
 **Faults.** Signals kill and pause. A partition needs a cut both ways without privileges, so the setting
 `isolation_switch` names a mapped file that holds the pid to cut off; without the setting, none of that code runs.
 The same file can name a process whose disk is slow: each of its syncs is carried out, and then returns 50 ms late.
+
+## The generator is the limit at 11M msg/s from 8 sockets
+
+`generator_late_us` on 32 cores that ran nothing else, with 400 sockets on ten threads, was 10 / 224 µs (p50 / p99) at 2M msg/s, and 86 / 755 at 4.5M, which held.
+That lateness is mostly the wait for other gateways' system calls on the same thread, and it counts in the latency.
+
+One thread with one socket and 50 gateways, an eighth of 11M msg/s, was saturated at 1.3M to 1.5M on a busy host. That is about 700 ns a message, spread thinly: 18% in the kernel,
+15% in the heap of due times, and no more than 5% anywhere else. A tournament tree, `DueTimes`, now takes the heap's place. On one core, choosing a gateway and
+drawing its next arrival fell from 71 to 40 ns with 50 gateways, and from 101 to 57 with 400. One pair of whole runs on a busy host came out the other way, by about 13%.
+A run at 11M therefore needs ten sockets or more, and even then the busiest gateway's 1.7M is beyond what one thread has shown.

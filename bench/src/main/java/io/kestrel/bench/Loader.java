@@ -159,7 +159,9 @@ final class Loader implements Worker {
 
     private int offerWhatIsDue(long nowNs) {
         int offers = 0;
-        for (int most = Math.max(OFFERS_PER_CYCLE, OFFERS_PER_LINK * links.length); offers < most && nextDueNs() <= nowNs; offers++) {
+        for (int most = Math.max(OFFERS_PER_CYCLE, OFFERS_PER_LINK * links.length);
+                offers < most && nextDueNs() <= nowNs;
+                offers++) {
             Gateway gateway = gateways.get(dueTimes.earliestSlot());
             Link link = gateway.link;
             Publisher.Offer offer = gateway.offer(payloads, scratch, nowNs);
