@@ -74,13 +74,36 @@ datagrams while over half its ring is in flight, and a lane lends one of its fou
 `--gateways 1 --delay 1250us --rate 1500000` then held 1.50M, with a median of 7.5 ms. It had held 0.53M at 9013643.
 
 The first form also widened the window of a bursty sender on a short path. In the simulator that sender then stalled for 40 ms at a time, probably as its bursts overflowed
-the lane's socket, and `oneGatewayAloneIsNotHeldBackBySlowCommits` failed. So the flag is set only if the least round trip is 750 µs or more.
+the lane's socket of 256 datagrams, and `oneGatewayAloneIsNotHeldBackBySlowCommits` failed. So the flag is set only if the least round trip is 750 µs or more.
 
 ## Sealing on two threads
 
 One thread's SHA-256 was nearly full at 6.5M messages a second on the shared machine. `HashAhead` helped only in part: each time
 the digester reached its segment, its unfinished work was thrown away. It now hands over the state of the hash, so no stride is hashed twice.
 
+## On a quiet machine
+
+One run of each, on a 32-core EPYC VM that ran nothing else, with `--warmup 6s --dir /dev/shm/D --set disk_budget=768MiB` and 2 to 4 measured seconds. Both builds have the scheduler
+and the cheaper sequencing, and **neither has the mended probe**. The second adds the proportional turns, the two-thread sealing, the wide windows, and a prefetch of each
+burst in the replicator, which were not measured apart. Latencies are p50 / p99 / longest, in ms.
+
+| offered | b1bac8d4 | with those four |
+|---|---|---|
+| 4M | held; 1.3 / 2.7 / 6.5 | held; 1.2 / 2.8 / 6.6 |
+| 5M: the best second | 4.4M | 4.6M |
+| 8M from 8 sockets: the best second | 5.1M | 6.0M |
+| 11M from 8 sockets, one subscriber: the best second | 5.5M | 7.0M |
+| 2M, and 10M for 20 ms | 0.67 / 23 / 29 | 0.70 / 23 / 30 |
+| 2M on five nodes | held; 0.90 / 5.2 / 15 | held; 0.89 / 5.1 / 12 |
+
+From 8 sockets a message spent under 1 ms before the sequencer and 9 to 23 ms in replication, so the limit is now a replicator or a follower's consensus thread. That thread
+receives, checks tags, verifies and applies. The next steps, none of them measured, are to receive less in one call, so that the bytes stay in the cache, and to move receiving
+and tags to a thread of their own. In the burst, half of the longest waits was the generator's own lateness. From about 9M its busiest thread is the limit.
+
 ## Not mended
 
-slow-2 remains. A light gateway on a runaway's socket waits for 4.4 commits, since a connection is answered in order.
+slow-2 remains. A light gateway on a runaway's socket waits for four to five commits, since a connection is answered in order.
+
+`CrowdedFollowerTest.aCrowdThatNoFollowerCanServeMovesEverMoreRarely` failed after the first of these changes, with four slow seeds of 16, and passed after later ones.
+Over 80 seeds it was slow on 7 before that change and on 10 after, and the subscriber's median position was 826 and 827 KB. So about one seed in ten starves its subscriber
+on either build, and any change of timing may fail the test. That shortfall in the feeds was not traced.
