@@ -104,6 +104,21 @@ class FilteredReadingTest {
     }
 
     @Test
+    void filteredReaderGetsEverythingOnAPathThatDropsLongDatagrams() {
+        rig.hosts.forEach(node -> rig.fabric.narrow(node, home, 700));
+        publish(1500);
+        List<Long> read = new ArrayList<>();
+        rig.subscribe(
+                home.start("reader"),
+                From.START,
+                Subscriber.Options.DEFAULTS.with(Filter.NONE.orTopics(0, 9)),
+                message -> read.add(message.seq()));
+        rig.await("it has half of the stream", () -> read.size() == 750);
+
+        assertThat(read).isSorted().allMatch(seq -> seq % TOPICS < 10);
+    }
+
+    @Test
     void limitedKeyOnANodesHostUsesNoSharedMemory() {
         publish(TOPICS);
         List<Long> topics = new ArrayList<>();
