@@ -105,7 +105,7 @@ final class MemberChangeOptions {
         return switch (verdict) {
             case NONE, APPENDED ->
                 "No majority confirmed the change in time, though it may yet take effect; check `kestrel status`, then run this again.";
-            case INVALID -> "The cluster has no such member; see `kestrel member list`.";
+            case INVALID -> "The cluster has no such member, or it votes already; see `kestrel member list`.";
             case NO_ROOM ->
                 "The list of members is full, as it holds 8 nodes (fewer with over 6 lanes) and about 350 characters of addresses; remove one first.";
             case TOO_FEW_VOTERS ->

@@ -69,7 +69,9 @@ final class SubscriberSession implements SendWindow.Source {
     private long readPosition = -1;
 
     private StrideCache.Ticket strides;
-    private boolean isStandby;
+    /** Null unless the reader is a standby. */
+private TokenBucket standbyPace;
+
     private boolean flowing;
     private boolean borrows;
     private boolean isFiltered;
@@ -151,7 +153,7 @@ final class SubscriberSession implements SendWindow.Source {
         if (!takesLink) {
             return null;
         }
-        if (isPeer && !isStandby) {
+        if (isPeer && standbyPace == null) {
             return TrafficClass.CATCH_UP;
         }
         boolean trails =
@@ -185,8 +187,8 @@ final class SubscriberSession implements SendWindow.Source {
         if (demand.received() > MAX_POSITION) {
             return;
         }
-        if (isPeer && !isStandby && demand.isStandby() != 0) {
-            isStandby = true;
+        if (isPeer && standbyPace == null && demand.isStandby() != 0) {
+            standbyPace = SendWindow.distantPace(atNs);
             sendWindow.setDistant(true);
             strides.cancel();
             strides = feed.strides.ticketOfStandby();
@@ -255,7 +257,7 @@ final class SubscriberSession implements SendWindow.Source {
         long turnEnd = takesChunks ? feed.digests.chunkStart(position + TURN_BYTES) : position + TURN_BYTES;
         int turnBytes = (int) Math.min(maxBytes - repaired, turnEnd - position);
         long end = member == null ? commit : feed.multicast.unicastEnd(member, commit);
-        int fresh = isFiltered ? advanceFiltered(commit, turnBytes) : sendWindow.advance(end, turnBytes, this);
+        int fresh = isFiltered ? advanceFiltered(commit, turnBytes) : advance(end, turnBytes);
         if (fresh > 0) {
             turnDueNs = atNs + gatherNs;
             freshBytes = Math.min(TURN_BYTES, freshBytes + fresh);
@@ -284,7 +286,9 @@ final class SubscriberSession implements SendWindow.Source {
         schedule.set(index, dueCommit, dueNs);
     }
 
-    private boolean isGathering(long commit) {
+    private int advance(long commit, int turnBytes) { return standbyPace == null ? sendWindow.advance(commit, turnBytes, this) : sendWindow.advance(commit, turnBytes, standbyPace, nowNs, this); }
+
+private boolean isGathering(long commit) {
         return nowNs < turnDueNs && commit - sendWindow.sent() < GATHER_BYTES;
     }
 
@@ -403,7 +407,8 @@ final class SubscriberSession implements SendWindow.Source {
     }
 
     private int repair(int maxBytes) {
-        int own = repairs.available(nowNs);
+        // One loss on a standby's long path can exceed a reader's allowance.
+int own = standbyPace != null ? Integer.MAX_VALUE : repairs.available(nowNs);
         if (own == 0 && !wasThrottled) {
             wasThrottled = true;
             feed.counters.increment(Counter.NAKERS_THROTTLED);

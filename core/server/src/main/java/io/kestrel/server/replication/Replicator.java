@@ -1,5 +1,6 @@
 package io.kestrel.server.replication;
 
+import io.kestrel.transport.TokenBucket;
 import io.kestrel.log.Counter;
 import io.kestrel.log.History;
 import io.kestrel.log.TermBuffers;
@@ -54,7 +55,7 @@ public final class Replicator implements Worker, SendWindow.Source {
     private final TermBuffers terms;
     private final Network network;
     private final Socket socket;
-    private final Wire wire;
+    private final Wire wire; private final TokenBucket standbyPace;
     private final PeerChallenges challenges;
 
     private final SendWindow sendWindow = new SendWindow();
@@ -100,7 +101,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         this.wire = new Wire(node.settings().datagramBytes());
         this.history = storage.history();
         this.mac = PeerChannel.mac(node, history);
-        this.challenges = challenges;
+        this.challenges = challenges; this.standbyPace = SendWindow.distantPace(node.nowNs());
         followSlot();
     }
 
@@ -226,10 +227,10 @@ public final class Replicator implements Worker, SendWindow.Source {
         long end = leadership.end();
         if (sendWindow.sendable(end) == 0
                 || !MeteredSocket.leavesHost(socket, node.cluster().peerAddress(follower))) {
-            return sendWindow.advance(end, burstBytes, this);
+            return sendWindow.advance(end, burstBytes, standbyPace, nowNs, this);
         }
         int allowedBytes = Math.min(burstBytes, node.link().available(TrafficClass.LIVE, nowNs));
-        int bytes = sendWindow.advance(end, allowedBytes, this);
+        int bytes = sendWindow.advance(end, allowedBytes, standbyPace, nowNs, this);
         node.link()
                 .onServed(TrafficClass.LIVE, bytes, allowedBytes < burstBytes && sendWindow.sendable(end) > 0, nowNs);
         return bytes;

@@ -154,6 +154,8 @@ final class RoleSwitch implements Election.Member {
     void followMembers() {
         parts.members().poll();
         if (parts.members().isRemoved() && stopping == null) {
+// A report of this cycle must not leave after the witness is withdrawn.
+peers.socket.flush();
             stop(
                     DiskState.LOST,
                     "Node " + node.id() + " has been removed from the cluster, whose voters are now "
