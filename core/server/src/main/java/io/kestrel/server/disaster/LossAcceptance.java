@@ -1,5 +1,6 @@
 package io.kestrel.server.disaster;
 
+import io.kestrel.server.peer.PeerHandshake;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
@@ -65,7 +66,10 @@ public final class LossAcceptance {
     /** The part of the wait for absent nodes that follows a copy from the cold tier, as the node must then hear its peers anew. */
     private final long waitAfterImportNs;
 
-    private boolean accepts;
+    /** By then, every member that runs has greeted this process. */
+private final long greetedByNs;
+
+private boolean accepts;
     /** Whether it tells its peers so, which with nodes absent takes more than a flag that may have been forgotten. */
     private boolean offersToAccept;
 
@@ -107,7 +111,7 @@ public final class LossAcceptance {
         this.election = election;
         this.peers = peers;
         this.announcer = new Announcer(node, peers);
-        this.mode = mode;
+        this.mode = mode; this.greetedByNs = node.nowNs() + 2 * PeerHandshake.renewalNs(node.settings());
         this.members = storage.members;
         this.forkCheck = forkCheck;
         this.highestHistory =
@@ -184,7 +188,11 @@ public final class LossAcceptance {
         return members.proposed() == null ? node.members() : new Membership(members.proposed());
     }
 
-    private boolean namesVoters() {
+    /** Voters that have lost their disks know of no standby until it greets them, and it may hold all that they have lost. */
+private boolean hasHeardEveryMember(Survivors survivors, long nowNs) {
+return survivors.present().size() + survivors.others().size() >= members.latest().members().size() && nowNs >= greetedByNs; }
+
+private boolean namesVoters() {
         return members.proposed() != null;
     }
 
@@ -335,7 +343,7 @@ public final class LossAcceptance {
         long waitNs = mode.imports()
                 ? waitAfterImportNs
                 : WAIT_FOR_ABSENT_NS - (survivors.areBehindTheStore() ? waitAfterImportNs : 0);
-        boolean isTime = absent(survivors.nonces()).isEmpty() || nowNs - stuckSinceNs >= waitNs;
+        boolean isTime = hasHeardEveryMember(survivors, nowNs) || nowNs - stuckSinceNs >= waitNs;
         if (survivors.areBehindTheStore()) {
             if (isTime && survivors.seesMoreInStore(announcement(nowNs))) {
                 LOG.warn(

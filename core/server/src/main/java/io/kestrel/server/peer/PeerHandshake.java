@@ -1,5 +1,6 @@
 package io.kestrel.server.peer;
 
+import io.kestrel.client.Settings;
 import io.kestrel.client.Setting;
 import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.consensus.Membership;
@@ -86,7 +87,7 @@ public final class PeerHandshake {
         this.members = node.cluster().membersChecksum();
         this.digests = new SettingDigests(node.settings());
         this.retryNs = tickNs / TRIES_PER_TICK;
-        this.renewalNs = Math.max(MIN_RENEWAL_NS, tickNs);
+        this.renewalNs = renewalNs(node.settings());
         this.lifeNs = PeerChallenges.lifeNs(tickNs);
         this.askDueNs = new long[Membership.SLOTS];
         this.heardNs = new long[askDueNs.length];
@@ -96,7 +97,10 @@ public final class PeerHandshake {
         Arrays.fill(heardEchoes, challenges.issue(node.nowNs() - lifeNs));
     }
 
-    public void poll(long nowNs) {
+    /** How often a node greets each of its peers. */
+public static long renewalNs(Settings settings) { return Math.max(MIN_RENEWAL_NS, settings.backgroundTickNs()); }
+
+public void poll(long nowNs) {
         for (int peer = 0; peer < askDueNs.length; peer++) {
             if (peer != node.slot() && node.members().isMember(peer) && nowNs >= askDueNs[peer]) {
                 askDueNs[peer] = nowNs + retryNs;
