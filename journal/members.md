@@ -26,6 +26,8 @@ ignorant voter are a majority. So a change needs the new list's voters that are 
 
 - The simulator changes members in a fifth of its runs. With changes in every run, 1 of the first 150 seeds failed. After a power loss of the voters, a standby answered their roll call in the cold store.
   Voters do not ask standbys whether they are cleared, so they took it for a clone and stopped uploading. The same trace showed standbys uploading while no voter was fit. Now a standby does neither.
+- The next 500 seeds had 3 failures. In one, every founder's slot had been reused, so a cluster file named no voter and a count was 0. In two, a removed node's last datagram left just after it had withdrawn its witness.
+- A scripted test found a loss. Three voters on empty folders accepted a loss within 120 ms, before their standby's next greeting, and so gave up all that it held. A node now waits for two rounds of greetings, and for every member that it knows.
 - The model shows a limit. Just after 4 voters become 5, two restored disks and two voters that never got the change are a unanimous old list. No rule can help, as those four have no trace of the change. It is now a stated assumption.
 
 ## A standby across 80 ms
@@ -34,3 +36,23 @@ The peak is about 275 MB/s, so 22 MB are on their way at 80 ms. The sender's win
 and start at 4 MiB, because each doubling costs a round trip. Voters keep their windows, so a cluster without standbys sends as before.
 
 The consensus thread does not wake a standby's replicator, which polls every 400 µs instead. A standby's delays are no signal to the link's scheduler, and its catch-up reads the disk as a relay's replay does.
+
+The runs below had three voters and a standby on one shared host, on tmpfs, at 2M messages a second from 8 sockets. The standby's own cluster file had `delay = "80ms"`. Each is a single run, and other work
+on the host varied greatly, so they do not show what each change gains by itself.
+
+| build | host | fault | result |
+|---|---|---|---|
+| large windows | busy | none | It fell out of memory, and copied at about 190 MB/s. The lag grew to 4 s. |
+| and a gap is asked for once a round trip | quiet | none | The lag was 66 ms throughout. Nothing was lost, so the change itself played no part. |
+| the same | quiet | paused for 1.5 s | The catch-up overflowed the socket again and again: 80 MB of repairs in 940, and a stall of 1.3 s for a reader's allowance of repairs. About 150 MB/s. |
+| and no such allowance | overloaded | the same | About 40 MB/s, probably because the disk's scheduler gave way to the log's slow writes. |
+| and paced at 600 MB/s | overloaded | the same | 370 MB/s with no loss for 2 s, and then 40 MB/s while commits were late. |
+| the same | busy | the same | About 240 MB/s, with 4% of repairs. The lag stayed near 4 s. |
+
+So a level standby keeps up, but a catch-up at the peak across 80 ms has not been shown to finish. The next things to try are a quiet host, and a pace that follows the receiver's rate.
+
+Promoting a near standby and removing a founder at the peak, on the busy host, left a longest gap of 73 ms, with no election.
+
+## The model's bounds
+
+With five nodes, searches of two epochs with a power loss and a log of two or three entries had not finished after 13 minutes on a busy host, and were stopped. So `members-shrink` and `members-six` cover one change each, and only `members-3-4`, `members-grow`, `members-4-5` and `members-rival` have room for two.

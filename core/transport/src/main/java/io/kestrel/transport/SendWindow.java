@@ -11,7 +11,9 @@ public final class SendWindow {
     /** The most that may be on its way to another site: 800 MB/s at a round trip of 80 ms. */
     public static final int DISTANT_WINDOW_BYTES = 64 << 20;
 
-    private static final long DISTANT_BYTES_PER_SECOND = 600_000_000; private static final int DISTANT_BURST_BYTES = 1 << 20; private static final int MIN_WINDOW_BYTES = 8 << 10;
+    private static final long DISTANT_BYTES_PER_SECOND = 600_000_000;
+    private static final int DISTANT_BURST_BYTES = 1 << 20;
+    private static final int MIN_WINDOW_BYTES = 8 << 10;
     private static final int FIRST_WINDOW_BYTES = 256 << 10;
     private static final int MAX_WINDOW_BYTES = 4 << 20;
     private static final int MAX_REPAIRS = 32;
@@ -111,12 +113,14 @@ public final class SendWindow {
     }
 
     /**
- * The pace for a distant receiver: about twice the peak. Its window is many times its socket's buffer, so the window alone would let
- * a backlog out faster than it can be taken.
- */
-public static TokenBucket distantPace(long nowNs) { return new TokenBucket(DISTANT_BYTES_PER_SECOND, DISTANT_BURST_BYTES, nowNs); }
+     * The pace for a distant receiver: about twice the peak. Its window is many times its socket's buffer, so the window alone would let
+     * a backlog out faster than it can be taken.
+     */
+    public static TokenBucket distantPace(long nowNs) {
+        return new TokenBucket(DISTANT_BYTES_PER_SECOND, DISTANT_BURST_BYTES, nowNs);
+    }
 
-public long sent() {
+    public long sent() {
         return sent;
     }
 
@@ -208,9 +212,13 @@ public long sent() {
     }
 
     /** As the other {@link #advance}, but it sends nothing until that pace allows the whole budget. */
-public int advance(long available, int budgetBytes, TokenBucket pace, long nowNs, Source source) { int bytes = pace.available(nowNs) < budgetBytes ? 0 : advance(available, budgetBytes, source); pace.spend(bytes); return bytes; }
+    public int advance(long available, int budgetBytes, TokenBucket pace, long nowNs, Source source) {
+        int bytes = pace.available(nowNs) < budgetBytes ? 0 : advance(available, budgetBytes, source);
+        pace.spend(bytes);
+        return bytes;
+    }
 
-/** Sends up to {@code budgetBytes} of new data, and returns how many bytes went. */
+    /** Sends up to {@code budgetBytes} of new data, and returns how many bytes went. */
     public int advance(long available, int budgetBytes, Source source) {
         int wanted = Math.min(sendable(available), budgetBytes);
         int total = 0;

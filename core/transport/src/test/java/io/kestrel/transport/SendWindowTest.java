@@ -56,13 +56,22 @@ class SendWindowTest {
         assertThat(repaired).containsExactly(0L, 1000L, 2000L);
     }
 
-@Test
-void distantReceiverGetsAWindowForEightyMillisecondsOfThePeakButNoFasterThanThePace() {
-SendWindow sendWindow = new SendWindow(); sendWindow.setDistant(true); sendWindow.restartAt(0);
-for (int round = 0; round < 4; round++) { sendWindow.onStatus(sendWindow.sent(), SendWindow.DISTANT_WINDOW_BYTES); sendWindow.advance(Long.MAX_VALUE, Integer.MAX_VALUE, (_, bytes) -> bytes); }
-assertThat(sendWindow.sent() - sendWindow.acknowledged()).isEqualTo(32 << 20);
+    @Test
+    void distantReceiverGetsAWindowForEightyMillisecondsOfThePeakButNoFasterThanThePace() {
+        SendWindow sendWindow = new SendWindow();
+        sendWindow.setDistant(true);
+        sendWindow.restartAt(0);
+        for (int round = 0; round < 4; round++) {
+            sendWindow.onStatus(sendWindow.sent(), SendWindow.DISTANT_WINDOW_BYTES);
+            sendWindow.advance(Long.MAX_VALUE, Integer.MAX_VALUE, (_, bytes) -> bytes);
+        }
+        assertThat(sendWindow.sent() - sendWindow.acknowledged()).isEqualTo(32 << 20);
 
-sendWindow.onStatus(sendWindow.sent(), SendWindow.DISTANT_WINDOW_BYTES); TokenBucket pace = SendWindow.distantPace(0);
-for (long nowNs = 0; nowNs < 10_000_000; nowNs += 10_000) { sendWindow.advance(Long.MAX_VALUE, 62_000, pace, nowNs, (_, bytes) -> bytes); }
-assertThat(sendWindow.sent() - sendWindow.acknowledged()).isBetween(6_000_000L, 7_100_000L); }
+        sendWindow.onStatus(sendWindow.sent(), SendWindow.DISTANT_WINDOW_BYTES);
+        TokenBucket pace = SendWindow.distantPace(0);
+        for (long nowNs = 0; nowNs < 10_000_000; nowNs += 10_000) {
+            sendWindow.advance(Long.MAX_VALUE, 62_000, pace, nowNs, (_, bytes) -> bytes);
+        }
+        assertThat(sendWindow.sent() - sendWindow.acknowledged()).isBetween(6_000_000L, 7_100_000L);
+    }
 }

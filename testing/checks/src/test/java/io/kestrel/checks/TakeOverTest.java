@@ -1,26 +1,27 @@
 package io.kestrel.checks;
 
-import io.kestrel.transport.Grant;
-import io.kestrel.client.status.MemberChangeClient;
-import io.kestrel.sim.world.Program;
-import io.kestrel.transport.Address;
-import io.kestrel.log.MemberList;
-import io.kestrel.log.MemberChange;
-import io.kestrel.sim.world.World;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.checks.Disaster.Reader;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Failure;
+import io.kestrel.client.status.MemberChangeClient;
 import io.kestrel.client.status.NodeState.Role;
 import io.kestrel.log.From;
-import io.kestrel.client.Cluster;
-import io.kestrel.checks.Disaster.Site;
-import io.kestrel.checks.Disaster.Reader;
-import io.kestrel.checks.Disaster.Writer;
-import java.util.stream.Stream;
-import java.util.List;
+import io.kestrel.log.MemberChange;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.replica.StartMode;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Grant;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Accepted losses in a cluster that has a standby. Its clients and its relay know only the founders' cluster file. */
 class TakeOverTest {
@@ -46,7 +47,10 @@ class TakeOverTest {
 
         assertThat(writer.publish(3).failures).containsOnly(Failure.LOST);
         assertThat(reader.error).isNull();
-        assertThat(cluster.new Reader(cluster.outside, From.START, List.of(secondFile.feedAddress(5))).awaitOrError(writer.acknowledged.lastKey()).delivered).isEqualTo(writer.acknowledged);
+        assertThat(cluster.new Reader(cluster.outside, From.START, List.of(secondFile.feedAddress(5)))
+                        .awaitOrError(writer.acknowledged.lastKey())
+                        .delivered)
+                .isEqualTo(writer.acknowledged);
         cluster.sites.forEach(Site::start);
         cluster.await("the old voters stop", () -> cluster.sites.stream().noneMatch(Site::runs));
         assertThat(secondSite).allMatch(Site::runs);
@@ -69,16 +73,21 @@ class TakeOverTest {
         begin(false);
         cluster.sites.forEach(Site::kill);
         cluster.sites.forEach(Site::wipe);
-        cluster.sites.forEach(Site::start); Site first = cluster.sites.getFirst();
+        cluster.sites.forEach(Site::start);
+        Site first = cluster.sites.getFirst();
 
         first.start(cluster.cluster, StartMode.ACCEPT_LOSS);
         cluster.await("it refuses", () -> !first.runs());
         assertThat(first.lastWords).contains("Node 3 holds committed messages");
 
         StartMode withStandby = StartMode.ACCEPT_LOSS.withVoters(List.of(0, 1, 3));
-        List.of(first, cluster.sites.get(1), secondSite.getFirst()).forEach(site -> site.start(secondFile, withStandby));
-        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).delivered).isEqualTo(writer.acknowledged);
-        cluster.await("the voter that was not named stops", () -> !cluster.sites.get(2).runs());
+        List.of(first, cluster.sites.get(1), secondSite.getFirst())
+                .forEach(site -> site.start(secondFile, withStandby));
+        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).delivered)
+                .isEqualTo(writer.acknowledged);
+        cluster.await(
+                "the voter that was not named stops",
+                () -> !cluster.sites.get(2).runs());
         assertThat(cluster.writer(2).publish(10).acknowledged).hasSize(10);
     }
 
@@ -86,7 +95,11 @@ class TakeOverTest {
     void foundersRestoreFromTheColdTierAloneThoughItsLogHasRemovedOneOfThem() {
         begin(true);
         make(MemberChange.promote(3));
-        make(MemberChange.remove(cluster.sites.stream().filter(site -> !site.is(Role.LEADER)).findAny().orElseThrow().id));
+        make(MemberChange.remove(cluster.sites.stream()
+                .filter(site -> !site.is(Role.LEADER))
+                .findAny()
+                .orElseThrow()
+                .id));
         writer.publish(2000);
         cluster.world.runFor(5 * World.SECOND);
         secondSite.getFirst().kill();
@@ -102,22 +115,29 @@ class TakeOverTest {
 
     private void begin(boolean hasColdTier) {
         cluster = new Disaster(1, 3, hasColdTier);
-        secondSite = Stream.of(3, 4, 5).map(id -> cluster.new Site(id, cluster.fabric.addMachine())).toList();
+        secondSite = Stream.of(3, 4, 5)
+                .map(id -> cluster.new Site(id, cluster.fabric.addMachine()))
+                .toList();
         MemberList listed = cluster.cluster.memberList();
-        for (Site site : secondSite) { listed = listed.withListed(site.id, Address.toString(site.host.address(7000))); }
+        for (Site site : secondSite) {
+            listed = listed.withListed(site.id, Address.toString(site.host.address(7000)));
+        }
         secondFile = cluster.cluster.with(listed, Address::parse);
         writer = cluster.writer(1).publish(50);
         make(MemberChange.add(secondFile.endpoint(3)));
         Site standby = secondSite.getFirst();
         standby.start(secondFile, StartMode.NORMAL);
         long last = writer.publish(50).acknowledged.lastKey();
-        cluster.await("the standby is level", () -> standby.is(Role.STANDBY) && standby.state().commit() > last);
+        cluster.await(
+                "the standby is level",
+                () -> standby.is(Role.STANDBY) && standby.state().commit() > last);
         cluster.world.runFor(World.SECOND);
     }
 
     private void make(MemberChange change) {
         Program tool = cluster.outside.start("member");
-        MemberChangeClient client = new MemberChangeClient(tool.host(), tool.host().networks().get(), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), change);
+        MemberChangeClient client = new MemberChangeClient(
+                tool.host(), tool.host().networks().get(), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), change);
         cluster.await(change + " is committed", () -> client.poll() >= 0 && client.isDone());
         tool.kill();
     }

@@ -1,6 +1,5 @@
 package io.kestrel.server.disaster;
 
-import io.kestrel.server.peer.PeerHandshake;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
@@ -10,6 +9,7 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.log.MemberList;
 import io.kestrel.server.peer.PeerChannel;
+import io.kestrel.server.peer.PeerHandshake;
 import io.kestrel.server.replica.ForkCheck;
 import io.kestrel.server.replica.Founding;
 import io.kestrel.server.replica.MemberTracker;
@@ -67,9 +67,9 @@ public final class LossAcceptance {
     private final long waitAfterImportNs;
 
     /** By then, every member that runs has greeted this process. */
-private final long greetedByNs;
+    private final long greetedByNs;
 
-private boolean accepts;
+    private boolean accepts;
     /** Whether it tells its peers so, which with nodes absent takes more than a flag that may have been forgotten. */
     private boolean offersToAccept;
 
@@ -111,7 +111,8 @@ private boolean accepts;
         this.election = election;
         this.peers = peers;
         this.announcer = new Announcer(node, peers);
-        this.mode = mode; this.greetedByNs = node.nowNs() + 2 * PeerHandshake.renewalNs(node.settings());
+        this.mode = mode;
+        this.greetedByNs = node.nowNs() + 2 * PeerHandshake.renewalNs(node.settings());
         this.members = storage.members;
         this.forkCheck = forkCheck;
         this.highestHistory =
@@ -189,10 +190,13 @@ private boolean accepts;
     }
 
     /** Voters that have lost their disks know of no standby until it greets them, and it may hold all that they have lost. */
-private boolean hasHeardEveryMember(Survivors survivors, long nowNs) {
-return survivors.present().size() + survivors.others().size() >= members.latest().members().size() && nowNs >= greetedByNs; }
+    private boolean hasHeardEveryMember(Survivors survivors, long nowNs) {
+        return survivors.present().size() + survivors.others().size()
+                        >= members.latest().members().size()
+                && nowNs >= greetedByNs;
+    }
 
-private boolean namesVoters() {
+    private boolean namesVoters() {
         return members.proposed() != null;
     }
 

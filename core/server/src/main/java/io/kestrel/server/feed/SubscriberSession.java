@@ -70,7 +70,7 @@ final class SubscriberSession implements SendWindow.Source {
 
     private StrideCache.Ticket strides;
     /** Null unless the reader is a standby. */
-private TokenBucket standbyPace;
+    private TokenBucket standbyPace;
 
     private boolean flowing;
     private boolean borrows;
@@ -286,9 +286,13 @@ private TokenBucket standbyPace;
         schedule.set(index, dueCommit, dueNs);
     }
 
-    private int advance(long commit, int turnBytes) { return standbyPace == null ? sendWindow.advance(commit, turnBytes, this) : sendWindow.advance(commit, turnBytes, standbyPace, nowNs, this); }
+    private int advance(long commit, int turnBytes) {
+        return standbyPace == null
+                ? sendWindow.advance(commit, turnBytes, this)
+                : sendWindow.advance(commit, turnBytes, standbyPace, nowNs, this);
+    }
 
-private boolean isGathering(long commit) {
+    private boolean isGathering(long commit) {
         return nowNs < turnDueNs && commit - sendWindow.sent() < GATHER_BYTES;
     }
 
@@ -408,7 +412,7 @@ private boolean isGathering(long commit) {
 
     private int repair(int maxBytes) {
         // One loss on a standby's long path can exceed a reader's allowance.
-int own = standbyPace != null ? Integer.MAX_VALUE : repairs.available(nowNs);
+        int own = standbyPace != null ? Integer.MAX_VALUE : repairs.available(nowNs);
         if (own == 0 && !wasThrottled) {
             wasThrottled = true;
             feed.counters.increment(Counter.NAKERS_THROTTLED);

@@ -1,7 +1,7 @@
 package io.kestrel.server.peer;
 
-import io.kestrel.client.Settings;
 import io.kestrel.client.Setting;
+import io.kestrel.client.Settings;
 import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.consensus.Membership;
 import io.kestrel.log.MemberList;
@@ -98,9 +98,11 @@ public final class PeerHandshake {
     }
 
     /** How often a node greets each of its peers. */
-public static long renewalNs(Settings settings) { return Math.max(MIN_RENEWAL_NS, settings.backgroundTickNs()); }
+    public static long renewalNs(Settings settings) {
+        return Math.max(MIN_RENEWAL_NS, settings.backgroundTickNs());
+    }
 
-public void poll(long nowNs) {
+    public void poll(long nowNs) {
         for (int peer = 0; peer < askDueNs.length; peer++) {
             if (peer != node.slot() && node.members().isMember(peer) && nowNs >= askDueNs[peer]) {
                 askDueNs[peer] = nowNs + retryNs;

@@ -1,6 +1,5 @@
 package io.kestrel.server.replication;
 
-import io.kestrel.transport.TokenBucket;
 import io.kestrel.log.Counter;
 import io.kestrel.log.History;
 import io.kestrel.log.TermBuffers;
@@ -16,6 +15,7 @@ import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReplayWindow;
 import io.kestrel.transport.SendWindow;
 import io.kestrel.transport.Socket;
+import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.ReplicateEncoder;
@@ -55,7 +55,8 @@ public final class Replicator implements Worker, SendWindow.Source {
     private final TermBuffers terms;
     private final Network network;
     private final Socket socket;
-    private final Wire wire; private final TokenBucket standbyPace;
+    private final Wire wire;
+    private final TokenBucket standbyPace;
     private final PeerChallenges challenges;
 
     private final SendWindow sendWindow = new SendWindow();
@@ -101,7 +102,8 @@ public final class Replicator implements Worker, SendWindow.Source {
         this.wire = new Wire(node.settings().datagramBytes());
         this.history = storage.history();
         this.mac = PeerChannel.mac(node, history);
-        this.challenges = challenges; this.standbyPace = SendWindow.distantPace(node.nowNs());
+        this.challenges = challenges;
+        this.standbyPace = SendWindow.distantPace(node.nowNs());
         followSlot();
     }
 

@@ -154,8 +154,11 @@ final class RoleSwitch implements Election.Member {
     void followMembers() {
         parts.members().poll();
         if (parts.members().isRemoved() && stopping == null) {
-// The mark keeps the next process out. Until this one ends, its readers may still be sent what is committed.
-stopAfterMarking(DiskState.LOST, "Node " + node.id() + " has been removed from the cluster, whose voters are now "
+            // The mark keeps the next process out. Until this one ends, its readers may still be sent what is
+            // committed.
+            stopAfterMarking(
+                    DiskState.LOST,
+                    "Node " + node.id() + " has been removed from the cluster, whose voters are now "
                             + parts.members().latest().voterIds()
                             + "; do not start it again. To use this host, give it a new ID with `kestrel member add`, and an empty folder.");
         } else if (leader != null && !node.members().mayLead(node.slot())) {
@@ -310,9 +313,12 @@ stopAfterMarking(DiskState.LOST, "Node " + node.id() + " has been removed from t
 
     /** The disk is marked first, so that a restart does not undo the refusal. */
     private void stop(DiskState disk, String why) {
-        replica.loseStanding(); stopAfterMarking(disk, why); }
+        replica.loseStanding();
+        stopAfterMarking(disk, why);
+    }
 
-private void stopAfterMarking(DiskState disk, String why) { stopping = why;
+    private void stopAfterMarking(DiskState disk, String why) {
+        stopping = why;
         election.startOver(election.voter().state().with(disk), nowNs);
     }
 }
