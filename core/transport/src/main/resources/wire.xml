@@ -482,6 +482,7 @@
     <field name="node" id="6" type="int32"/>
     <field name="isCommitted" id="7" type="int8"/>
     <field name="isProven" id="8" type="int8" description="The copy matched a keyed hash, or was never read from the disk"/>
+    <field name="isStartCommitted" id="9" type="int8"/>
   </sbe:message>
 
     <!-- The list of members. -->

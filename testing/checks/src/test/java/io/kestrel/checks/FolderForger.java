@@ -1,5 +1,8 @@
 package io.kestrel.checks;
 
+import java.util.zip.CRC32C;
+import java.util.BitSet;
+import io.kestrel.log.Batch;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 
 import io.kestrel.archive.CommitRecord;
@@ -17,6 +20,8 @@ record FolderForger(Disaster.Site site) {
     /** CRC32C's polynomial. Flipping its bits anywhere in a batch leaves the checksum as it was. */
     private static final long POLYNOMIAL = 0x1_05EC_76F1L;
 
+    private static final int PREVIOUS_CHECKSUM_OFFSET = 16;
+
     FolderForger changeMessage(long position) {
         return changeBytesAt(position + Frame.HEADER_BYTES);
     }
@@ -28,6 +33,27 @@ record FolderForger(Disaster.Site site) {
                 site.drive.folder().flipBit(Segments.name(position - offset), offset + bit / 8, bit % 8);
             }
         }
+        return this;
+    }
+
+    /** Flips one bit of a message in the last segment, and computes the checksums of its batch and all later ones anew. */
+    FolderForger changeMessageAndChecksums(long position) {
+        long segment = position & -SEGMENT_BYTES;
+        byte[] before = site.drive.folder().syncedBytes(Segments.name(segment)).clone();
+        UnsafeBuffer after = new UnsafeBuffer(before.clone());
+        after.byteArray()[(int) (position - segment) + Frame.HEADER_BYTES] ^= 1;
+        Batch batch = new Batch().wrap(after, 0);
+        int checksum = batch.previousCrc();
+        for (int at = 0; at < before.length && batch.wrap(after, at).position() == segment + at; at += batch.length()) {
+            after.putInt(at + PREVIOUS_CHECKSUM_OFFSET, checksum);
+            CRC32C crc = new CRC32C();
+            crc.update(after.byteArray(), at + Integer.BYTES, batch.length() - Integer.BYTES);
+            checksum = (int) crc.getValue();
+            after.putInt(at, checksum);
+        }
+        BitSet changed = BitSet.valueOf(before);
+        changed.xor(BitSet.valueOf(after.byteArray()));
+        changed.stream().forEach(bit -> site.drive.folder().flipBit(Segments.name(segment), bit / 8, bit % 8));
         return this;
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import io.kestrel.client.status.NodeState;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -258,6 +259,103 @@ class PeerComparisonTest extends LossScenario {
         site(0).start();
 
         requireTrueMessage(reader, last);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void forgedTailIsNotServedByASurvivorOfAnAcceptedLoss(int flagged) {
+        publishOnFiveNodesAndKillThem();
+        cluster.sites.subList(2, 5).forEach(Site::wipe);
+        new FolderForger(site(0)).changeMessage(last).removeHashes();
+        List<Disaster.Reader> readers =
+                cluster.sites.stream().map(site -> readerOf(site.id, last)).toList();
+
+        cluster.sites.forEach(Site::start);
+        flag(flagged);
+
+        requireForgerToStopAndAllToServeTheTruth();
+        readers.forEach(reader -> requireTrueMessage(reader, last));
+    }
+
+    @Test
+    void forgedFollowerDoesNotHoldUpALeaderWhoseTailAPeerCanProve() {
+        publishOnFiveNodesAndKillThem();
+        new FolderForger(site(0)).changeMessage(last).removeHashes();
+        new FolderForger(site(1)).removeHashes();
+        Disaster.Reader reader = readerOf(0, last);
+
+        cluster.sites.subList(0, 3).forEach(Site::start);
+        cluster.world.runFor(5 * World.SECOND);
+
+        assertThat(leader()).isEqualTo(site(1));
+        assertThat(writer.publish(1).failures).as(describe()).isEmpty();
+        assertThat(reader.delivered).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tailForgedWithNewChecksumsIsNotCopiedToANodeThatWasBehind(boolean endsInALaterEpoch) {
+        publishWithoutNodeTwoAndKillNodeZero();
+        writer.offer("only node 1 gets this");
+        cluster.world.runFor(World.SECOND / 20);
+        site(1).hold("core", 6 * World.SECOND);
+        if (endsInALaterEpoch) {
+            site(0).start();
+            site(0).hold("replicator", 2 * World.SECOND);
+            site(2).start();
+            cluster.await("node 0 leads", () -> site(0).counter(Counter.ELECTIONS_WON) > 0);
+            cluster.world.runFor(World.SECOND / 50);
+            site(0).kill();
+        }
+        new FolderForger(site(0)).changeMessageAndChecksums(last).removeHashes();
+
+        site(0).start();
+        site(2).start();
+        Disaster.Reader reader = readerOf(2, last);
+        cluster.world.runFor(3 * World.SECOND);
+
+        assertThat(site(0).counter(Counter.ELECTIONS_WON)).isPositive();
+        assertThat(reader.delivered).isEmpty();
+    }
+
+    @Test
+    @KnownIssue("hang-144")
+    void longestTailForgedWithNewChecksumsDoesNotHoldUpAStartAfterATotalPowerLoss() {
+        startAfterAPowerLossWithTheLongestTailForged();
+
+        cluster.await("node 0 gives way", () -> !site(0).is(NodeState.Role.LEADER));
+    }
+
+    @Test
+    void clusterThatAForgedLongestTailHoldsUpGoesOnOnceThatSegmentIsDeleted() {
+        startAfterAPowerLossWithTheLongestTailForged();
+
+        site(0).kill();
+        site(0).smallFiles(site(0).host.start("operator")).disk().delete(Segments.name(last & -SEGMENT_BYTES));
+        site(0).start();
+
+        cluster.sites.forEach(site -> requireTrueMessage(readerOf(site.id, last), last));
+    }
+
+    private void startAfterAPowerLossWithTheLongestTailForged() {
+        makeLead(site(0));
+        last = writer.publish(1).acknowledged.lastKey();
+        cluster.world.runFor(World.SECOND / 20);
+        cluster.sites.subList(1, 3).forEach(Site::kill);
+        writer.offer("only node 0 gets this");
+        cluster.world.runFor(World.SECOND / 50);
+        cluster.sites.forEach(site -> site.host.losePower());
+        new FolderForger(site(0)).changeMessageAndChecksums(last).removeHashes();
+        cluster.sites.forEach(Site::start);
+        cluster.world.runFor(2 * World.SECOND);
+    }
+
+    private void publishOnFiveNodesAndKillThem() {
+        cluster = new Disaster(1, 5, false);
+        writer = cluster.writer(1).publish(400);
+        last = writer.acknowledged.lastKey();
+        cluster.world.runFor(World.SECOND);
+        cluster.sites.forEach(Site::kill);
     }
 
     private void makeLead(Site site) {

@@ -14,7 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Hashes this node's copy of a range of the log, proven or not. It blocks on the disk, and belongs to one thread. */
 final class RangeHasher {
     /** The checksum and the epoch are those of the last batch before the end. That checksum is chained to all earlier ones. */
-    record Digest(long end, Hash hash, int checksum, int epoch) {}
+    record Digest(long end, Hash hash, int checksum, int epoch, int firstEpoch) {}
 
     private final NodeStorage storage;
     private final StreamReader committedReader;
@@ -36,8 +36,12 @@ final class RangeHasher {
         this.bytes = node.host().memory().allocate(node.geometry().strideBytes());
     }
 
-    /** Hashes as much of the range as this node has. Returns null if it can read none. The range must lie within one stride. */
-    Digest digest(long from, long rangeEnd) {
+    /**
+     * Hashes as much of the range as this node has. Returns null if it can read none. The range must lie within one stride.
+     *
+     * @param isOneEpoch whether to stop where the epoch of the range's first batch ends
+     */
+    Digest digest(long from, long rangeEnd, boolean isOneEpoch) {
         long stride = memoryReader.geometry().strideStart(from);
         StreamReader reader = stride >= storage.terms.floor() ? memoryReader : committedReader;
         long end = Math.min(rangeEnd, stride + reader.read(stride, bytes));
@@ -45,9 +49,19 @@ final class RangeHasher {
             return null;
         }
         Batch last = new Batch().wrap(bytes, 0);
-        while (last.end() < end) {
+        while (last.end() <= from) {
             last.wrap(bytes, (int) (last.end() - stride));
         }
-        return new Digest(end, hasher.hash(bytes, (int) (from - stride), (int) (end - from)), last.crc(), last.epoch());
+        int firstEpoch = last.epoch();
+        while (last.end() < end) {
+            Batch next = new Batch().wrap(bytes, (int) (last.end() - stride));
+            if (isOneEpoch && next.epoch() != firstEpoch) {
+                end = last.end();
+            } else {
+                last = next;
+            }
+        }
+        Hash hash = hasher.hash(bytes, (int) (from - stride), (int) (end - from));
+        return new Digest(end, hash, last.crc(), last.epoch(), firstEpoch);
     }
 }

@@ -52,14 +52,15 @@ final class RangeResponder {
         budget.spend(node.geometry().strideBytes());
         // The commit is read first, as a tail may be replaced by committed bytes after it has been hashed.
         long commit = storage.knownCommit();
-        RangeHasher.Digest digest = hasher.digest(from, end);
+        RangeHasher.Digest digest = hasher.digest(from, end, end > commit);
         wire.begin(answer).nonce(query.nonce()).node(node.id());
         if (digest != null) {
             answer.end(digest.end())
                     .checksum(digest.checksum())
                     .epoch(digest.epoch())
                     .isCommitted(Wire.flag(digest.end() <= commit))
-                    .isProven(Wire.flag(storage.isProvenInMemory(from, digest.end())))
+                    .isStartCommitted(Wire.flag(from < commit))
+.isProven(Wire.flag(storage.isProvenInMemory(from, digest.end())))
                     .buffer()
                     .putBytes(
                             answer.offset() + RangeDigestEncoder.hashEncodingOffset(),

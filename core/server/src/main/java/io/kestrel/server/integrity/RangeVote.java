@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares ranges of the log that no keyed hash or seal can prove with the peers' copies, by their digests. Each copy is one vote, and
  * the peers' come from their {@link RangeResponder}s. A peer that has only the start of a range can contradict it, but not confirm it.
+ * Tails are compared one epoch at a time, because honest tails may differ from an epoch's start on, which would hide a forgery before it.
  * It belongs to the prover's thread.
  */
 final class RangeVote {
@@ -42,7 +43,7 @@ final class RangeVote {
 
     enum Verdict {
         PENDING,
-        /** A majority has this node's bytes, or no peer that answers has others. */
+        /** A majority has this node's bytes, or no peer that answers has others, or a peer can prove them and none can prove others. */
         ACCEPTED,
         /** Some peer has other bytes, and no copy has a majority. The peers are asked until that changes. */
         DISPUTED,
@@ -77,6 +78,9 @@ final class RangeVote {
         /** By slot, for each voter that has answered. */
         private final Map<Integer, Finding> findings = new TreeMap<>();
 
+        /** Whether a peer has the same bytes, and can prove its copy. */
+        private boolean isProvenByAPeer;
+
         private boolean isUrgent;
         private int questions;
         private long askDueNs = Long.MIN_VALUE;
@@ -86,6 +90,14 @@ final class RangeVote {
             this.end = own.end();
             this.own = own;
             this.isUrgent = isUrgent;
+            restart();
+        }
+
+        private void restart() {
+            findings.clear();
+            isProvenByAPeer = false;
+            questions = 0;
+            askDueNs = Long.MIN_VALUE;
             if (node.isVoter()) {
                 findings.put(node.slot(), Finding.SAME);
             }
@@ -106,7 +118,7 @@ final class RangeVote {
             if (count(Finding.DISPROVES) > 0) {
                 return Verdict.DISPROVED;
             }
-            return against + count(Finding.DIFFERENT) == 0 ? Verdict.ACCEPTED : Verdict.DISPUTED;
+            return isProvenByAPeer || against + count(Finding.DIFFERENT) == 0 ? Verdict.ACCEPTED : Verdict.DISPUTED;
         }
 
         /** Whether the range is accepted without resting on any peer's silence. */
@@ -147,6 +159,7 @@ final class RangeVote {
 
         private void onAnswer() {
             Finding finding = judgeAnswer();
+            isProvenByAPeer |= finding == Finding.SAME && answer.isProven() != 0;
             boolean isAlarming = finding == Finding.CONTRADICTS
                     || finding == Finding.DISPROVES
                     || (finding == Finding.DIFFERENT && answer.epoch() <= own.epoch());
@@ -163,7 +176,7 @@ final class RangeVote {
             if (answer.end() <= from || answer.end() > end) {
                 return Finding.LACKING;
             }
-            RangeHasher.Digest shared = answer.end() == end ? own : hasher.digest(from, answer.end());
+            RangeHasher.Digest shared = answer.end() == end ? own : hasher.digest(from, answer.end(), false);
             if (shared == null || shared.end() != answer.end()) {
                 // This node's own tail has just been cut.
                 return Finding.OTHER_TAIL;
@@ -178,7 +191,8 @@ final class RangeVote {
                 boolean isProof = answer.isProven() != 0 && answer.checksum() == shared.checksum();
                 return isProof ? Finding.DISPROVES : Finding.CONTRADICTS;
             }
-            return isCommitted || answer.epoch() == shared.epoch() ? Finding.DIFFERENT : Finding.OTHER_TAIL;
+            boolean startsOtherwise = answer.isStartCommitted() != 0 && answer.epoch() != shared.firstEpoch();
+            return isCommitted || startsOtherwise || answer.epoch() == shared.epoch() ? Finding.DIFFERENT : Finding.OTHER_TAIL;
         }
     }
 
@@ -211,15 +225,23 @@ final class RangeVote {
     }
 
     /**
-     * Opens a vote on a range within one stride. Returns null if this node cannot read the range.
+     * Opens a vote on a range within one stride, as far as its first epoch goes. Returns null if this node cannot read the range.
      *
      * @param isUrgent whether something waits for the range; until then, no peer's silence counts
      */
-    Tally open(long from, long end, boolean isUrgent) {
-        RangeHasher.Digest own = hasher.digest(from, end);
-        if (own == null || own.end() < end) {
-            return null;
-        }
+    Tally openOnFirstEpoch(long from, long end, boolean isUrgent) {
+        RangeHasher.Digest own = hasher.digest(from, end, true);
+        return own == null ? null : open(from, own, isUrgent);
+    }
+
+    /** Opens an urgent vote on a whole committed stride. Returns null if this node cannot read it. */
+    Tally openOnStride(long stride) {
+        long end = node.geometry().strideEnd(stride);
+        RangeHasher.Digest own = hasher.digest(stride, end, false);
+        return own == null || own.end() < end ? null : open(stride, own, true);
+    }
+
+    private Tally open(long from, RangeHasher.Digest own, boolean isUrgent) {
         long nowNs = node.nowNs();
         if (nowNs > askedNs + SILENCE_IS_REMEMBERED_NS) {
             silent.clear();
@@ -238,6 +260,12 @@ final class RangeVote {
         if (!tallies.isEmpty()) {
             tallies.values().stream().filter(tally -> nowNs >= tally.askDueNs).forEach(tally -> ask(tally, nowNs));
         }
+    }
+
+    /** Forgets the peers' answers and their silence. In a new history the voters may be others, and may have given up their logs. */
+    void onNewHistory() {
+        silent.clear();
+        tallies.values().forEach(Tally::restart);
     }
 
     boolean awaitsAnswers() {

@@ -30,7 +30,7 @@ final class StrideCheck {
     void begin(long stride) {
         if (!segments.unproven().isWaived(stride)) {
             tallies.computeIfAbsent(
-                    stride, _ -> vote.open(stride, segments.geometry().strideEnd(stride), true));
+                    stride, _ -> vote.openOnStride(stride));
         }
     }
 

@@ -19,10 +19,11 @@ final class TailCheck {
     private final NodeStorage storage;
     private final Segments segments;
     private final RangeVote vote;
-    private final long history;
     private final int resets;
     /** The open votes. One that has accepted its range while peers were silent stays open, as they may yet outvote it. */
     private final List<RangeVote.Tally> tallies = new ArrayList<>();
+
+    private long history;
 
     /** All before this position is proven or accepted. */
     private long position;
@@ -52,6 +53,10 @@ final class TailCheck {
     /** Takes one step, and returns whether another may follow at once. */
     boolean poll() {
         long before = position;
+        if (history != storage.history().id()) {
+            history = storage.history().id();
+            vote.onNewHistory();
+        }
         if (!hasLed && storage.clearance.isReplicationWanted()) {
             hasLed = true;
             tallies.forEach(RangeVote.Tally::hurry);
@@ -83,9 +88,9 @@ final class TailCheck {
         return hasLed || position < storage.knownCommit();
     }
 
-    /** A log that has been set aside, or has entered another history, is no longer the one that was loaded. */
+    /** A log that has been set aside is no longer the one that was loaded. One that is kept in a new history still is. */
     private boolean isAnotherLog() {
-        return segments.resets() != resets || storage.history().id() != history;
+        return segments.resets() != resets;
     }
 
     /** A stride that has left memory and cannot be read is passed over. Its segment has no hashes, and so is still unproven. */
@@ -95,7 +100,7 @@ final class TailCheck {
         if (end <= position) {
             return;
         }
-        next = vote.open(position, position < commit ? Math.min(commit, end) : end, isAwaited());
+        next = vote.openOnFirstEpoch(position, position < commit ? Math.min(commit, end) : end, isAwaited());
         if (next != null) {
             tallies.add(next);
         } else if (position < storage.terms.floor()) {
