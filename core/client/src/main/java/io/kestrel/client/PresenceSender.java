@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Tells the leader which gateways a connection carries, and what time each waits for. It uses datagrams of its own, which are simply
- * repeated, so a gateway whose messages are held up by back-pressure is not taken for silent.
+ * repeated, so a gateway whose messages are held up by back-pressure is not taken for silent. Nothing acknowledges them, so they
+ * keep to the size that every path carries.
  */
 final class PresenceSender {
     private static final int REPORTS_PER_TIMEOUT = 6;
@@ -82,7 +83,7 @@ final class PresenceSender {
                     .token(publisher.token)
                     .wantedTimeNs(publisher.wantedTimeNs)
                     .client(publisher.client());
-            if (wire.roomWithin(session.datagramBytes()) < PresenceEntryEncoder.BLOCK_LENGTH) {
+            if (wire.roomWithin(Wire.MIN_DATAGRAM_BYTES) < PresenceEntryEncoder.BLOCK_LENGTH) {
                 session.send(wire, socket);
                 isBegun = false;
             }

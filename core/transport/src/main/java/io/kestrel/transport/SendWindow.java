@@ -151,6 +151,11 @@ public final class SendWindow {
         }
     }
 
+    /** Whether the first gap has been repaired twice in vain. */
+    public boolean resistsRepair() {
+        return firstGapAsks > WHOLE_REPAIRS;
+    }
+
     public boolean needsRepair() {
         return repairCount > 0;
     }

@@ -21,7 +21,7 @@ public final class Wire {
     public static final int TRAILER_BYTES = 2 * Long.BYTES;
 
     /** At the least MTU of IPv4. */
-    static final int MIN_DATAGRAM_BYTES = 548;
+    public static final int MIN_DATAGRAM_BYTES = 548;
     /** At Ethernet's MTU. So much is taken whatever the setting, as an inquiry has no handshake in which to agree on less. */
     public static final int USUAL_DATAGRAM_BYTES = 1472;
 

@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -197,6 +198,29 @@ class FilteredReadingTest {
         assertThat(topics)
                 .isEqualTo(
                         LongStream.range(0, 100).map(half -> 2 * half).boxed().toList());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600, 7", "600, 15", "1400, 7", "1400, 15", "1400, 19"})
+    void filteredReaderBehindANarrowPathGetsItsWholeReplayPromptly(int pathBytes, int lastTopic) {
+        publish(3000);
+        rig.hosts.forEach(node -> rig.fabric.narrow(node, home, pathBytes));
+        Filter filter = Filter.NONE.orTopics(OWN, lastTopic);
+        List<Long> read = new ArrayList<>();
+        List<Long> wanted = LongStream.rangeClosed(1, 3000)
+                .filter(seq -> filter.passes(1, seq % TOPICS))
+                .boxed()
+                .toList();
+
+        rig.subscribe(
+                home.start("reader"),
+                From.START,
+                Subscriber.Options.DEFAULTS.with(filter),
+                message -> read.add(message.number()));
+        // A reader of the whole stream takes a quarter of a second.
+        rig.world.runFor(500 * MS);
+
+        assertThat(read).isEqualTo(wanted);
     }
 
     /** Reads below the {@link Subscriber}, which would refuse to ask. {@code filter} may be null. */

@@ -1,5 +1,8 @@
 package io.kestrel.checks;
 
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Grant;
+import io.kestrel.client.Connection;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -96,6 +99,40 @@ class StreamEventsTest {
         rig.world.runFor(SECOND);
 
         assertThat(kinds()).containsExactly(Kind.OPENED, Kind.OPENED);
+    }
+
+    @Test
+    void idleGatewaysThatShareAConnectionOnANarrowPathAreNotReported() {
+        rig.hosts.forEach(node -> rig.fabric.narrow(host, node, 1400));
+        Program program = host.start("gateways");
+        Network network = program.host().networks().get();
+        Connection connection = new Connection(
+                program.host(), network, rig.cluster, rig.key(Grant.Role.PUBLISH, 1, 80), Connection.Options.DEFAULTS);
+        Sender listener = new Sender(rig, rig.outside, 81);
+        IntStream.rangeClosed(1, 80).forEach(client -> connection.publisher(client, listener));
+        Rig.run(program, network, connection::poll);
+        rig.world.runFor(10 * SECOND);
+
+        assertThat(kinds()).hasSize(81).containsOnly(Kind.OPENED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"killed", "paused", "cut off"})
+    void idleGatewayThatMissesTheNewLeadersCallIsNotReported(String fate) {
+        new Sender(rig, host, 1).awaitOpen().publish(1);
+        rig.world.runFor(SECOND);
+        int old = rig.leader();
+        rig.hosts.forEach(node -> rig.fabric.cut(node, host));
+        switch (fate) {
+            case "killed" -> rig.programs[old].kill();
+            case "paused" -> rig.programs[old].pause();
+            default -> rig.hosts.forEach(node -> rig.fabric.cut(rig.hosts.get(old), node));
+        }
+        rig.world.runFor(SECOND);
+        rig.hosts.forEach(node -> rig.fabric.mend(node, host));
+        rig.world.runFor(10 * SECOND);
+
+        assertThat(kinds()).containsExactly(Kind.OPENED);
     }
 
     @Test

@@ -21,6 +21,8 @@ final class ExtractSender {
     /** While nothing is for the reader, it is told of the stream's progress only this often. */
     private static final long PROGRESS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    private static final long NARROW_PATH_NS = TimeUnit.MINUTES.toNanos(1);
+
     private final Feed feed;
     private final Wire wire;
     private final Session session;
@@ -30,6 +32,7 @@ final class ExtractSender {
     private final Batch batch = new Batch();
     private final Batch boundary = new Batch();
     private final UnsafeBuffer header = new UnsafeBuffer(new byte[Batch.HEADER_BYTES]);
+    private long narrowUntilNs = Long.MIN_VALUE;
     private long progressDueNs = Long.MIN_VALUE;
     /** The last range that was found to be empty and was held back, so that it is not scanned again. */
     private long emptyFrom = -1;
@@ -39,6 +42,7 @@ final class ExtractSender {
 
     // The present call's.
     private StrideIndex index;
+    private int datagramBytes;
     private int flow;
     private boolean isFromArchive;
     private long sentEnd;
@@ -72,6 +76,7 @@ final class ExtractSender {
      */
     int send(StrideIndex source, long position, long end, int budgetBytes, boolean mayWait, long nowNs) {
         index = source;
+        datagramBytes = nowNs < narrowUntilNs ? Wire.MIN_DATAGRAM_BYTES : session.datagramBytes();
         sentEnd = position;
         wantedEnd = end;
         long stopAtBytes = sentBytes + budgetBytes;
@@ -93,6 +98,14 @@ final class ExtractSender {
             progressDueNs = nowNs + PROGRESS_GAP_NS;
         }
         return (int) (sentEnd - position);
+    }
+
+    /**
+     * For the next minute, datagrams keep to the size that every path carries. The send window's search for the path's size cannot serve
+     * here, because it goes by how much of the stream a datagram covers, and a short extract may cover any amount.
+     */
+    void suspectNarrowPath(long nowNs) {
+        narrowUntilNs = nowNs + NARROW_PATH_NS;
     }
 
     /** Labels the datagrams of the next {@link #send}. */
@@ -196,7 +209,7 @@ final class ExtractSender {
     }
 
     private int roomBytes() {
-        return wire.roomWithin(session.datagramBytes());
+        return wire.roomWithin(datagramBytes);
     }
 
     private int offsetOf(long position) {

@@ -406,6 +406,9 @@ final class SubscriberSession implements SendWindow.Source {
             return 0;
         }
         long end = Math.min(position + maxBytes, index.end());
+        if (sendWindow.resistsRepair()) {
+            extracts.suspectNarrowPath(nowNs);
+        }
         extracts.label(flow, isFromArchive);
         return extracts.send(index, position, end, budgetBytes, !isRepair && end == turnCommit, nowNs);
     }
