@@ -1,5 +1,6 @@
 package io.kestrel.service;
 
+import java.io.InputStream;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -7,7 +8,6 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,10 +103,8 @@ final class SnapshotFolder {
                 if (mark == null || read(file, end, Integer.BYTES).getInt() != checksum(file, end)) {
                     alerts.accept("The snapshot " + path + " is damaged, and was passed over; delete it.");
                 } else if (mark.version <= version) {
-                    state.load(
-                            new DataInputStream(
-                                    new BufferedInputStream(Channels.newInputStream(file.position(0)), BUFFER_BYTES)),
-                            mark.version);
+                    InputStream saved = new FilePrefixStream(file, end - MARK_BYTES);
+state.load(new DataInputStream(new BufferedInputStream(saved, BUFFER_BYTES)), mark.version);
                     return Optional.of(mark);
                 }
             }

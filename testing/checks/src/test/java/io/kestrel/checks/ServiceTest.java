@@ -1,5 +1,7 @@
 package io.kestrel.checks;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -261,6 +263,72 @@ class ServiceTest {
         assertThat(files.get(1).toString()).endsWith("0" + restored.copy.position() + "-v1.snapshot");
         assertThat(alerts).singleElement().asString().contains(files.getLast() + " is damaged");
         rig.await("it agrees with the stream", () -> restored.copy.matchedOutputs() == found.size());
+    }
+
+    @Test
+    void loadIsGivenExactlyWhatSaveWrote() {
+        startCluster();
+        start(new Counting(), true);
+        startSaver(new Counting());
+        new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+        rig.world.runFor(SECOND);
+        List<byte[]> loaded = new ArrayList<>();
+
+        start(
+                new Counting() {
+                    @Override
+                    public void load(DataInputStream in, int version) throws IOException {
+                        loaded.add(in.readAllBytes());
+                    }
+                },
+                false);
+
+        assertThat(loaded).containsExactly(new byte[] {0, 0, 0, 0, 0, 0, 0, 1, 0});
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 200", "1, 40000", "2, 200", "2, 40000"})
+    void outputsAndTimersSurviveAnOutageOfAllNodes(int copies, long outageMs) {
+        startCluster();
+        for (int i = 0; i < copies; i++) {
+            start(new Counting(), true);
+        }
+        Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen();
+        for (int round = 0; round < 6; round++) {
+            gateway.publish(20);
+            rig.world.runFor(round * MS / 10);
+            Arrays.stream(rig.programs).forEach(Program::kill);
+            rig.world.runFor(outageMs * MS);
+            IntStream.range(0, Rig.NODES).forEach(rig::start);
+            rig.world.runFor(3 * SECOND);
+
+            assertThat(deaths).isEmpty();
+            assertThat(found).isEqualTo(expected);
+            assertThat(timerNs).as("the last timer has fired").isEqualTo(Long.MAX_VALUE);
+        }
+    }
+
+    @Test
+    void copyThatWasCutOffForLongTakesOver() {
+        startCluster();
+        Machine far = rig.fabric.addMachine();
+        Copy first = start(new Counting(), true);
+        start(far, new Counting(), true);
+        Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+        rig.world.runFor(SECOND);
+        IntStream.range(0, Rig.NODES).forEach(id -> rig.fabric.setBlocked(far, rig.cluster.laneAddress(id, 0), true));
+        gateway.publish(300);
+        first.program.kill();
+        gateway.publish(300);
+        rig.world.runFor(40 * SECOND);
+        gateway.publish(1);
+        IntStream.range(0, Rig.NODES).forEach(id -> rig.fabric.setBlocked(far, rig.cluster.laneAddress(id, 0), false));
+        rig.world.runFor(5 * SECOND);
+
+        assertThat(deaths).isEmpty();
+        assertThat(found.size()).isEqualTo(expected.size());
+        assertThat(found).isEqualTo(expected);
+        assertThat(timerNs).as("the last timer has fired").isEqualTo(Long.MAX_VALUE);
     }
 
     private Copy startSaver(Service service) {
