@@ -513,7 +513,7 @@ class CurrentSourceTest implements Subscriber.Handler {
     }
 
     @Test
-    void replayLeavesASourceWhosePathLosesOnlyFullDatagrams() {
+    void replayIsNotHeldUpByASourceWhosePathLosesOnlyFullDatagrams() {
         sender.publish(600);
         rig.fabric.narrow(followerHost, rig.outside, 1400);
 
@@ -528,10 +528,12 @@ class CurrentSourceTest implements Subscriber.Handler {
         assertThat(delivered).hasSize(600);
     }
 
-    @Test
-    void replayLeavesASourceThatAnswersButSuppliesNothing() {
+    /** Nothing gets through the narrower path. The wider one supplies nothing until the source has found its size. */
+    @ParameterizedTest
+    @ValueSource(ints = {400, 600})
+    void replayIsNotHeldUpByASourceThatAnswersButSuppliesNothing(int droppedFromBytes) {
         sender.publish(300);
-        dropLargeDatagrams(followerHost, rig.outside);
+        dropDatagramsFrom(droppedFromBytes, followerHost, rig.outside);
 
         subscribe(
                 rig.outside,

@@ -65,18 +65,34 @@ class FullLeaderTest {
                 .isEqualTo(stage.leader().state().durable());
     }
 
+    /** The outage may leave the followers with room that the leader had yet to free. Only then does the leader give way, and only once. */
     @Test
-    void storeThatIsSlowOrDownForAllMovesNoLeader() {
+    void storeThatIsSlowOrDownForAllMovesNoLeaderThatHasAsMuchRoomAsItsFollowers() {
         Stage stage = cold(LEAST_BUDGET);
         int epochs = stage.venue.elections.count();
 
         stage.faults.troubleStore(stage.venue.fabric.machines(), 0, 500 * MS, 30 * SECOND);
         stage.world.runFor(31 * SECOND);
-        stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 10 * SECOND);
-        stage.world.runFor(12 * SECOND);
-
-        assertThat(stage.venue.elections.count()).isEqualTo(epochs);
+        for (int outages = 1; leaderTrailsInAnOutage(stage, epochs); outages++) {
+            assertThat(outages).as("outages in a row in which the leader trailed").isLessThan(5);
+            epochs++;
+        }
         stage.finish();
+    }
+
+    /** Requires one change of leader if a majority has recycled more than the leader, and otherwise none. */
+    private boolean leaderTrailsInAnOutage(Stage stage, int epochs) {
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 10 * SECOND);
+        stage.world.runFor(2 * SECOND);
+        long oldest = stage.leader().state().oldest();
+        long roomier = stage.followers().stream().filter(follower -> follower.state().oldest() > oldest).count();
+        boolean trails = roomier > nodes / 2;
+        assertThat(stage.venue.elections.count()).isEqualTo(epochs);
+
+        stage.world.runFor(10 * SECOND);
+
+        assertThat(stage.venue.elections.count()).isEqualTo(trails ? epochs + 1 : epochs);
+        return trails;
     }
 
     private Stage cold(int budgetSegments) {

@@ -1,5 +1,8 @@
 package io.kestrel.sim;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -78,9 +81,13 @@ class RejoinScenarioTest {
 
         startAndAwaitHaste(behind, source);
 
-        stage.await(
-                "it has all that its source has",
-                () -> behind.state().durable() >= source.state().commit());
+        // The source's commit keeps moving, so the copy is held to where that was one trip and one sync ago.
+        NavigableMap<Long, Long> commitsByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, Long.MAX_VALUE));
+        stage.await("it has all that its source had a moment ago", () -> {
+            commitsByTime.put(stage.world.nowNs(), source.state().commit());
+            return behind.state().durable()
+                    >= commitsByTime.floorEntry(stage.world.nowNs() - 10 * MS).getValue();
+        });
         otherFeeds(behind, source).forEach(feed -> stage.venue.fabric.setBlocked(behind.machine, feed, false));
         stage.await("it is level", () -> behind.state().durable() >= stage.venue.chronicle.end());
         stage.finish();
