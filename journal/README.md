@@ -28,6 +28,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [When a checksum is not enough](checksums-are-not-enough.md)
 - [Keyed hashes on the disk](keyed-hashes-on-disk.md)
 - [Comparing unproven bytes with the peers](comparing-unproven-bytes.md)
+- [A check of the new features](a-check-of-the-new-features.md)
 - [A lack of descriptors is not damage](a-shortage-is-not-damage.md)
 
 ## Losing a majority

@@ -16,4 +16,4 @@ The limit allows for the round trip, or on a distant link it would outlast the s
 A round trip must still be shorter than a cookie lasts, which is 4 to 8 s.
 
 **After the fix.** Repairs shrank to 1 KiB, which passed a path that loses full datagrams. A replay then trickled, and never left its source, as in [hang-3](hang-3-source-that-supplies-nothing.md).
-They now stop at 2 KiB (`CurrentSourceTest.replayLeavesASourceWhosePathLosesOnlyFullDatagrams`).
+They now stop at 2 KiB (`CurrentSourceTest.replayIsNotHeldUpByASourceWhosePathLosesOnlyFullDatagrams`).

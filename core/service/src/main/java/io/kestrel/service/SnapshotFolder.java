@@ -1,12 +1,12 @@
 package io.kestrel.service;
 
-import java.io.InputStream;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -104,7 +104,7 @@ final class SnapshotFolder {
                     alerts.accept("The snapshot " + path + " is damaged, and was passed over; delete it.");
                 } else if (mark.version <= version) {
                     InputStream saved = new FilePrefixStream(file, end - MARK_BYTES);
-state.load(new DataInputStream(new BufferedInputStream(saved, BUFFER_BYTES)), mark.version);
+                    state.load(new DataInputStream(new BufferedInputStream(saved, BUFFER_BYTES)), mark.version);
                     return Optional.of(mark);
                 }
             }

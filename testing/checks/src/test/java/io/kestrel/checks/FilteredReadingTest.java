@@ -1,6 +1,5 @@
 package io.kestrel.checks;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,6 +32,7 @@ import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Topics, and what a source sends to a filtered reader or a limited key. Each payload repeats one byte, which names its topic. */

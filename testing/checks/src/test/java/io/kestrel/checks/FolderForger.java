@@ -1,8 +1,5 @@
 package io.kestrel.checks;
 
-import java.util.zip.CRC32C;
-import java.util.BitSet;
-import io.kestrel.log.Batch;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 
 import io.kestrel.archive.CommitRecord;
@@ -11,8 +8,11 @@ import io.kestrel.archive.Hasher;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.SmallFiles;
+import io.kestrel.log.Batch;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
+import java.util.BitSet;
+import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Somebody who can write to one node's data folder, but does not have the nodes' key. */

@@ -1,11 +1,11 @@
 package io.kestrel.checks;
 
-import io.kestrel.client.status.NodeState;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.Segments;
 import io.kestrel.checks.Disaster.Site;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.World;

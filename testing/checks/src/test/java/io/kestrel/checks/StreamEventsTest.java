@@ -1,12 +1,10 @@
 package io.kestrel.checks;
 
-import io.kestrel.transport.Network;
-import io.kestrel.transport.Grant;
-import io.kestrel.client.Connection;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Connection;
 import io.kestrel.client.Event;
 import io.kestrel.client.Event.Kind;
 import io.kestrel.client.Message;
@@ -15,6 +13,8 @@ import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Network;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -74,7 +74,9 @@ class FullLeaderTest {
         stage.faults.troubleStore(stage.venue.fabric.machines(), 0, 500 * MS, 30 * SECOND);
         stage.world.runFor(31 * SECOND);
         for (int outages = 1; leaderTrailsInAnOutage(stage, epochs); outages++) {
-            assertThat(outages).as("outages in a row in which the leader trailed").isLessThan(5);
+            assertThat(outages)
+                    .as("outages in a row in which the leader trailed")
+                    .isLessThan(5);
             epochs++;
         }
         stage.finish();
@@ -85,7 +87,9 @@ class FullLeaderTest {
         stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 10 * SECOND);
         stage.world.runFor(2 * SECOND);
         long oldest = stage.leader().state().oldest();
-        long roomier = stage.followers().stream().filter(follower -> follower.state().oldest() > oldest).count();
+        long roomier = stage.followers().stream()
+                .filter(follower -> follower.state().oldest() > oldest)
+                .count();
         boolean trails = roomier > nodes / 2;
         assertThat(stage.venue.elections.count()).isEqualTo(epochs);
 

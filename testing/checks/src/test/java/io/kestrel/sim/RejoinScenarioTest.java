@@ -1,8 +1,5 @@
 package io.kestrel.sim;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +9,9 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

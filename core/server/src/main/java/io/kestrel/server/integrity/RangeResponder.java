@@ -60,7 +60,7 @@ final class RangeResponder {
                     .epoch(digest.epoch())
                     .isCommitted(Wire.flag(digest.end() <= commit))
                     .isStartCommitted(Wire.flag(from < commit))
-.isProven(Wire.flag(storage.isProvenInMemory(from, digest.end())))
+                    .isProven(Wire.flag(storage.isProvenInMemory(from, digest.end())))
                     .buffer()
                     .putBytes(
                             answer.offset() + RangeDigestEncoder.hashEncodingOffset(),

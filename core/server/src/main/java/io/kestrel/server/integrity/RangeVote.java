@@ -192,7 +192,9 @@ final class RangeVote {
                 return isProof ? Finding.DISPROVES : Finding.CONTRADICTS;
             }
             boolean startsOtherwise = answer.isStartCommitted() != 0 && answer.epoch() != shared.firstEpoch();
-            return isCommitted || startsOtherwise || answer.epoch() == shared.epoch() ? Finding.DIFFERENT : Finding.OTHER_TAIL;
+            return isCommitted || startsOtherwise || answer.epoch() == shared.epoch()
+                    ? Finding.DIFFERENT
+                    : Finding.OTHER_TAIL;
         }
     }
 

@@ -29,8 +29,7 @@ final class StrideCheck {
     /** Reads the stride and opens a vote on it, unless that has been done. */
     void begin(long stride) {
         if (!segments.unproven().isWaived(stride)) {
-            tallies.computeIfAbsent(
-                    stride, _ -> vote.openOnStride(stride));
+            tallies.computeIfAbsent(stride, _ -> vote.openOnStride(stride));
         }
     }
 
