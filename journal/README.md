@@ -9,6 +9,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Reconnect storms, and who has a place beyond max_sessions](reconnect-storms.md)
 - [Not waiting for a dead process](death-notices.md)
 - [Learning how long a leader is usually silent](learned-silence.md)
+- [Making a change of leader cheap](cheap-change-of-leader.md)
 - [Which garbage collector a node runs](garbage-collector.md)
 - [Confirming a unanimous election](confirming-a-unanimous-election.md)
 - [A follower that is ready to lead](warm-followers.md)

@@ -10,5 +10,7 @@ A follower's own stalls count as silences too, since they are evidence about the
 **Options.**
 
 - A phi-accrual detector fits a distribution to the gaps. Ours has a body of microseconds and a tail of rare stalls that the body does not predict, so only the maximum says anything.
-- A floor below 15 ms would leave no room for a young collection, which comes too seldom to be learned.
+- A floor below 15 ms would leave no room for a young collection, which comes too seldom to be learned. Nodes have since moved to a collector with far shorter pauses, so a lower floor is worth a trial.
 - A timeout above 30 ms is never shortened. Whoever sets one wants to sit out rare stalls, and earlier releases promised that.
+
+[The results](cheap-change-of-leader.md#results) are with those of the other changes. False elections have been tested only in the simulator.

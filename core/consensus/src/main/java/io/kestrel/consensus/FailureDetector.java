@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * journal/death-notices.md and journal/learned-silence.md have the measurements.
  */
 final class FailureDetector {
-    /** The shortest limit that is learned. It leaves room for a young collection, which comes too seldom to be learned. */
+    /** The shortest limit that is learned. It leaves room for a stall of the host that comes too seldom to be learned. */
     private static final long MIN_LEARNED_NS = TimeUnit.MILLISECONDS.toNanos(15);
 
     /** A longer timeout was chosen to sit out rare stalls, so a steady leader does not shorten it. */

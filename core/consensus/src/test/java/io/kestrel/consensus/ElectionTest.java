@@ -48,6 +48,16 @@ class ElectionTest {
     }
 
     @Test
+    void ofTwoTrialsThatCrossOnlyOneBecomesAVote() {
+        Hall.Seat later = hall.seat(true, LOG);
+        Hall.Seat earlier = hall.seat(true, LOG);
+        hall.nowNs = 2 * Hall.TIMEOUT_NS;
+        later.election.tick(hall.nowNs);
+        earlier.election.tick(hall.nowNs);
+        assertThat(hall.settle()).doesNotContain("vote for 0").endsWith("1 leads epoch 5\n");
+    }
+
+    @Test
     void longerLogOfAnEarlierEpochLosesAndChangesNothing() {
         Hall.Seat behind = hall.seat(true, new LogEnd(3, 9000), Ballot.blank(4), false);
         hall.seat(true, LOG);
