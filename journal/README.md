@@ -120,6 +120,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [A cut of the congestion window is judged one round later](useless-cuts.md)
 - [System calls without garbage](system-calls.md)
 - [Spinning on a full host](spinning-on-a-full-host.md)
+- [Lanes and replicators share threads at light load](sharing-threads.md)
 
 ## Keys
 

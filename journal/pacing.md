@@ -35,3 +35,21 @@ between runs, so this is p50 less one and a half syncs, then p99, in µs. The fi
 
 It matters less than we thought while all is well: a gateway's own loop gathers too. But with no pace there is nothing in
 hand, and one run of three fell behind. Lanes now aim at 85–90%.
+
+## What is left is the kernel's
+
+**The profile,** at 2M msg/s on tmpfs. A lane spends 46% of its time sending, 24% in receive calls, 10% yielding and 6% on tags. A load thread spends 39% sending and 19% receiving.
+No kernel function on those paths has over 4%, and the floor makes the same calls. So the only lever is the number of packets.
+
+**Tried and dropped.** Each figure is one run; p50 / p99 in µs.
+- *Full datagrams wait for half the pace, and the pace may reach 1,500 µs.* By arithmetic the first spares a fifth of the packets at 5M msg/s, as a run crosses the kernel once.
+  At 4.5M it gave 4,583 / 505,152, against 1,507 / 3,562 without. That run also had the next change, and its wait was in replication, so the cause is not certain.
+  The commit is "Try pacing full datagrams too".
+- *Yielding only every 10 or 20 µs, and pausing in between,* to spare the core's other hardware thread: 948 against 814 at the median, on a noisy host.
+- *Setting the don't-fragment bit,* so that the kernel skips its shared counter of IP IDs. That counter is 1% of the profile, and the run gave 1,039 against 814.
+- *Three lanes instead of six:* 1.76M msg/s.
+- *A pace of at most 30 µs.* The wait before the lane fell from 364 to 102 µs, and those for the offer and the answer rose from 168 to 407. The median was 912 against 863, on a noisy host.
+
+**Kept, though not measured by itself.** A connection that awaited an answer in shared memory ran all its timers in every poll, which was about a third of a load thread's
+time. It now looks only at its pipes. The offer and the way back took 7 to 9 µs afterwards and 9 to 13 before, in different sittings.
+Of a median of 187 µs on shared memory, the client and the lane had 17. The rest was sequencing (52), replication (43), the write (38) and the report (38).

@@ -38,7 +38,7 @@ final class Crew implements AutoCloseable {
                 onFailure.accept(failure);
             }
         };
-        workers.forEach(worker -> threads.add(WorkerThread.start(worker, settings.spinNs(), stopAll)));
+        workers.forEach(worker -> threads.add(WorkerThread.startBeside(threads, worker, settings.spinNs(), stopAll)));
     }
 
     /** A node that is to start again waits for its threads however long they take, as it must wait for the store anyway. */

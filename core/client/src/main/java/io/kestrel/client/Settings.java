@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  * @param mtu the largest IP packet to send
  * @param electionTimeoutNs how long a leader may be silent
  * @param lanes how many threads take in publishers' datagrams
- * @param spinNs how long a thread that has just moved messages spins before it sleeps, unless the host is full. That
+ * @param spinNs how long a thread that has just moved messages spins before it sleeps, unless another thread is starved of a core. That
  *     saves a wake-up after a lull. It is off below 16 cores, where other threads need the time. Turn it on if the node has cores
  *     to itself. See journal/spinning-on-a-full-host.md.
  * @param sessionWindowBytes how much of one connection's may be on its way to a node or waiting there; a power of two

@@ -17,4 +17,12 @@ public interface Worker {
     default boolean latencyMatters() {
         return true;
     }
+
+    /**
+     * Whether a thread of another worker of the same class may run this one's cycles while both are lightly loaded. Such a
+     * worker's cycle must never block, and must keep nothing in its thread.
+     */
+    default boolean mayShareThread() {
+        return false;
+    }
 }

@@ -34,7 +34,7 @@ public record SettingHelp(String name, String defaultValue, String limits, Strin
                 "The longest that a leader may be silent before the others replace it. If this is 30ms or less, a leader that has been steady for some seconds gets only 15ms. A leader whose process dies is replaced at once.";
             case "lanes" -> "How many of a node's threads take in publishers' datagrams.";
             case "spin" ->
-                "How long a thread that has just moved messages spins before it sleeps, unless the host's cores are all busy. A longer time costs processor time and lowers the latency after a lull.";
+                "How long a thread that has just moved messages spins before it sleeps, unless another thread of the node is starved of a core. A longer time costs processor time and lowers the latency after a lull.";
             case "session_window" ->
                 "How many bytes of one connection may be on their way to a node, or waiting there.";
             case "max_sessions" ->

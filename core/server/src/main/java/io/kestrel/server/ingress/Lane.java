@@ -106,6 +106,11 @@ public final class Lane implements Worker, AutoCloseable {
     }
 
     @Override
+    public boolean mayShareThread() {
+        return true;
+    }
+
+    @Override
     public int doWork() {
         nowNs = node.nowNs();
         if (sequencerPipe.leadership != leadership) {

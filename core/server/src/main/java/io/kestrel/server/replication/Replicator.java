@@ -131,6 +131,11 @@ public final class Replicator implements Worker, SendWindow.Source {
     }
 
     @Override
+    public boolean mayShareThread() {
+        return true;
+    }
+
+    @Override
     public int doWork() {
         nowNs = node.nowNs();
         if (followSlot() || announced != leadership) {

@@ -2,6 +2,8 @@ package io.kestrel.transport.os;
 
 import io.kestrel.transport.Worker;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
@@ -13,6 +15,7 @@ public final class WorkerThread implements AutoCloseable {
     /** Keeps the word that is written in every cycle on a cache line of its own. */
     private static final int PADDING_WORDS = 16;
 
+    private static final int CYCLES_BEGUN = PADDING_WORDS + 1;
     private static final int BUSY_CYCLES_PER_LOOK = 8;
 
     private final Worker worker;
@@ -21,14 +24,16 @@ public final class WorkerThread implements AutoCloseable {
     private final Consumer<Throwable> onFailure;
     private final Thread thread;
     private final AtomicLongArray cycleUnderWay = new AtomicLongArray(2 * PADDING_WORDS);
+    private final ThreadSharing sharing;
     private volatile boolean running = true;
 
     private WorkerThread(
-            Worker worker, long spinNs, StarvationDetector.Shared starvation, Consumer<Throwable> onFailure) {
+            Worker worker, long spinNs, StarvationDetector.Shared starvation, Consumer<Throwable> onFailure, List<WorkerThread> earlier) {
         this.worker = worker;
         this.spinNs = spinNs;
         this.starvation = starvation;
         this.onFailure = onFailure;
+        this.sharing = new ThreadSharing(this, earlier.stream().filter(other -> other.worker.getClass() == worker.getClass()).map(other -> other.sharing).toList());
         thread = Thread.ofPlatform().name(worker.name()).unstarted(this::run);
     }
 
@@ -44,7 +49,14 @@ public final class WorkerThread implements AutoCloseable {
 
     static WorkerThread start(
             Worker worker, long spinNs, StarvationDetector.Shared starvation, Consumer<Throwable> onFailure) {
-        WorkerThread started = new WorkerThread(worker, spinNs, starvation, onFailure);
+        WorkerThread started = new WorkerThread(worker, spinNs, starvation, onFailure, List.of());
+        started.thread.start();
+        return started;
+    }
+
+    /** As {@link #start}, but a worker that {@linkplain Worker#mayShareThread may share a thread} does so with its kind among {@code earlier}. */
+    public static WorkerThread startBeside(List<WorkerThread> earlier, Worker worker, long spinNs, Consumer<Throwable> onFailure) {
+        WorkerThread started = new WorkerThread(worker, spinNs, StarvationDetector.Shared.OF_PROCESS, onFailure, earlier);
         started.thread.start();
         return started;
     }
@@ -93,20 +105,41 @@ public final class WorkerThread implements AutoCloseable {
         }
     }
 
+    boolean isRunning() {
+        return running;
+    }
+
+    void unpark() {
+        LockSupport.unpark(thread);
+    }
+
+    /** For whichever thread has the worker at present. A worker that has thrown is never run again. */
+    int runCycle() {
+        long cycle = cycleUnderWay.getPlain(CYCLES_BEGUN) + 1;
+        cycleUnderWay.setPlain(CYCLES_BEGUN, cycle);
+        cycleUnderWay.setOpaque(PADDING_WORDS, cycle);
+        try {
+            int work = worker.doWork();
+            cycleUnderWay.setOpaque(PADDING_WORDS, 0);
+            return work;
+        } catch (Throwable failure) {
+            running = false;
+            throw failure;
+        }
+    }
+
     private void run() {
-        try (StarvationDetector detector = new StarvationDetector(starvation, System.nanoTime())) {
+        try (sharing; StarvationDetector detector = new StarvationDetector(starvation, System.nanoTime())) {
             if (spinNs > 0 && worker.latencyMatters()) {
                 TimeSlice.shorten();
             }
+            boolean shares = spinNs > 0 && worker.mayShareThread();
             boolean worked = false;
             long spinEndNs = System.nanoTime();
-            for (long cycle = 1; running; cycle++) {
-                cycleUnderWay.setOpaque(PADDING_WORDS, cycle);
-                int work = worker.doWork();
-                cycleUnderWay.setOpaque(PADDING_WORDS, 0);
-                if (work > 0) {
+            for (long round = 1; running; round++) {
+                if ((shares ? sharing.runRound() : runCycle()) > 0) {
                     worked = true;
-                    if (cycle % BUSY_CYCLES_PER_LOOK == 0 && worker.latencyMatters()) {
+                    if (round % BUSY_CYCLES_PER_LOOK == 0 && worker.latencyMatters()) {
                         detector.onBusy(System.nanoTime());
                     }
                     continue;
@@ -118,15 +151,22 @@ public final class WorkerThread implements AutoCloseable {
                     spinEndNs = nowNs + spinNs;
                 }
                 boolean wouldSpin = nowNs - spinEndNs < 0 && worker.latencyMatters();
-                if (wouldSpin && detector.allowsSpinning(nowNs)) {
+                if (!wouldSpin || !detector.allowsSpinning(nowNs)) {
+                    sleep(wouldSpin ? CROWDED_NAP_NS : 0);
+                } else {
                     worker.network().giveWay();
-                } else if (running) { // the cycle itself may have slept, and used up the wake-up from close()
-                    long patienceNs = worker.patienceNs();
-                    worker.network().await(wouldSpin ? Math.max(patienceNs, CROWDED_NAP_NS) : patienceNs);
+                    worked = sharing.mergeIfLight();
                 }
             }
         } catch (Throwable failure) {
             onFailure.accept(failure);
+        }
+    }
+
+    private void sleep(long leastNs) {
+        sharing.releaseGuests();
+        if (running) { // the cycle itself may have slept, and used up the wake-up from close()
+            worker.network().await(Math.max(worker.patienceNs(), leastNs));
         }
     }
 }
