@@ -34,12 +34,6 @@ public final class Lane implements Worker, AutoCloseable {
     private static final int DEEP_QUEUE_DATAGRAMS = 32;
 
     private static final int MAX_RECEIVES_PER_CYCLE = 8;
-    /**
-     * A send takes about 4 µs, and requests wait in the socket meanwhile, whereas an answer that waits can share its datagram with later ones.
-     * A cycle that has received many datagrams may send more, so that a flood cannot starve the answers.
-     */
-    private static final int SENDS_PER_CYCLE = 8;
-
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -68,11 +62,6 @@ public final class Lane implements Worker, AutoCloseable {
     private long busyNs;
     private long sweepDueNs;
     private int tickets;
-    /** Once so many more sessions have been flushed, every answer up to {@link #roundCommit} has left. */
-    private int leftInRound;
-
-    private long roundCommit;
-    private long answeredCommit = -1;
 
     public Lane(
             NodeContext node,
@@ -141,7 +130,8 @@ public final class Lane implements Worker, AutoCloseable {
         long commit = leadership == null ? -1 : leadership.commit();
         releaseStage.reach(commit);
         work += releaseAnswers(commit);
-        work += flush(commit, Math.max(SENDS_PER_CYCLE, datagrams / 2)) ? 0 : 1;
+        flush();
+        answerStage.reach(commit);
         coalescingDelay.onCycle(datagrams, work > 0, nowNs);
         if (nowNs >= sweepDueNs) {
             sweepDueNs = nowNs + SWEEP_NS;
@@ -291,15 +281,8 @@ public final class Lane implements Worker, AutoCloseable {
         return released;
     }
 
-    /** Sends to the sessions that have waited longest. Returns false if others are left for the next cycle. */
-    private boolean flush(long commit, int maxSends) {
-        if (leftInRound == 0) {
-            leftInRound = dirty.size();
-            roundCommit = commit;
-        }
-        int left = dirty.size();
-        for (int sends = 0; left > 0 && sends < maxSends; left--) {
-            leftInRound = Math.max(0, leftInRound - 1);
+    private void flush() {
+        for (int left = dirty.size(); left > 0; left--) {
             PublisherSession publisherSession = dirty.remove();
             publisherSession.isDirty = false;
             if (!publisherSession.isClosed) {
@@ -308,18 +291,13 @@ public final class Lane implements Worker, AutoCloseable {
                     publisherSession.pipe.flush(nowNs);
                 }
                 publisherSession.udp.askForPace(coalescingDelay.micros());
-                sends += publisherSession.udp.flush(nowNs) ? 1 : 0;
+                publisherSession.udp.flush(nowNs);
                 if (publisherSession.udp.hasBacklog()) {
                     markDirty(publisherSession);
                 }
             }
         }
         socket.flush();
-        if (leftInRound == 0) {
-            answeredCommit = left == 0 ? commit : roundCommit;
-        }
-        answerStage.reach(answeredCommit);
-        return left == 0;
     }
 
     /** Clients keep a session with every node, so a new leader calls them rather than waiting to be found. */
