@@ -47,6 +47,8 @@ No kernel function on those paths has over 4%, and the floor makes the same call
   The commit is "Try pacing full datagrams too".
 - *Yielding only every 10 or 20 µs, and pausing in between,* to spare the core's other hardware thread: 948 against 814 at the median, on a noisy host.
 - *Setting the don't-fragment bit,* so that the kernel skips its shared counter of IP IDs. That counter is 1% of the profile, and the run gave 1,039 against 814.
+- *At most eight sends between a lane's receives.* It gave 863 / 16,638 against 1,344 / 4,985, on a host that took cores away throughout, so it is undecided and worth a quiet comparison.
+  The commit is "Receive between a lane's sends". Both runs at 4.5M had this change, as did the one run of five nodes (2M held, 703 / 5,001) and that of 4,000 sockets (not held).
 - *Three lanes instead of six:* 1.76M msg/s.
 - *A pace of at most 30 µs.* The wait before the lane fell from 364 to 102 µs, and those for the offer and the answer rose from 168 to 407. The median was 912 against 863, on a noisy host.
 

@@ -29,3 +29,7 @@ On tmpfs, beside other work that took 15 to 24 of the 32 cores:
 | 100k msg/s | 906 / 7,721; 7.8 | 1,423 / 8,749; 5.6 |
 | again | 1,337 / 9,962; 7.3 | 1,036 / 7,377; 5.6 |
 | `bench/schedule races` | 2,359 / 15,663; 8.1 | 1,105 / 6,664; 6.1 |
+
+**Choice.** Kept. It saves about two cores, and the median was lower in five pairs of six. The aim of four cores is missed: the core, the disk writer and one replicating thread
+take three, and by the profile the lanes' work is about 0.8 of a core, which needs two threads. **No pair at 100k msg/s ran on a quiet host,** where queueing on a shared thread could add
+some 10 µs a stage, and more to the answers that one sync releases together. To compare there, make `mayShareThread` return false in `Lane` and `Replicator`.

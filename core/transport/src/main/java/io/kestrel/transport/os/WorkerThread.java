@@ -3,9 +3,9 @@ package io.kestrel.transport.os;
 import io.kestrel.transport.Worker;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Runs one {@link Worker} on a thread of its own. The worker's network stays open when the thread ends. */
@@ -28,12 +28,21 @@ public final class WorkerThread implements AutoCloseable {
     private volatile boolean running = true;
 
     private WorkerThread(
-            Worker worker, long spinNs, StarvationDetector.Shared starvation, Consumer<Throwable> onFailure, List<WorkerThread> earlier) {
+            Worker worker,
+            long spinNs,
+            StarvationDetector.Shared starvation,
+            Consumer<Throwable> onFailure,
+            List<WorkerThread> earlier) {
         this.worker = worker;
         this.spinNs = spinNs;
         this.starvation = starvation;
         this.onFailure = onFailure;
-        this.sharing = new ThreadSharing(this, earlier.stream().filter(other -> other.worker.getClass() == worker.getClass()).map(other -> other.sharing).toList());
+        this.sharing = new ThreadSharing(
+                this,
+                earlier.stream()
+                        .filter(other -> other.worker.getClass() == worker.getClass())
+                        .map(other -> other.sharing)
+                        .toList());
         thread = Thread.ofPlatform().name(worker.name()).unstarted(this::run);
     }
 
@@ -55,8 +64,10 @@ public final class WorkerThread implements AutoCloseable {
     }
 
     /** As {@link #start}, but a worker that {@linkplain Worker#mayShareThread may share a thread} does so with its kind among {@code earlier}. */
-    public static WorkerThread startBeside(List<WorkerThread> earlier, Worker worker, long spinNs, Consumer<Throwable> onFailure) {
-        WorkerThread started = new WorkerThread(worker, spinNs, StarvationDetector.Shared.OF_PROCESS, onFailure, earlier);
+    public static WorkerThread startBeside(
+            List<WorkerThread> earlier, Worker worker, long spinNs, Consumer<Throwable> onFailure) {
+        WorkerThread started =
+                new WorkerThread(worker, spinNs, StarvationDetector.Shared.OF_PROCESS, onFailure, earlier);
         started.thread.start();
         return started;
     }
@@ -129,7 +140,8 @@ public final class WorkerThread implements AutoCloseable {
     }
 
     private void run() {
-        try (sharing; StarvationDetector detector = new StarvationDetector(starvation, System.nanoTime())) {
+        try (sharing;
+                StarvationDetector detector = new StarvationDetector(starvation, System.nanoTime())) {
             if (spinNs > 0 && worker.latencyMatters()) {
                 TimeSlice.shorten();
             }
