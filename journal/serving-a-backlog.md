@@ -100,6 +100,16 @@ From 8 sockets a message spent under 1 ms before the sequencer and 9 to 23 ms in
 receives, checks tags, verifies and applies. The next steps, none of them measured, are to receive less in one call, so that the bytes stay in the cache, and to move receiving
 and tags to a thread of their own. In the burst, half of the longest waits was the generator's own lateness. From about 9M its busiest thread is the limit.
 
+A second sitting had the mended probe, and nodes that run ZGC. Its host was noisier, with up to 12 s of steal in a run. No second collapsed any more.
+
+| offered | 32e83cfa | 62bd7052 |
+|---|---|---|
+| 5M: each of six seconds | 4.3 to 4.5M | 4.1 to 4.5M |
+| 8M from 8 sockets: each of five seconds | 4.6 to 5.0M | 4.9 to 6.7M |
+| 1.5M from one gateway, `--delay 1250us` | held; 5.6 / 7.0 / 9.3 | held; 5.6 / 7.2 / 9.0 |
+
+So 5M and 8M are not held, and no rate was tried for a whole minute.
+
 ## Not mended
 
 slow-2 remains. A light gateway on a runaway's socket waits for four to five commits, since a connection is answered in order.
