@@ -100,7 +100,7 @@ From 8 sockets a message spent under 1 ms before the sequencer and 9 to 23 ms in
 receives, checks tags, verifies and applies. The next steps, none of them measured, are to receive less in one call, so that the bytes stay in the cache, and to move receiving
 and tags to a thread of their own. In the burst, half of the longest waits was the generator's own lateness. From about 9M its busiest thread is the limit.
 
-A second sitting had the mended probe, and nodes that run ZGC. Its host was noisier, with up to 12 s of steal in a run. No second collapsed any more.
+A second sitting had the mended probe, and nodes that run ZGC. Its runs had up to 12 s of steal, and the first sitting up to 15. No second collapsed any more.
 
 | offered | 32e83cfa | 62bd7052 |
 |---|---|---|
