@@ -25,6 +25,9 @@
 #ifndef RESTORES
 #define RESTORES 1
 #endif
+#ifndef DROPS
+#define DROPS 0
+#endif
 
 /* Rules. Each can be taken out, to show that it is needed. */
 #ifndef OWN_MARKER_FIRST
@@ -35,6 +38,9 @@
 #endif
 #ifndef BOTH_LISTS
 #define BOTH_LISTS 1
+#endif
+#ifndef VOTES_BY_DROPPED
+#define VOTES_BY_DROPPED 1
 #endif
 /* An assumption: until every voter holds a change, the faulty disks are a minority of the list before it too. */
 #ifndef OLD_MINORITY
@@ -49,6 +55,7 @@
 #define VOTERS(n) node[n].list[node[n].end]
 #define LAST_EPOCH(n) node[n].entry[node[n].end]
 #define IS_AHEAD(a, b) (LAST_EPOCH(a) > LAST_EPOCH(b) || (LAST_EPOCH(a) == LAST_EPOCH(b) && node[a].end > node[b].end))
+#define WAS_AHEAD(a, b) (node[a].droppedEpoch > LAST_EPOCH(b) || (node[a].droppedEpoch == LAST_EPOCH(b) && node[a].droppedEnd > node[b].end))
 
 /* An entry is its epoch and the voters from there on. Entry 0 is the committed marker of node 0, which leads epoch 0. */
 typedef Node {
@@ -56,6 +63,7 @@ typedef Node {
     byte list[LOG + 1];
     byte end;
     byte known;     /* how far it knows its log to be committed */
+    byte droppedEpoch, droppedEnd;
     byte epoch
 }
 
@@ -63,7 +71,7 @@ Node node[N];
 Node truth;         /* the committed log, and the epoch of its last commit */
 byte leaders, standing, faulty, epochsLed;
 byte electors;      /* those that voted, in this life, for the unanimous winner of their epoch */
-byte changes, powerCuts, restores;
+byte changes, powerCuts, restores, drops;
 hidden byte i, k, set, ok;
 
 inline cutTo(n, position) {
@@ -88,7 +96,7 @@ inline elect() {
     ok = b == set || ((b & standing & VOTERS(a)) == b && COUNT(b) == COUNT(VOTERS(a)) / 2 + 1);
     k = 0;
     for (i : 0 .. N - 1) {
-        ok = ok && !(HAS(b, i) && IS_AHEAD(i, a));
+        ok = ok && !(HAS(b, i) && (IS_AHEAD(i, a) || WAS_AHEAD(i, a)));
         k = (HAS(b, i) && node[i].epoch >= k -> node[i].epoch + 1 : k)
     }
     if
@@ -209,6 +217,17 @@ inline restore() {
     fi
 }
 
+/* Node b lacks what its leader has committed, and may have recycled. It drops its log to copy it afresh, and keeps its standing. */
+inline drop() {
+    printf("node %d drops its log\n", b);
+    drops++;
+    if
+    :: VOTES_BY_DROPPED && !WAS_AHEAD(b, b) -> node[b].droppedEpoch = LAST_EPOCH(b); node[b].droppedEnd = node[b].end
+    :: else
+    fi;
+    cutTo(b, 0)
+}
+
 #define FOR_EACH_NODE(step) step(0) step(1) step(2) step(3) step(4) step(5)
 #define CHOOSE_A(n) :: n < N -> a = n
 #define CHOOSE_B(n) :: b = n
@@ -235,6 +254,7 @@ init {
             :: d_step { HAS(leaders, a) && b < N && b != a && node[b].epoch <= node[a].epoch -> copy() }
             :: d_step { HAS(leaders, a) && b <= node[a].end -> commit() }
             :: d_step { restores < RESTORES && b < node[a].end -> restore() }
+            :: d_step { drops < DROPS && HAS(leaders, a) && b < N && node[b].epoch == node[a].epoch && node[b].end < node[a].known -> drop() }
             :: powerCuts < POWER_CUTS -> printf("every node loses power\n"); powerCuts++; standing = 0; leaders = 0; electors = 0
             :: else
             fi

@@ -231,6 +231,7 @@ public final class Election {
     public void onVoteRequest(VoteRequest voteRequest, long nowNs) {
         boolean upToDate = voter.takesPart()
                 && !voteRequest.log().isBehind(member.logEnd())
+                && !voteRequest.log().isBehind(voter.state().droppedLog())
                 && voteRequest.log().position() >= member.missingCommit();
         if (voteRequest.round() == VoteRequest.Round.TRIAL) {
             onTrial(voteRequest, upToDate, nowNs);

@@ -3,10 +3,18 @@ package io.kestrel.consensus;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 
-/** All that a node must have on disk, besides its log, before it tells a peer anything that rests on it. */
-public record HardState(Ballot ballot, CrashVector admissions, DiskState disk, History history) {
+/**
+ * All that a node must have on disk, besides its log, before it tells a peer anything that rests on it.
+ *
+ * @param droppedLog where a log ended that the node has dropped to copy it afresh; or empty. See {@link VoterState#mayDropLogOnceSaved}
+ */
+public record HardState(Ballot ballot, CrashVector admissions, DiskState disk, History history, LogEnd droppedLog) {
     /** Each history has so many epochs to itself, so that a log shows how many losses it has been through. */
     private static final int EPOCHS_PER_HISTORY = 100_000_000;
+
+    public HardState(Ballot ballot, CrashVector admissions, DiskState disk, History history) {
+        this(ballot, admissions, disk, history, LogEnd.EMPTY);
+    }
 
     /** That of a folder that has not been used yet. */
     public static HardState blank(DiskState disk) {
@@ -14,18 +22,22 @@ public record HardState(Ballot ballot, CrashVector admissions, DiskState disk, H
     }
 
     public HardState with(Ballot other) {
-        return new HardState(other, admissions, disk, history);
+        return new HardState(other, admissions, disk, history, droppedLog);
     }
 
     public HardState with(CrashVector other) {
-        return new HardState(ballot, other, disk, history);
+        return new HardState(ballot, other, disk, history, droppedLog);
     }
 
     public HardState with(DiskState other) {
-        return new HardState(ballot, admissions, other, history);
+        return new HardState(ballot, admissions, other, history, droppedLog);
     }
 
-    /** The admissions of another history mean nothing in that one. */
+    public HardState withDroppedLog(LogEnd end) {
+        return new HardState(ballot, admissions, disk, history, end);
+    }
+
+    /** The admissions and the dropped log of another history mean nothing in that one. */
     public HardState in(History other, DiskState asOfThen) {
         boolean isWithin = ballot.epoch() / EPOCHS_PER_HISTORY == lossesBefore(other);
         Ballot next = isWithin ? ballot : Ballot.blank(lossesBefore(other) * EPOCHS_PER_HISTORY);

@@ -59,6 +59,18 @@ public final class VoterState {
         return standing;
     }
 
+    /**
+     * The node is about to drop a log that has a list of members. A candidate with an earlier list counts other majorities, and only
+     * the voters' longer logs stop it from winning. So the node goes on voting as if it had that log, and does not stand with a shorter
+     * one. This returns false, and must be called again, until the log's end is saved.
+     */
+    public boolean mayDropLogOnceSaved() {
+        if (state.droppedLog().isBehind(member.logEnd())) {
+            save(state.withDroppedLog(member.logEnd()));
+        }
+        return saved;
+    }
+
     /** The admission by which the node has just gained its standing was provisional. */
     public void onProvisionalAdmission() {
         vouching = Vouching.UNCONFIRMED;
@@ -125,6 +137,7 @@ public final class VoterState {
                 && takesPart()
                 && member.missingCommit() == 0
                 && (state.disk() != DiskState.LOST || !log.equals(LogEnd.EMPTY))
+                && !log.isBehind(state.droppedLog())
                 && !log.isBehind(LogEnd.founding(state.history()));
     }
 

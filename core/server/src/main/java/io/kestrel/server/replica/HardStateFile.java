@@ -10,6 +10,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.HardState;
+import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Membership;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
@@ -46,7 +47,9 @@ public final class HardStateFile {
             Ballot ballot = new Ballot(in.nextInt(), in.nextInt(), in.nextLong());
             long[] admissions = Arrays.copyOf(in.nextLongs(), Membership.SLOTS);
             History history = Objects.requireNonNullElse(History.fromWords(in.nextLongs()), History.ORIGINAL);
-            HardState state = new HardState(ballot, CrashVector.from(node -> admissions[node]), disk, history);
+            LogEnd droppedLog = new LogEnd(in.nextInt(), in.nextLong());
+            HardState state =
+                    new HardState(ballot, CrashVector.from(node -> admissions[node]), disk, history, droppedLog);
             return new Contents(segmentBytes, members, isMigrating, state);
         }
 
@@ -61,7 +64,9 @@ public final class HardStateFile {
                     .putLongs(IntStream.range(0, Membership.SLOTS)
                             .mapToLong(state.admissions()::of)
                             .toArray())
-                    .putLongs(state.history().toWords());
+                    .putLongs(state.history().toWords())
+                    .putInt(state.droppedLog().epoch())
+                    .putLong(state.droppedLog().position());
         }
     }
 

@@ -115,7 +115,7 @@ final class Follower {
         this.windowBytes = !node.isVoter()
                 ? Math.min(SendWindow.DISTANT_WINDOW_BYTES, node.geometry().segmentBytes())
                 : Math.min(MAX_WINDOW_BYTES, node.geometry().segmentBytes() / 2);
-        this.matcher = new LogMatcher(node, replica, peers, catchUp, leader, epoch);
+        this.matcher = new LogMatcher(node, replica, peers, catchUp, election);
         LOG.info(
                 "Node {} follows node {} in epoch {}", node.id(), node.members().idAt(leader), epoch);
     }

@@ -1,6 +1,8 @@
 package io.kestrel.server.replication;
 
+import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.VoterState;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.runtime.NodeContext;
@@ -23,6 +25,7 @@ final class LogMatcher {
     private final Replica replica;
     private final PeerChannel peers;
     private final CatchUp catchUp;
+    private final VoterState voter;
     private final int leader;
     private final int epoch;
 
@@ -37,13 +40,14 @@ final class LogMatcher {
     private boolean hasWarned;
     private boolean hasRefused;
 
-    LogMatcher(NodeContext node, Replica replica, PeerChannel peers, CatchUp catchUp, int leader, int epoch) {
+    LogMatcher(NodeContext node, Replica replica, PeerChannel peers, CatchUp catchUp, Election election) {
         this.catchUp = catchUp;
         this.node = node;
         this.replica = replica;
         this.peers = peers;
-        this.leader = leader;
-        this.epoch = epoch;
+        this.voter = election.voter();
+        this.leader = election.leader();
+        this.epoch = election.epoch();
         this.token = node.host().random().nextLong();
     }
 
@@ -107,9 +111,15 @@ final class LogMatcher {
         if (start == CatchUp.UNDECIDED) {
             return false;
         }
-        take(match);
         long supplied = Math.min(start, match.oldest());
-        if (empty ? replica.end() < supplied || replica.end() > start : !isOfUse || shared < supplied) {
+        boolean startsAfresh =
+                empty ? replica.end() < supplied || replica.end() > start : !isOfUse || shared < supplied;
+        if (startsAfresh && replica.replicatedState.members().latest() != null && !voter.mayDropLogOnceSaved()) {
+            probeOwed = true;
+            return false;
+        }
+        take(match);
+        if (startsAfresh) {
             replica.restartAt(start);
         } else if (!empty && shared < replica.end()) {
             // The leader's end is a batch's end in this log too only if both mean the same epoch.
