@@ -87,7 +87,7 @@ record Survivors(List<Announcement> present, List<Announcement> others, Membersh
         boolean hasCommitted = count(it -> it.log().position() > 0) > 0;
         LogEnd start = LogEnd.founding(present.getFirst().history());
         boolean byMajority = hasMajorityThat(Announcement::standing);
-        boolean unanimously = areEveryone()
+        boolean unanimously = isWholeElectorateAnswering()
                 && hasMajorityThat(it -> it.disk().isCredible(hasCommitted))
                 && count(this::showsALoss) == 0;
         return count(Announcement::hasLeader) > 0
@@ -96,6 +96,14 @@ record Survivors(List<Announcement> present, List<Announcement> others, Membersh
                         && !wouldElectAnOldCopy()
                         && cutBeyondEveryLog().findAny().isEmpty()
                         && count(it -> !it.log().isBehind(start)) > 0);
+    }
+
+    /** That may take a voter whose removal is not known to be committed. */
+    private boolean isWholeElectorateAnswering() {
+        int answering = Stream.concat(present.stream(), others.stream())
+                .mapToInt(it -> Membership.setOf(it.slot()))
+                .reduce(0, (some, more) -> some | more);
+        return (members.electorate() & ~answering) == 0;
     }
 
     /** A node whose disk may hold, beyond a break in its log, committed bytes that no log reaches. */
