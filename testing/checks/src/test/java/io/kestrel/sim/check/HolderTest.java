@@ -57,6 +57,26 @@ class HolderTest {
         assertThat(holder.holdsInThisLife(batch)).isFalse();
     }
 
+    @Test
+    void partsThatTwoProcessesWroteMakeNoBatch() {
+        holder.onRestart();
+        write(1, 2);
+        file.sync();
+
+        assertThat(holder.holdsOrWasRobbedOf(batch)).isFalse();
+        holder.willBeDamaged();
+        assertThat(holder.holdsOrWasRobbedOf(batch)).isFalse();
+    }
+
+    @Test
+    void nodeWhoseProcessSyncedBothPartsStaysExcusedAfterARestart() {
+        write(1, 2);
+        file.sync();
+        holder.onRestart();
+
+        assertThat(holder.holdsOrWasRobbedOf(batch)).isTrue();
+    }
+
     private void write(int firstSector, int sectors) {
         file.write((long) firstSector * SECTOR, new UnsafeBuffer(batch.bytes()), 0, sectors * SECTOR);
     }

@@ -3,6 +3,7 @@ package io.kestrel.sim.check;
 import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Folder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,6 +12,9 @@ import java.util.stream.Stream;
 public final class Holder {
     private final Drive drive;
     private final List<Folder> beforeDamage = new ArrayList<>();
+
+    /** For each of those copies that an earlier process's life gave, the folder as the next process found it. */
+    private final List<Folder> endsOfLives = new ArrayList<>();
 
     /** How many of those copies were made before the present process started. */
     private int earlierCopies;
@@ -47,11 +51,16 @@ public final class Holder {
 
     public void onRestart() {
         counts = false;
+        if (beforeDamage.size() > earlierCopies) {
+            endsOfLives.addAll(Collections.nCopies(
+                    beforeDamage.size() - earlierCopies, drive.folder().copy()));
+        }
         earlierCopies = beforeDamage.size();
     }
 
     public void hasHealed() {
         beforeDamage.clear();
+        endsOfLives.clear();
         earlierCopies = 0;
         mayBeStale = false;
     }
@@ -84,7 +93,8 @@ public final class Holder {
 
     /**
      * Whether the node synced every byte of the batch, as the copies from that one on show. A batch may be written in two parts
-     * that meet at a sector's end, and the first may be damaged before the second is written.
+     * that meet at a sector's end, and the first may be damaged before the second is written. Both must come from one
+     * process, as a start cuts off a batch that is not whole.
      */
     private boolean wasRobbedOf(StoredBatch batch, int firstCopy) {
         for (int i = firstCopy; i < beforeDamage.size(); i++) {
@@ -92,12 +102,16 @@ public final class Holder {
                 return true;
             }
             int front = batch.frontIn(beforeDamage.get(i));
-            if (front > 0
-                    && Stream.concat(beforeDamage.stream().skip(i + 1L), Stream.of(drive.folder()))
-                            .anyMatch(later -> batch.isRestIn(later, front))) {
+            if (front > 0 && laterInTheSameLife(i).anyMatch(later -> batch.isRestIn(later, front))) {
                 return true;
             }
         }
         return false;
+    }
+
+    private Stream<Folder> laterInTheSameLife(int copy) {
+        Folder last = copy < earlierCopies ? endsOfLives.get(copy) : drive.folder();
+        int end = copy < earlierCopies ? endsOfLives.lastIndexOf(last) + 1 : beforeDamage.size();
+        return Stream.concat(beforeDamage.subList(copy + 1, end).stream(), Stream.of(last));
     }
 }
