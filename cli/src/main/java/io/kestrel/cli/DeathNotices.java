@@ -20,7 +20,7 @@ final class DeathNotices implements AutoCloseable {
     /** Null if the peers can be told. Otherwise it is logged only once the node has started, so that it hides no worse error. */
     private String trouble;
 
-    /** To be called before the node opens any file or socket. */
+    /** To be called after the node has locked its folder, and before it opens any other file or socket. */
     DeathNotices(Cluster cluster, int id) {
         this.id = id;
         try {

@@ -183,15 +183,18 @@ final class NodeCommand implements Runnable {
         HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         Key key = options.nodeKey(keyFile);
         CompletableFuture<Void> stop = Termination.interceptInServer();
-        DeathNotices deathNotices = new DeathNotices(cluster, id);
-        boolean rehearses = cluster.settings().spinNs() > 0;
+        boolean spins = cluster.settings().spinNs() > 0;
         // A node that returns is missed, and falls further behind with each moment, so it rehearses once it is level.
         boolean returns = !isFreshlyFormatted();
-        if (rehearses && !returns) {
-            Rehearsal.run(cluster, id, stop::isDone);
-        }
-        try (deathNotices) {
-            while (serve(cluster, key, mode, rehearses && returns, deathNotices, stop)) {
+        // The folder is locked first, so that the lifelines' threads hold the lock too. One of them may be a killed
+        // process's last thread, which alone waits for a polled write that is under way.
+        try (FolderDisk disk =
+                        spins ? new FolderDisk(data).pollingWhile(WorkerThread::hasCoreToSpare) : new FolderDisk(data);
+                DeathNotices deathNotices = new DeathNotices(cluster, id)) {
+            if (spins && !returns) {
+                Rehearsal.run(cluster, id, stop::isDone);
+            }
+            while (serve(cluster, key, disk, mode, spins && returns, deathNotices, stop)) {
                 mode = mode.importing();
             }
         }
@@ -201,6 +204,7 @@ final class NodeCommand implements Runnable {
     private boolean serve(
             Cluster cluster,
             Key key,
+            Disk disk,
             StartMode mode,
             boolean rehearses,
             DeathNotices deathNotices,
@@ -216,9 +220,6 @@ final class NodeCommand implements Runnable {
         Store store = ColdStores.open(cluster, id);
         // The store closes first, or a thread that waits for it would hold up the rest.
         try (TraceFile traceFile = trace.open();
-                FolderDisk disk = cluster.settings().spinNs() > 0
-                        ? new FolderDisk(data).pollingWhile(WorkerThread::hasCoreToSpare)
-                        : new FolderDisk(data);
                 Node node = new Node(host, cluster, key, id, impaired(disk, cluster), store, mode);
                 StageCollector stages = new StageCollector(id, node.counters(), traceFile);
                 Watchdog watchdog = new Watchdog();
