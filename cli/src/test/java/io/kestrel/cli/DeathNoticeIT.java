@@ -60,12 +60,15 @@ class DeathNoticeIT {
     @Test
     void everyLifelineThreadHoldsTheLockOnTheDataFolder() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
-            List<Path> lifelines = entriesOf(Path.of("/proc/" + cluster.node(0).process.pid() + "/task"), "comm", "lifeline\n");
+            List<Path> lifelines =
+                    entriesOf(Path.of("/proc/" + cluster.node(0).process.pid() + "/task"), "comm", "lifeline\n");
 
             assertThat(lifelines).hasSize(Cluster.LIFELINES);
             String inode = ":" + Files.getAttribute(cluster.data(0), "unix:ino") + " ";
             for (Path thread : lifelines) {
-                assertThat(entriesOf(thread.resolve("fdinfo"), "", inode)).as("locks on the folder").hasSize(1);
+                assertThat(entriesOf(thread.resolve("fdinfo"), "", inode))
+                        .as("locks on the folder")
+                        .hasSize(1);
             }
         }
     }

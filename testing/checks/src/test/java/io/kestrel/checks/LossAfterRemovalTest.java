@@ -3,9 +3,9 @@ package io.kestrel.checks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.checks.Disaster.Site;
-import io.kestrel.log.From;
 import io.kestrel.client.status.MemberChangeClient;
 import io.kestrel.log.Counter;
+import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
@@ -41,7 +41,11 @@ class LossAfterRemovalTest extends LossScenario {
         Program command = cluster.outside.start("member command");
         Network network = command.host().networks().get();
         MemberChangeClient client = new MemberChangeClient(
-                command.host(), network, cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), MemberChange.remove(voter.id));
+                command.host(),
+                network,
+                cluster.cluster,
+                cluster.key(Grant.Role.ADMIN, 0),
+                MemberChange.remove(voter.id));
         Rig.run(command, network, client::poll);
         cluster.await(
                 "the others have the new list",
