@@ -2,8 +2,11 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
+import io.kestrel.client.Outcome;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.examples.venue.Engine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,40 +125,59 @@ class ExamplesIT {
         }
     }
 
-    /** One engine's book starts with an offer that the other's lacks. They agree on the low bids, and differ from the first high one on. */
+    /** One engine's book starts with an offer that the other's lacks. They agree on the low bids, and differ from the first high one on. An order that rests has two results, and one that trades has three. */
     @Test
-    void ofTwoEnginesThatDifferOneIsShutOutAndTheOtherCarriesOn() throws IOException {
+    void ofTwoEnginesThatDifferOneStopsAndTheOtherCarriesOn() throws IOException {
         try (ProcessCluster orders = ProcessCluster.started(3);
                 ProcessCluster results = ProcessCluster.started(3)) {
             Path other = Files.createDirectory(orders.folder.resolve("other"));
-            Files.writeString(other.resolve("snapshot"), "0\n0\nRESTED 1 SELL 200 1000000\n");
             try (Run resting = engine(orders, results);
-                    Run trading = engine(orders, results, other)) {
+                    Run trading = engine(orders, results, other, EngineWithAnOffer.class);
+                    Run gateway = orders.run("pub", "--client=7")) {
                 Run.until(
                         "both run",
                         () -> !resting.stdout().isEmpty() && !trading.stdout().isEmpty());
-                orders.publish(7, "BUY 100 1\n".repeat(1050) + "BUY 200 1\n".repeat(2000));
+                // The gateway stays connected, as the engines would otherwise cancel its orders.
+                gateway.type("BUY 100 1\n".repeat(1050) + "BUY 200 1\n".repeat(2000));
                 Run.until("one stops", () -> !resting.process.isAlive() || !trading.process.isAlive());
                 boolean trades = trading.process.isAlive();
 
-                assertThat((trades ? resting : trading).stderr()).contains("seq=1051", "shut out", "to rejoin");
-                assertThat(results.metric(results.leader(), "kestrel_twins_shut_out_total"))
-                        .isOne();
-                Run.until(
-                        "every node counts it",
-                        () -> results.ids().stream()
-                                .allMatch(id -> results.metric(id, "kestrel_twins_shut_out_total") == 1));
-                Run.until(
-                        "a node logs it",
-                        () -> results.ids().stream()
-                                .anyMatch(id -> results.node(id).stderr().contains("of client 1 is shut out")));
+                assertThat((trades ? resting : trading).stderr()).contains("differs from the stream", "output 2101 ");
 
                 results.kill(List.of(results.leader()));
-                orders.publish(7, "BUY 200 1\n".repeat(1000));
-                results.run("sub", "--json", "--from=start").awaitJson(4050);
-                assertThat(results.replay().subList(1050, 4050))
-                        .allMatch(result -> result.payload().startsWith(trades ? "TRADED" : "RESTED"));
+                gateway.type("BUY 200 1\n".repeat(1000));
+                int count = 2100 + 3000 * (trades ? 3 : 2);
+                results.run("sub", "--json", "--from=start").awaitJson(count);
+
+                assertThat(results.replay().subList(2100, count))
+                        .allMatch(result ->
+                                result.payload().matches(trades ? "(?s).*(TRADED|TOOK) .*" : "(?s).*RESTED .*"));
             }
+        }
+    }
+
+    /** An engine may read the other's result, and stop, before it has sent its own. So this uses plain twins. */
+    @Test
+    void twinThatIsShutOutIsToldHowToRejoinAndIsCountedAndLogged() throws IOException {
+        try (ProcessCluster results = ProcessCluster.started(3);
+                Kestrel one = Kestrel.connect(results.file, results.folder.resolve(KeyFile.OPERATOR));
+                Kestrel other = Kestrel.connect(results.file, results.folder.resolve(KeyFile.OPERATOR))) {
+            Gateway first = one.twin(1);
+            Gateway second = other.twin(1);
+
+            assertThat(first.publish(1, new byte[] {1})).isInstanceOf(Outcome.Sequenced.class);
+            assertThat(second.publish(1, new byte[] {2}).toString()).contains("seq=1", "shut out", "to rejoin");
+
+            assertThat(results.metric(results.leader(), "kestrel_twins_shut_out_total"))
+                    .isOne();
+            Run.until(
+                    "every node counts it",
+                    () -> results.ids().stream()
+                            .allMatch(id -> results.metric(id, "kestrel_twins_shut_out_total") == 1));
+            Run.until(
+                    "a node logs it",
+                    () -> results.ids().stream()
+                            .anyMatch(id -> results.node(id).stderr().contains("of client 1 is shut out")));
         }
     }
 
@@ -176,12 +198,13 @@ class ExamplesIT {
     }
 
     private static Run engine(ProcessCluster orders, ProcessCluster results) throws IOException {
-        return engine(orders, results, orders.folder.resolve("venue"));
+        return engine(orders, results, orders.folder.resolve("venue"), Engine.class);
     }
 
-    private static Run engine(ProcessCluster orders, ProcessCluster results, Path venue) throws IOException {
-        lay(orders, venue.resolve("orders"), "subscribe.key");
-        lay(results, venue.resolve("results"), "publish.key");
+    private static Run engine(ProcessCluster orders, ProcessCluster results, Path venue, Class<?> main)
+            throws IOException {
+        lay(orders, venue.resolve("orders"));
+        lay(results, venue.resolve("results"));
         return new Run(
                 orders.folder,
                 new ProcessBuilder(
@@ -191,14 +214,14 @@ class ExamplesIT {
                         "--add-opens=java.base/java.util.zip=ALL-UNNAMED",
                         "--enable-native-access=ALL-UNNAMED",
                         "-cp",
-                        "target/kestrel.jar",
-                        "io.kestrel.examples.venue.Engine",
+                        "target/kestrel.jar:target/test-classes",
+                        main.getName(),
                         venue.toString(),
                         venue.resolve("snapshot").toString()));
     }
 
-    private static void lay(ProcessCluster cluster, Path site, String keyName) throws IOException {
+    private static void lay(ProcessCluster cluster, Path site) throws IOException {
         Files.copy(cluster.file, Files.createDirectories(site).resolve("cluster.toml"));
-        Files.copy(cluster.folder.resolve(KeyFile.OPERATOR), site.resolve(keyName));
+        Files.copy(cluster.folder.resolve(KeyFile.OPERATOR), site.resolve("engine.key"));
     }
 }

@@ -2,6 +2,8 @@ package io.kestrel.service;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.TurnedAwayException;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
@@ -14,8 +16,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -85,7 +85,7 @@ public final class ServiceRunner implements AutoCloseable {
             return this;
         }
 
-        /** Takes a sentence for the operator, on any thread, whenever snapshots fail or grow old. By default it is logged as a warning. */
+        /** Takes a sentence for the operator, on any thread, whenever snapshots fail or grow old, or the outputs' cluster is away at the start. By default it is logged as a warning. */
         public Builder onAlert(Consumer<String> listener) {
             alerts = listener;
             return this;
@@ -95,13 +95,17 @@ public final class ServiceRunner implements AutoCloseable {
          * Loads the newest snapshot, and starts.
          *
          * @param services must return a new instance each time, which shares no state with another
-         * @throws KestrelException if a cluster does not answer within 5 s, or turns the key away
+         * @throws KestrelException if the inputs' cluster does not answer within 5 s, or either cluster turns its key away
          */
         public ServiceRunner start(Supplier<? extends Service> services) {
-            for (ServiceCopy.Access access : new LinkedHashSet<>(List.of(inputs, outputs))) {
-                try (Kestrel probe = Kestrel.connect(access.cluster(), access.key(), Kestrel.Options.DEFAULTS)) {
-                    probe.subscribe(From.START, Filter.NONE).close();
-                }
+            probe(inputs);
+            try {
+                probe(outputs);
+            } catch (TurnedAwayException e) {
+                throw e;
+            } catch (KestrelException e) {
+                alerts.accept("Service " + client + " publishes nothing until its outputs' cluster answers. "
+                        + e.getMessage());
             }
             return new ServiceRunner(this, services);
         }
@@ -253,6 +257,12 @@ public final class ServiceRunner implements AutoCloseable {
         } catch (IOException e) {
             alerts.accept("Service " + setup.client() + " cannot read " + setup.snapshots() + " (" + e
                     + "); check that folder.");
+        }
+    }
+
+    private static void probe(ServiceCopy.Access access) {
+        try (Kestrel client = Kestrel.connect(access.cluster(), access.key(), Kestrel.Options.DEFAULTS)) {
+            client.subscribe(From.START, Filter.NONE).close();
         }
     }
 
