@@ -87,6 +87,10 @@ class MembersIT {
                             .findValuesAsText("id"))
                     .containsExactly("3", "4", "5");
             assertThat(cluster.replay()).isEqualTo(delivered);
+            assertThat(cluster.run("verify", "--cluster", cluster.file)
+                            .succeeds()
+                            .stdout())
+                    .contains("node 3", "node 4", "node 5");
         }
     }
 

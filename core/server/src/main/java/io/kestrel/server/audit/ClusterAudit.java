@@ -139,7 +139,7 @@ public final class ClusterAudit implements AutoCloseable {
     /** Whether that node has let go of the stride since the audit began, and need not be waited for. */
     boolean isExcused(int node, long stride) {
         long segment = segmentOf(stride);
-        ArchiveStatus account = accounts(segment).get(node);
+        ArchiveStatus account = account(node, segment);
         return segment < Math.min(account.oldest(), Math.max(coldEnd, account.expiredEnd()));
     }
 
@@ -147,13 +147,23 @@ public final class ClusterAudit implements AutoCloseable {
         return cluster.settings().geometry().segmentStart(stride);
     }
 
-    List<ArchiveStatus> freshAccounts(long segment) {
+    ArchiveStatus account(int node, long segment) {
+        accounts(segment);
+        return answers.get(node);
+    }
+
+    ArchiveStatus freshAccount(int node, long segment) {
+        answers.clear();
+        return account(node, segment);
+    }
+
+    private List<ArchiveStatus> freshAccounts(long segment) {
         answers.clear();
         return accounts(segment);
     }
 
-    /** Every node's, by id. They are asked anew unless the last question was the same. */
-    List<ArchiveStatus> accounts(long segment) {
+    /** Every member's, in the order of their IDs, which may have gaps. They are asked anew unless the last question was the same. */
+    private List<ArchiveStatus> accounts(long segment) {
         if (segment != asked) {
             asked = segment;
             answers.clear();

@@ -59,7 +59,7 @@ final class NodeCopy implements Copy {
 
     @Override
     public SegmentDigest imprint(long segment) {
-        SegmentDigest imprint = cluster.accounts(segment).get(atStart.node()).imprint();
+        SegmentDigest imprint = cluster.account(atStart.node(), segment).imprint();
         return imprint != null && imprint.segment() == segment ? imprint : null;
     }
 
@@ -75,7 +75,7 @@ final class NodeCopy implements Copy {
         }
         // It, or this process, may only have been paused. So it is given a second wait once it has answered.
         if (!receive(wanted)) {
-            cluster.freshAccounts(cluster.segmentOf(stride));
+            cluster.freshAccount(atStart.node(), cluster.segmentOf(stride));
             if (!cluster.isExcused(atStart.node(), stride)) {
                 receive(wanted);
             }
@@ -87,7 +87,7 @@ final class NodeCopy implements Copy {
 
     @Override
     public void requireUnmended(long segment) {
-        ArchiveStatus now = cluster.freshAccounts(segment).get(atStart.node());
+        ArchiveStatus now = cluster.freshAccount(atStart.node(), segment);
         if (now.damageCount() > atStart.damageCount() && now.lastDamaged() >= atStart.oldest()) {
             damaged = Math.min(damaged, now.lastDamaged());
         }
@@ -103,7 +103,7 @@ final class NodeCopy implements Copy {
 
     @Override
     public boolean hasLetGo(long segment) {
-        return cluster.freshAccounts(segment).get(atStart.node()).oldest() > segment;
+        return cluster.freshAccount(atStart.node(), segment).oldest() > segment;
     }
 
     private boolean receive(long wanted) {
