@@ -8,6 +8,8 @@
 #
 #   format, start, start=FLAG     `kestrel format`, and `kestrel node` with at most one more flag
 #   stop, kill, pause, resume     SIGTERM, SIGKILL, SIGSTOP and SIGCONT
+#   kill-at=TEXT                  SIGKILL as soon as the node's log has that text; fails after 30 s without it
+#   expect-removal                from now on, note the node's own end as the result of its removal
 #   forget, unlink-witness        remove this node's shared memory, as a reboot does; or only its witness
 #   wipe, backup, restore         remove the data folder, copy it, or put that copy back
 #   swap-host                     exchange the data folder and shared memory for those set aside, at first none
@@ -48,7 +50,8 @@ start() {
         echo $node >"$DIR/pid"
         wait $node && status=0 || status=$?
         rm -f /dev/shm/{faketime_shm,sem.faketime_sem}_$node # libfaketime leaves these behind when it is killed.
-        if [[ $(cat "$DIR/pid") == "$node" ]]; then note "stopped by itself with status $status"; fi
+        if [[ -e $DIR/removal ]]; then how="after its removal"; else how="by itself"; fi
+        if [[ $(cat "$DIR/pid") == "$node" ]]; then note "stopped $how with status $status"; fi
     ) </dev/null >/dev/null 2>&1 &
     for _ in {1..200}; do pid >/dev/null && break || sleep 0.01; done
 }
@@ -61,6 +64,15 @@ end() {
     kill "-$1" "$p"
     # The process holds its ports and locks until its last thread has gone.
     while [[ $(ls "/proc/$p/task" 2>/dev/null | wc -l) -gt 1 ]] || alive "$p"; do sleep 0.02; done
+}
+
+# The node's own lines begin with a date. It is frozen first, since `end` takes some milliseconds to send its signal.
+kill_at() {
+    local p
+    p=$(pid)
+    grep -qi "^[0-9].*$1" < <(exec timeout 30 tail -n +1 -f --pid "$p" "$DIR/node.log" 2>/dev/null)
+    kill -STOP "$p"
+    end KILL
 }
 
 exchange() {
@@ -85,6 +97,8 @@ for verb; do
     start=*) start "$value" ;;
     stop) end TERM ;;
     kill) end KILL ;;
+    kill-at=*) kill_at "$value" ;;
+    expect-removal) touch "$DIR/removal" ;;
     pause) if p=$(pid); then kill -STOP "$p"; fi ;;
     resume) if p=$(pid); then kill -CONT "$p"; fi ;;
     forget) rm -rf "$(shared)" ;;
@@ -111,7 +125,7 @@ for verb; do
         heal
         rm -rf "$DATA"{,.backup,.aside} "$(shared)"{,.aside}
         if [[ $(shared_root) == */kestrel-audit-* ]]; then rm -rf "$(shared_root)"; fi
-        rm -f "$DIR"/{cluster.toml,node.key,revoked-keys,node.log,pid,hosts,clock}
+        rm -f "$DIR"/{cluster.toml,node.key,revoked-keys,node.log,pid,hosts,clock,removal}
         rmdir "$DIR" 2>/dev/null || true
         ;;
     *) echo "node.sh: unknown verb $verb" >&2 && exit 2 ;;

@@ -125,15 +125,18 @@ class Clients:
 
     def gateways(self, seconds, *specifications):
         """Starts Gateways.java: several gateways on one `Kestrel`."""
+        return self.java("Gateways.java", seconds, *specifications)
+
+    def java(self, source, *arguments):
+        """Starts one of the kit's Java programs, whose first argument is the cluster file."""
         return self.start(
             java(),
             *JAVA_FLAGS,
             "-cp",
             os.environ["KESTREL_JAR"],
-            KIT / "Gateways.java",
+            KIT / source,
             self.environment["KESTREL_CLUSTER"],
-            seconds,
-            *specifications
+            *arguments,
         )
 
     def close(self):

@@ -67,6 +67,10 @@ class Cluster:
         text = self.template.replace('"/MEMORY"', json.dumps(self.memory_folder(owner)))
         return re.sub(r"(?m)^nodes = .*$", f"nodes = {json.dumps(members)}", text) if members else text
 
+    def adopt_file(self):
+        """Nodes that are installed from now on get the clients' cluster file, which `kestrel member` updates."""
+        self.template = re.sub(r"(?m)^shared_memory = .*$", 'shared_memory = "/MEMORY"', self.file.read_text())
+
     def install(self, n, members=None):
         self.installed.add(n)
         self.put(n, "cluster.toml", self.cluster_file(n, members))
@@ -148,10 +152,8 @@ class Cluster:
             if status["leader"] is None:
                 return False
             commits.append(status["commit"])
-            return all(
-                status["nodes"][n]["role"] in ("leader", "follower") and status["nodes"][n]["durable"] >= commits[0]
-                for n in ids
-            )
+            nodes = {node["id"]: node for node in status["nodes"]}
+            return all(nodes[n]["role"] in ("leader", "follower") and nodes[n]["durable"] >= commits[0] for n in ids)
 
         try:
             self.await_status(is_level, f"nodes {ids} had not all caught up", *flags)
@@ -197,6 +199,11 @@ class Cluster:
 
         if not recorder.wait_until(is_under_way, 60):
             raise Stuck("the load did not get under way within 60 s")
+
+    def read_part(self, name, part, *flags):
+        """Starts to record a `sub` with those flags, which must get exactly `part`."""
+        self.observe("part", {"name": f"part-{name}", "part": part._asdict()})
+        return self.clients.start(sys.executable, KIT / "record", self.record, "read", f"part-{name}", *flags)
 
     def finish(self):
         """Ends the load with a replay from every node, and `verify`."""

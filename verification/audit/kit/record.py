@@ -6,9 +6,12 @@
                   E time status                                 it ends
     sub-NAME      B time from | M position client seq stamp digest | V time event position | E time status
     replay-NODE   the same, for a replay from that node after the load
+    part-NAME     the same, for a filtered reader, and N position client event stamp for an event in the stream
     marks         time text
     observations  one JSON pair [name, value] a line: what a command printed, or what a scenario measured
     node-N.log    a node's own log, and a line for each thing that node.sh did to it
+
+The digest of a message with a topic ends in @TOPIC.
 """
 import collections
 import json
@@ -36,7 +39,7 @@ class Record:
     def read(cls, folder):
         paths = [
             path
-            for pattern in ("pub-*", "sub-*", "replay-*", "marks", "node-*.log")
+            for pattern in ("pub-*", "sub-*", "replay-*", "part-*", "marks", "node-*.log")
             for path in sorted(folder.glob(pattern))
         ]
         observations = collections.defaultdict(list)

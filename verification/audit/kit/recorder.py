@@ -14,6 +14,9 @@ import signal
 import subprocess
 import time
 
+from kit.parts import Part
+from kit.record import Record
+
 FILLER = random.Random(1).randbytes(1 << 18).replace(b"\n", b"n").replace(b"\r", b"r")
 # Cumulative share, and the least and greatest size in bytes. The mean is about 270.
 SIZES = [
@@ -24,6 +27,8 @@ SIZES = [
     (0.9999, 8000, 65536),
     (1, 65536, 65536),
 ]
+MAX_BYTES_WITH_TOPIC = 65528
+STREAM_EVENTS = "opened", "closed", "silent", "time"
 MAX_UNANSWERED = 4000
 DEFAULT_TIMEOUT_S = 5
 PATIENT_TIMEOUT_S = 300
@@ -31,8 +36,8 @@ LONGEST_LOAD_S = 3600
 processes = multiprocessing.get_context("fork")
 
 
-def digest(message):
-    return hashlib.blake2b(message, digest_size=8).hexdigest()
+def digest(message, topic=None):
+    return hashlib.blake2b(message, digest_size=8).hexdigest() + ("" if topic is None else f"@{topic}")
 
 
 def payload(client, seq, variant=0, scale=1):
@@ -57,8 +62,8 @@ class Gateway:
     A restless gateway is also killed every 5 to 15 s with messages in flight.
     """
 
-    def __init__(self, folder, client, rate, timeout_s, restless, scale):
-        self.folder, self.client, self.rate, self.timeout_s = folder, client, rate, timeout_s
+    def __init__(self, folder, client, rate, timeout_s, restless, scale, topic):
+        self.folder, self.client, self.rate, self.timeout_s, self.topic = folder, client, rate, timeout_s, topic
         self.restless, self.scale, self.random = restless, scale, random.Random(client)
         self.variants, self.maybe_in, self.acknowledged = collections.Counter(), set(), set()
         self.waiting, self.feeding, self.log = collections.deque(), True, None
@@ -83,6 +88,7 @@ class Gateway:
             seq,
             "--timeout",
             f"{self.timeout_s}s",
+            *([] if self.topic is None else ["--topic", self.topic]),
             stdin=subprocess.PIPE,
         )
         os.set_blocking(process.stdin.fileno(), False)
@@ -117,7 +123,9 @@ class Gateway:
 
     def offer(self, seq, now):
         message = payload(self.client, seq, self.variants[seq], self.scale)
-        self.log.write(f"S {now:.4f} {seq} {digest(message)}\n")
+        if self.topic is not None:
+            message = message[:MAX_BYTES_WITH_TOPIC]
+        self.log.write(f"S {now:.4f} {seq} {digest(message, self.topic)}\n")
         self.waiting.append(seq)
         return message
 
@@ -156,11 +164,13 @@ def read(folder, name, start, *flags):
         while chunk := os.read(process.stdout.fileno(), 1 << 16):
             *lines, unread = (unread + chunk).split(b"\n")
             for item in map(json.loads, lines):
-                if "event" in item:
+                if item.get("event") in STREAM_EVENTS:
+                    log.write(f"N {item['position']} {item.get('client')} {item['event']} {item['time']}\n")
+                elif "event" in item:
                     log.write(f"V {time.time():.4f} {item['event']} {item.get('position')}\n")
                 else:
-                    message = base64.b64decode(item["payload"])
-                    log.write(f"M {item['position']} {item['client']} {item['seq']} {item['time']} {digest(message)}\n")
+                    content = digest(base64.b64decode(item["payload"]), item.get("topic"))
+                    log.write(f"M {item['position']} {item['client']} {item['seq']} {item['time']} {content}\n")
             log.flush()
             time.sleep(0.002 if len(chunk) < 4096 else 0)  # Fewer, larger reads cost less.
         (folder / f"pid-{name}").unlink()
@@ -174,7 +184,7 @@ def start_all(jobs):
     return workers
 
 
-def load(folder, first_client, clients, rate, scale, readers):
+def load(folder, first_client, clients, rate, scale, readers, topics):
     """Runs until `finish`. `readers` maps a further subscriber's name to its flags."""
     folder.mkdir(parents=True, exist_ok=True)
     reading = start_all(
@@ -191,6 +201,7 @@ def load(folder, first_client, clients, rate, scale, readers):
             DEFAULT_TIMEOUT_S if i % 2 else PATIENT_TIMEOUT_S,
             i == 3,
             scale,
+            topics[i] if i < len(topics) else None,
         )
         for i, weight in enumerate(weights)
     ]
@@ -219,18 +230,36 @@ def last_position(path):
     return max((int(line.split()[1]) for line in lines if line.startswith(b"M ")), default=-1)
 
 
-def finish(folder, nodes, linger_s):
-    """Stops the gateways, replays the stream from each of `nodes`, and gives the subscribers 30 s to reach its end."""
+def ends_of_parts(folder):
+    """The position of the last message that each filtered reader must get."""
+    record, ends = Record.read(folder), {}
+    for reader in record.every("part"):
+        lines = filter(Part(**reader["part"]).has, reversed(record.stream_lines))
+        ends[reader["name"]] = next((int(line.split()[1]) for line in lines), -1)
+    return ends
+
+
+def stop_gateways(folder):
     (folder / "stop").touch()
     if not wait_until((folder / "stopped").exists, 30):
         observe(folder, "interrupted", "a gateway still waited for answers 30 s after the load had stopped")
+
+
+def finish(folder, nodes, linger_s):
+    """Stops the gateways, replays the stream from each of `nodes`, and gives the subscribers 30 s to reach its end."""
+    stop_gateways(folder)
     time.sleep(linger_s)
     for worker in start_all([(read, folder, f"replay-{n}", "start", "--to-end", "--node", n) for n in nodes]):
         worker.join()
     end = max(last_position(folder / f"replay-{n}") for n in nodes)
-    wait_until(lambda: all(last_position(folder / pid.name[4:]) >= end for pid in folder.glob("pid-sub-*")), 30)
+    ends = ends_of_parts(folder) if any(folder.glob("pid-part-*")) else {}
+
+    def is_at_its_end(name):
+        return last_position(folder / name) >= ends.get(name, end)
+
+    wait_until(lambda: all(is_at_its_end(pid.name[4:]) for pid in folder.glob("pid-*")), 30)
     mark(folder, "finished")
-    for pid in folder.glob("pid-sub-*"):
+    for pid in folder.glob("pid-*"):
         os.kill(int(pid.read_text()), signal.SIGTERM)
     wait_until((folder / "closed").exists, 10)
 

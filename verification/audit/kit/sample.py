@@ -1,6 +1,7 @@
 """A small made-up record that keeps every rule. The self-test doctors it."""
 from typing import Any
 
+from kit import recorder
 from kit.record import Record
 
 START = 1_800_000_000
@@ -10,18 +11,25 @@ DOWN, UP = 50.2, 50.8
 
 def sample():
     observations = {**of_nodes(), **of_clients(), **of_losses(), **of_endings(), **of_overload()}
+    observations.update(of_members_filters_and_services())
     return Record(files(), {name: [value] for name, value in observations.items()})
 
 
 def files():
-    """One gateway publishes a message a second. Two subscribers stall from 20 to 30 s."""
+    """One gateway publishes a message a second, and a service answers each. Two subscribers stall from 20 to 30 s."""
     published, stream = [f"B {START - 5} 300"], []
     for seq in range(1, SECONDS + 1):
-        sent, position, digest = START + seq, 64 * seq, f"{seq:016x}"
+        sent, position, digest = START + seq, 64 * seq, f"{seq:016x}@{seq % 2}"
         published += [f"S {sent} {seq} {digest}", f"O {sent + 0.001} {seq} sequenced {position} False "]
         stream.append(f"M {position} 100 {seq} {sent * 10**9} {digest}")
+        output = recorder.digest(b"%d %d" % (seq, seq - 1) + position.to_bytes(8, "little"), 100)
+        stream.append(f"M {position + 32} 900 {seq} {sent * 10**9} {output}")
     events, end = [f"V {START + 30.1} fell-behind 0", f"V {START + 30.2} caught-up 0"], START + SECONDS + 1
+    opened, closed = f"N 8 100 opened {START * 10**9}", f"N 9000 100 closed {end * 10**9}"
+    time = f"N 16 None time {START * 10**9}"
     return {
+        "part-everything": [f"B {end} start", opened, time, *stream, closed, f"E {end} 0"],
+        "part-key": [f"B {START} start", time, *stream[2::4], f"E {end + 2} 143"],
         "pub-100": published + [f"E {end} 0"],
         "sub-start": [f"B {START} start", *stream, *events, f"E {end + 2} 143"],
         "sub-live": [f"B {START} live", *stream[3:], *events, f"E {end + 2} 143"],
@@ -171,6 +179,23 @@ def of_endings() -> dict[str, Any]:
         "twin that rejoins": served,
         "publisher from before the loss": {**served, "sent since": 1, **failure("refused", "lost", messages(3, 1, 1))},
         "publisher opened after the loss": {**reopened, "survived": ["3-1"], "replay": stream},
+    }
+
+
+def of_members_filters_and_services() -> dict[str, Any]:
+    return {
+        "change of members": {
+            "verb": "promote",
+            "id": 3,
+            "result": result(0, [{"id": 3}]),
+            "expected": [[n, "voter"] for n in range(4)],
+            "listed": result(0, [{"members": [{"id": n, "role": "voter"} for n in range(4)]}]),
+        },
+        "uncommitted change": {"id": 3, "status": None},
+        "removed node": {"id": 2, "log": ["Node 2 was removed.", "AUDIT 0 stopped after its removal with status 1"]},
+        "part": {"name": "part-key", "part": {"topics": [0], "events": True, "limited": True}},
+        "copy of the service": result(None, [{"start": 0}, {"start": 640}]),
+        "read beyond a key's limit": result(1),
     }
 
 

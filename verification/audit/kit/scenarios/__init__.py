@@ -34,4 +34,7 @@ from kit.scenarios import (
     disasters,
     endings,
     overload,
+    members,
+    filters,
+    services,
 )  # noqa: E402 (they register themselves)

@@ -1,0 +1,58 @@
+"""Rules for changes of members. The rules for the whole stream judge what gateways and subscribers saw meanwhile."""
+from kit.record import Record
+from kit.rules import demand, forged, mentions, rule, summary
+
+SCOPE = "grow-and-shrink replace-dead-host"
+
+
+@rule(
+    1,
+    "a change of members is made once, as asked, even if the leader dies in the middle of it",
+    SCOPE,
+    forged("change of members", "result.status", 1),
+    forged("change of members", "result.lines.0.id", 7),
+    forged("change of members", "listed.lines.0.members.0.role", "standby"),
+    forged("change of members", "listed.lines.0.members", lambda members: members + [{"id": 7, "role": "standby"}]),
+    figure="{} changes",
+    combine=sum,
+)
+def changes_are_made_once(record: Record) -> int:
+    changes = record.every("change of members")
+    for change in changes:
+        what, result = f"`member {change['verb']}` of node {change['id']}", change["result"]
+        demand(result["status"] == 0 and result["lines"][0]["id"] == change["id"], f"{what}: {summary(result)}")
+        listed = sorted([member["id"], member["role"]] for member in change["listed"]["lines"][0]["members"])
+        demand(listed == change["expected"], f"after {what} the members were {listed}")
+    return len(changes)
+
+
+@rule(
+    1,
+    "a change of members is not reported as made while no majority can have it",
+    "grow-and-shrink",
+    forged("uncommitted change", "status", 0),
+    figure="{} changes",
+)
+def uncommitted_change_is_not_reported(record: Record) -> int:
+    changes = record.every("uncommitted change")
+    for change in changes:
+        demand(change["status"] != 0, f"node {change['id']} was called a voter while the followers were stopped")
+    return len(changes)
+
+
+@rule(
+    6,
+    "a removed node stops with exit code 1 and says why, even one that was down when it was removed",
+    SCOPE,
+    forged("removed node", "log", lambda lines: lines[:-1]),
+    forged("removed node", "log", lambda lines: lines[-1:]),
+    figure="{} nodes",
+    combine=sum,
+)
+def removed_nodes_stop(record: Record) -> int:
+    nodes = record.every("removed node")
+    for node in nodes:
+        *earlier, last = node["log"]
+        demand(last.endswith("stopped after its removal with status 1"), f"node {node['id']}'s log ends: {last}")
+        demand(mentions("\n".join(earlier), "removed"), f"node {node['id']} did not say that it was removed")
+    return len(nodes)
