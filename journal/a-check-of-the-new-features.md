@@ -12,7 +12,8 @@ It then scripted each suspicion in the simulator. Every fix below has a test tha
 | With two of five nodes down, one forged follower kept a sound leader from committing. | A peer's proof counted against a copy, but never for it. | A peer that proves the same bytes settles a dispute. | `forgedFollowerDoesNotHoldUpALeader...` |
 | 71 of 80 live gateways on one connection were reported as `silent`, on a path that drops datagrams above 1,400 bytes. | Their reports filled a datagram, and nothing acknowledges those. | Reports keep to 548 bytes. | `StreamEventsTest.idleGatewaysThatShareAConnection...` |
 | A service that read its snapshot to the end got 64 bytes that it had never saved. | `load` was given the file, with the library's trailer. | The stream ends where `save` did. | `ServiceTest.loadIsGivenExactlyWhatSaveWrote` |
-| A filtered replay on such a path took 34 s, where the whole stream took 0.18 s. | See below. | 0.20 s. | `FilteredReadingTest.filteredReaderBehindANarrowPath...` |
+| The guide's service put 1,315 `time` events in the stream in 80 s, for one timer that fired. | The leader kept every time that had ever been requested, though it was replaced or withdrawn. | It keeps one request for each gateway. The same run has 3. | `StreamEventsTest.timeThatWasReplacedOrWithdrawn...` |
+| A filtered replay on a narrow path took 34 s, where the whole stream took 0.18 s. | See below. | 0.20 s. | `FilteredReadingTest.filteredReaderBehindANarrowPath...` |
 
 The first two refuted the sentence in [the assumptions](../docs/assumptions.md#no-forgery-of-the-only-copy) that a forgery is served only if the peers are silent or lack the message.
 
@@ -33,6 +34,9 @@ The price of the choice is that a filtered reader on a very lossy path gets up t
 
 ## What held
 
+- Three real nodes ran the guide's service twice, at 2,000 inputs a second. Each node was frozen for 5 s, one was killed, and so were both copies. All 128,004 outputs equalled those worked out from the recorded inputs,
+  a limited key got exactly its part, and no live gateway was reported. The run was repeated after the last fix.
+- A limited key had no gap through lost datagrams, fail-overs, the cold tier and an accepted loss, on 12 seeds (`FilteredReadingAfterLossTest`).
 - Outputs and timers came exactly once through outages of all nodes for 0.2 s and 40 s, and from a copy that had been cut off for 40 s.
 - An idle gateway that missed the new leader's call was not reported, whether the old leader was killed, paused or cut off.
 - By reading only: a limited key gets no other message through a supply, loan, relay ticket or SoupBinTCP. Expiry's binary search deletes only before a segment that passed the rule itself, and each object's lock is checked.
@@ -46,8 +50,10 @@ The price of the choice is that a filtered reader on a very lossy path gets up t
 | `UnheardCommitTest`, the deposed leader | As strict. One case keeps every assertion, and the other keeps the old schedule. |
 | `FormatOneFolder`, five size limits | As strict. No release wrote more. |
 | `BenchIT` | It only gained assertions. |
-| `FullLeaderTest`, a store that is down for all | It passed by luck: at about one moment in eight, both followers have recycled a segment more than the leader. It now requires exactly one hand-over in that case and none otherwise, and repeats the outage until it has seen the latter. |
+| `FullLeaderTest`, a store that is down for all | It passed by luck: at some moments a majority has recycled a segment more than the leader. It now requires exactly one hand-over in that case and none otherwise, and repeats the outage until it has seen the latter. |
 | `RejoinScenarioTest`, a source that writes slowly | It passed by luck: a synced copy equals a moving commit only if that pauses. The copy must now reach the commit of 10 ms ago, within the same limit. |
+
+Both replacements pass on the two builds on which the old tests were reported to fail.
 
 ## What remains
 

@@ -204,7 +204,7 @@ public final class Publisher {
      * publisher's last one. It stands until then, and each new leader writes the event once more, so withdraw it with {@link #NO_TIME} when it has been met.
      */
     public void requestTime(long timeNs) {
-        if (timeNs != wantedTimeNs && timeNs != NO_TIME) {
+        if (timeNs != wantedTimeNs) {
             connection.onTimeRequested();
         }
         wantedTimeNs = timeNs;

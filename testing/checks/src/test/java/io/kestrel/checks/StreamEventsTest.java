@@ -8,6 +8,7 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.Event;
 import io.kestrel.client.Event.Kind;
 import io.kestrel.client.Message;
+import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
@@ -193,6 +194,23 @@ class StreamEventsTest {
         assertThat(kinds()).containsExactly(Kind.OPENED, Kind.OPENED, Kind.TIME, Kind.TIME);
         assertThat(events.get(2).timeNs()).isBetween(earlyNs, earlyNs + 2 * MS);
         assertThat(events.get(3).timeNs()).isBetween(lateNs, lateNs + 2 * MS);
+    }
+
+    @Test
+    void timeThatWasReplacedOrWithdrawnIsWrittenOnlyIfAnotherGatewayWantsIt() {
+        Sender fickle = Sender.twin(rig, 1).awaitOpen();
+        Sender steady = Sender.twin(rig, 1).awaitOpen();
+        rig.await("both are reported", () -> events.size() == 2);
+        long sharedNs = events.getLast().timeNs() + 100 * MS;
+        steady.publisher.requestTime(sharedNs);
+        for (long timeNs : new long[] {sharedNs - 20 * MS, sharedNs, sharedNs + 20 * MS, Publisher.NO_TIME}) {
+            fickle.publisher.requestTime(timeNs);
+            rig.world.runFor(30 * MS);
+        }
+        rig.world.runFor(SECOND);
+
+        assertThat(kinds()).containsExactly(Kind.OPENED, Kind.OPENED, Kind.TIME);
+        assertThat(events.getLast().timeNs()).isBetween(sharedNs, sharedNs + 2 * MS);
     }
 
     @Test

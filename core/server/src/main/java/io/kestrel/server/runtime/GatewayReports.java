@@ -1,5 +1,6 @@
 package io.kestrel.server.runtime;
 
+import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -10,10 +11,15 @@ public final class GatewayReports {
     /** The latest times are dropped first. Their gateways ask again, at least twice a second. */
     private static final int MAX_WANTED_TIMES = 4096;
 
+    private record TimeRequest(long timeNs, int client, long token) {}
+
     /** The holder of a client ID since its last fence: one gateway, or twins with a range of tokens. */
     public static final class Holder {
         private final long firstToken;
         private final long lastToken;
+
+        /** The standing request of each twin, or of the one gateway, by token. */
+        private final Map<Long, TimeRequest> requests = new ConcurrentHashMap<>();
 
         /** Set by a lane, and cleared by the consensus thread. */
         public volatile boolean isHeard = true;
@@ -36,8 +42,13 @@ public final class GatewayReports {
     /** Set by a lane when the earliest wanted time changes. */
     public volatile boolean hasEarlierTime;
 
-    private final ConcurrentSkipListSet<Long> wantedTimesNs = new ConcurrentSkipListSet<>();
-    private volatile long writtenTimeNs;
+    private final ConcurrentSkipListSet<TimeRequest> wanted =
+            new ConcurrentSkipListSet<>(Comparator.comparingLong(TimeRequest::timeNs)
+                    .thenComparingInt(TimeRequest::client)
+                    .thenComparingLong(TimeRequest::token));
+
+    /** It sorts after every request that this leader has met. */
+    private volatile TimeRequest written = lastAt(0);
 
     /** For a lane. Only the client ID's holder is believed. Returns whether the consensus thread should be woken. */
     public boolean onPresence(int client, long token, boolean isClosing, long wantedTimeNs) {
@@ -47,7 +58,8 @@ public final class GatewayReports {
         }
         if (!isClosing) {
             holder.isHeard = true;
-            return wantedTimeNs > writtenTimeNs && want(wantedTimeNs);
+            return (wantedTimeNs > written.timeNs || !holder.requests.isEmpty())
+                    && replace(holder, new TimeRequest(wantedTimeNs, client, token));
         }
         // A twin that closes may leave others running, so twins only ever fall silent.
         if (token < 0) {
@@ -59,20 +71,30 @@ public final class GatewayReports {
 
     /** The earliest time that is still to be written, or {@link Long#MAX_VALUE}. */
     public long earliestWantedTimeNs() {
-        Long earliest = wantedTimesNs.higher(writtenTimeNs);
-        return earliest == null ? Long.MAX_VALUE : earliest;
+        TimeRequest earliest = wanted.higher(written);
+        return earliest == null ? Long.MAX_VALUE : earliest.timeNs;
     }
 
     public void onTimeWritten(long timeNs) {
-        writtenTimeNs = timeNs;
-        wantedTimesNs.headSet(timeNs, true).clear();
+        written = lastAt(timeNs);
+        wanted.headSet(written, true).clear();
     }
 
-    private boolean want(long timeNs) {
+    private static TimeRequest lastAt(long timeNs) {
+        return new TimeRequest(timeNs, Integer.MAX_VALUE, Long.MAX_VALUE);
+    }
 
-        boolean isEarlier = wantedTimesNs.add(timeNs) && timeNs <= earliestWantedTimeNs();
-        if (wantedTimesNs.size() > MAX_WANTED_TIMES) {
-            wantedTimesNs.pollLast();
+    /** A request for no time, or for one that has been written, only ends the gateway's last. Returns whether the new one is the earliest. */
+    private boolean replace(Holder holder, TimeRequest request) {
+        boolean stands = request.timeNs > written.timeNs;
+        TimeRequest last = stands ? holder.requests.put(request.token, request) : holder.requests.remove(request.token);
+        if (last != null && !last.equals(request)) {
+            wanted.remove(last);
+        }
+
+        boolean isEarlier = stands && wanted.add(request) && request.timeNs <= earliestWantedTimeNs();
+        if (wanted.size() > MAX_WANTED_TIMES) {
+            wanted.pollLast();
         }
         if (isEarlier) {
             hasEarlierTime = true;
