@@ -29,3 +29,9 @@ Reading the code found a stall. A sole member that paused held the group's posit
 
 **What is left.** An outage of multicast costs a copy for each relay for at least a second. Repairs to the
 group do not shrink any window until their budget is spent. Nothing has run on a real switch. [The manual](../docs/multicast.md) has the figures.
+
+## A recovering node went on sending beacons
+
+At 6c47f34c, seeds 5002141, 5002630 and 5004823 of 8,000 failed with "sent part of the stream while recovering". A node that had lost its standing still sent its
+relays beacons. A beacon has none of the stream's bytes, so the checker could have been taught to pass it. But it tells a relay that the group is worth listening to,
+which is then untrue. Beacons now stop while the node has withdrawn the stream, and the three seeds pass with that change alone. It has no scripted test.

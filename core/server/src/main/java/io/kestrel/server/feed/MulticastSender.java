@@ -205,7 +205,8 @@ final class MulticastSender {
                 break;
             }
         }
-        if (hasMembers() && !invitedKeyIds.isEmpty()) {
+        // A node that has lost its standing has withdrawn the stream, and must not draw relays to the group.
+        if (hasMembers() && !invitedKeyIds.isEmpty() && feed.terms.commit() > 0) {
             wire.begin(feed.supply).session(keyId).position(BEACON_POSITION);
             int paddingBytes = wire.room();
             wire.out().setMemory(wire.extend(paddingBytes), paddingBytes, (byte) 0);
