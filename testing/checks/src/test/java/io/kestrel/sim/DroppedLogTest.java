@@ -44,6 +44,24 @@ class DroppedLogTest {
         requireNoLeaderAmongTheTwoFounders();
     }
 
+    @Test
+    void backupFromBeforeTheLogWasDroppedDoesNotPassForTheCurrentDisk() {
+        Member removed = twoFounders.getFirst();
+        Member restored = twoFounders.getLast();
+        removed.kill();
+        make(changes.addition());
+        Member standby = stage.venue.members.getLast();
+        stage.await("the standby is in good standing", standby::hasStanding);
+        stage.damage.backUp(restored);
+        make(MemberChange.promote(standby.id));
+        make(MemberChange.remove(removed.id));
+
+        killOnceTheyHaveDroppedTheirLogs(List.of(restored));
+        stage.damage.restore(restored, false);
+
+        requireNoLeaderAmongTheTwoFounders();
+    }
+
     /** A cold tier would stop the false leader, though only after its election. */
     private static Plan smallDisksAndNoColdTier() {
         Plan plain = Plan.plain(3);

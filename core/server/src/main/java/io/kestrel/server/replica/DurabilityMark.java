@@ -36,6 +36,11 @@ public final class DurabilityMark implements AutoCloseable {
     private static final int OWES_COMPARISON = 24;
     private static final int CLEARED_STORE = 28;
     private static final int MAY_BE_BACKUP = 32;
+    /** These two are written position first, so that a kill between them leaves no more than the disk has. */
+    private static final int DROPPED_EPOCH = 36;
+
+    private static final int DROPPED_END = 56;
+
     /** Each slot has room for all admission numbers but the last, which is kept here. */
     private static final int LAST_ADMISSIONS = 40;
 
@@ -55,6 +60,7 @@ public final class DurabilityMark implements AutoCloseable {
      * @param durable {@link LogEnd#EMPTY} if the node has nothing that anyone relies on
      * @param givesStanding to a disk that it bears out
      * @param mayBeBackup the folder came to this boot with a log, and nothing showed or said that it was old
+     * @param droppedLog as {@link HardState#droppedLog}. While the log is empty, nothing else shows up a backup from before
      */
     record Testimony(
             Ballot ballot,
@@ -63,7 +69,8 @@ public final class DurabilityMark implements AutoCloseable {
             LogEnd durable,
             Vouching vouching,
             boolean givesStanding,
-            boolean mayBeBackup) {}
+            boolean mayBeBackup,
+            LogEnd droppedLog) {}
 
     private final Memory memory;
     private final String name;
@@ -117,7 +124,8 @@ public final class DurabilityMark implements AutoCloseable {
                 new LogEnd(buffer.getInt(at + DURABLE_EPOCH), buffer.getLong(at + DURABLE)),
                 buffer.getInt(at + UNCONFIRMED) != 0 ? Vouching.UNCONFIRMED : Vouching.NONE,
                 isVolatile && isOfThisBoot && buffer.getInt(FORMAT) == GIVES_STANDING,
-                mayBeBackup);
+                mayBeBackup,
+                new LogEnd(buffer.getInt(DROPPED_EPOCH), buffer.getLong(DROPPED_END)));
     }
 
     /** See {@link ColdTierCheck}. */
@@ -173,6 +181,8 @@ public final class DurabilityMark implements AutoCloseable {
         for (int node = 0; node < Membership.SLOTS; node++) {
             buffer.putLong(admissionOffset(slot, node), state.admissions().of(node));
         }
+        buffer.putLong(DROPPED_END, state.droppedLog().position());
+        buffer.putIntRelease(DROPPED_EPOCH, state.droppedLog().epoch());
         buffer.putIntRelease(SELECTOR, slot);
     }
 

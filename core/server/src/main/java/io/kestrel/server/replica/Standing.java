@@ -181,6 +181,7 @@ record Standing(
                 && state.admissions().of(evidence.node())
                         == testimony.admissions().of(evidence.node())
                 && state.history().id() == testimony.history()
+                && !state.droppedLog().isBehind(testimony.droppedLog())
                 && evidence.log().position() >= durable.position()
                 && evidence.epochBefore().applyAsInt(durable.position()) == durable.epoch();
     }
@@ -194,9 +195,9 @@ record Standing(
         Ballot ballot = state.ballot();
         boolean lacksVote = !ballot.covers(testimony.ballot())
                 && (ballot.epoch() < testimony.ballot().epoch() || ballot.votedFor() == Ballot.NOBODY);
-        boolean lacksAdmission = !state.admissions().covers(testimony.admissions())
-                && state.admissions().of(evidence.node())
-                        <= testimony.admissions().of(evidence.node());
-        return lacksVote || lacksAdmission || evidence.log().isBehind(testimony.durable());
+        boolean lacksRecord = !state.admissions().covers(testimony.admissions())
+                || state.droppedLog().isBehind(testimony.droppedLog());
+        boolean wasAdmittedElsewhere = state.admissions().of(evidence.node()) > testimony.admissions().of(evidence.node());
+        return lacksVote || (lacksRecord && !wasAdmittedElsewhere) || evidence.log().isBehind(testimony.durable());
     }
 }

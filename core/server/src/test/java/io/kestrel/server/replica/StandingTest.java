@@ -144,7 +144,8 @@ class StandingTest {
                         durable,
                         Vouching.NONE,
                         !witness.equals("withdrawn"),
-                        witness.equals("unsure"));
+                        witness.equals("unsure"),
+                        LogEnd.EMPTY);
     }
 
     private static StartMode mode(String flags) {
