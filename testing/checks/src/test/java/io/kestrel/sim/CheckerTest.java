@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Failure;
 import io.kestrel.log.From;
+import io.kestrel.log.MemberList;
 import io.kestrel.sim.check.Clocks;
 import io.kestrel.sim.check.Elections;
 import io.kestrel.sim.check.Entry;
@@ -69,6 +70,20 @@ class CheckerTest {
         assertThatThrownBy(() -> clocks.requireReached(aheadNs, 0)).hasMessageContaining("no majority's clocks");
         hosts.getLast().jumpWallClock(60 * SECOND);
         clocks.requireReached(aheadNs, 0);
+    }
+
+    @Test
+    void changeOfVotersThatWasOnlyAskedForMakesNoMajority() {
+        VoterLists lists = new VoterLists(4);
+        MemberList three = lists.committed().without(3);
+        lists.onAskedFor(three);
+        Elections elections = new Elections(lists);
+        elections.onVote(1, true, 1, 0);
+        elections.onVote(1, true, 2, 0);
+
+        assertThatThrownBy(() -> elections.onLeading(0, 1)).hasMessageContaining("without enough votes");
+        lists.onHeld(three.nextVersionIn(0));
+        assertThat(elections.onLeading(0, 2)).isTrue();
     }
 
     @Test

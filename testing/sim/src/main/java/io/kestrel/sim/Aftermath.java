@@ -44,7 +44,7 @@ final class Aftermath {
         sound.removeIf(member -> !member.hasStanding() || !member.hasWitness() || member.holder.isFaulty());
         sound.removeIf(member -> member.standing.mayHaveToRecover());
         sound.removeIf(member -> !venue.lists.committed().isVoter(member.id));
-        if (sound.size() < venue.majority() || venue.lists.inForce().size() > 1) {
+        if (sound.size() < venue.majority() || venue.lists.committedOrAskedFor().size() > 1) {
             return;
         }
         Collections.shuffle(sound, random);

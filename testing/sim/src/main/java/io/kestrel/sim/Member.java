@@ -6,6 +6,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.Node;
 import io.kestrel.server.replica.DamagedMemoryException;
 import io.kestrel.server.replica.StartMode;
@@ -53,6 +54,7 @@ final class Member {
     private Program program;
     private Node node;
     private NodeState state;
+    private MemberList shownList;
     private long observedNs;
     private long seenResets;
     private long droppedCommit;
@@ -323,7 +325,16 @@ final class Member {
         return true;
     }
 
+    @SuppressWarnings("ReferenceEquality")
+    void showMemberList() {
+        if (node != null && node.cluster().memberList() != shownList) {
+            shownList = node.cluster().memberList();
+            venue.lists.onHeld(shownList);
+        }
+    }
+
     private void observe() {
+        showMemberList();
         if (venue.isAiming()) {
             MOMENTS.forEach(this::announceIfCounted);
         }

@@ -95,6 +95,7 @@ final class Venue {
         this.nodeKey = Key.found(keys.nextLong(), keys);
         this.lists = new VoterLists(plan.nodes());
         lists.setListener(this::onMembers);
+        lists.setLookAtNodes(() -> this.members.forEach(Member::showMemberList));
         this.elections = new Elections(lists);
         this.relays = new Program[plan.relays()];
         IntStream.range(0, plan.nodes()).forEach(id -> addMember(id, fabric.addMachine()));
@@ -165,7 +166,7 @@ final class Venue {
 
     /** How many nodes may be faulty at once: a minority of every list that is in force. */
     int toleratedFaults() {
-        return (lists.inForce().stream().mapToInt(List::size).min().orElseThrow() - 1) / 2;
+        return (lists.committedOrAskedFor().stream().mapToInt(List::size).min().orElseThrow() - 1) / 2;
     }
 
     private Member addMember(int id, Machine host) {

@@ -333,7 +333,7 @@ public final class Chronicle {
     }
 
     private boolean isOnMajority(StoredBatch batch, boolean countRobbed) {
-        return lists.inForce().stream().anyMatch(voters -> isOnMajorityOf(voters, batch, countRobbed));
+        return lists.since(lists.period()).anyMatch(voters -> isOnMajorityOf(voters, batch, countRobbed));
     }
 
     private boolean isOnMajorityOf(List<Integer> voters, StoredBatch batch, boolean countRobbed) {

@@ -3,18 +3,28 @@ package io.kestrel.sim.check;
 import io.kestrel.log.MemberList;
 import io.kestrel.sim.world.Violation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Every list of members that has been committed or asked for, by which the other checks count majorities. */
+/**
+ * The lists of members by which the other checks count majorities. A change counts only if somebody has asked for it and a node has had
+ * it in its log, so a request that the leader refuses loosens no check.
+ */
 public final class VoterLists {
     /** For each committed list in turn: its voters, and then those of each change to it that was asked for. */
     private final List<List<List<Integer>>> periods = new ArrayList<>();
 
+    private final Set<Change> appended = new HashSet<>();
+    private Runnable lookAtNodes = () -> {};
     private MemberList committed;
     private Consumer<MemberList> listener = _ -> {};
+
+    private record Change(long fromPeriod, List<Integer> voters) {}
 
     public VoterLists(int founders) {
         onCommitted(MemberList.ofFounders(founders));
@@ -29,15 +39,25 @@ public final class VoterLists {
         listener = newListener;
     }
 
-    /** A leader may count by that list from now on, until another is committed. */
+    /** That action calls {@link #onHeld} for each node. A leader may act on a list in the very cycle in which it appends it. */
+    public void setLookAtNodes(Runnable action) {
+        lookAtNodes = action;
+    }
+
+    /** A node has that list as its latest. */
+    public void onHeld(MemberList list) {
+        appended.add(new Change(list.version() - 1, list.voterIds()));
+    }
+
+    /** A leader may append that list from now on, until another is committed. */
     public void onAskedFor(MemberList next) {
-        if (!inForce().contains(next.voterIds())) {
+        if (!committedOrAskedFor().contains(next.voterIds())) {
             periods.getLast().add(next.voterIds());
         }
     }
 
-    /** The sets of voters by which a leader may be counting now. */
-    public List<List<Integer>> inForce() {
+    /** The sets of voters by which a leader may count now, or in a moment. */
+    public List<List<Integer>> committedOrAskedFor() {
         return periods.getLast();
     }
 
@@ -48,7 +68,17 @@ public final class VoterLists {
 
     /** The sets of voters that have been in force in that period or since. */
     Stream<List<Integer>> since(int period) {
-        return periods.stream().skip(period).flatMap(List::stream);
+        return IntStream.range(period, periods.size())
+                .boxed()
+                .flatMap(each -> periods.get(each).stream().filter(voters -> wasInForce(voters, each)));
+    }
+
+    private boolean wasInForce(List<Integer> voters, int period) {
+        if (voters.equals(periods.get(period).getFirst())) {
+            return true;
+        }
+        lookAtNodes.run();
+        return appended.contains(new Change(period, voters));
     }
 
     static boolean isMajority(List<Integer> voters, IntPredicate test) {
@@ -61,7 +91,7 @@ public final class VoterLists {
 
     void onCommitted(MemberList next) {
         if (committed != null
-                && (!inForce().contains(next.voterIds()) || next.ids().stream().anyMatch(committed::hasRemoved))) {
+                && (!committedOrAskedFor().contains(next.voterIds()) || next.ids().stream().anyMatch(committed::hasRemoved))) {
             throw new Violation("%s follows %s, though nobody asked for that or it uses an ID again", next, committed);
         }
         committed = next;
