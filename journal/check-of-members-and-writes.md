@@ -10,6 +10,7 @@ The check read the new code for a lost, moved or doubled message, and scripted e
 | While that log was empty, the witness knew of no log, so a backup from before the change passed for the current disk. | The witness holds the dropped log's end too. | `DroppedLogTest` |
 | After a total power loss in mid-removal, the election waited for the dead node, and `--accept-loss` said that the cluster could go on. | Both now ask for the same nodes. `status` still says that every node is up; the manual says what to do. | `LossAfterRemovalTest` |
 | A killed node could release its folder's lock while a polled write was under way. Only a process's last thread waits for that write, and it may be a [lifeline's](death-notices.md), whose descriptor table lacked the lock. | The folder is locked before the lifelines start. | `DeathNoticeIT`. It checks who holds the lock; the late write itself was not reproduced. |
+| A node that was still recovering after two seconds sent beacons to its multicast group. They hold no bytes of the stream. One of 300 random seeds showed it. | A node that has published nothing sends none. | `MulticastTest` |
 
 Each of these lay between two features that were sound alone. A dropped log was safe because a majority holds more, but that argument assumes one list of voters. The model of members had no step that drops a log.
 With a cold tier, the false leader stopped itself as soon as it had won. Without one, nothing stopped it.

@@ -107,6 +107,19 @@ class MulticastTest extends RelayFixture {
     }
 
     @Test
+    void recoveringNodeSendsNothingToItsGroup() {
+        addReceivers(2);
+        rig.hosts.forEach(Machine::losePower);
+        rig.start(0);
+        AtomicLong sent = new AtomicLong();
+        rig.tap(datagram -> sent.addAndGet(isSupply(datagram) ? 1 : 0));
+
+        rig.world.runFor(10 * World.SECOND);
+
+        assertThat(sent).hasValue(0);
+    }
+
+    @Test
     void fortyRelaysCostOneCopy() {
         addReceivers(40);
         assertThat(copiesSentFor(100)).isLessThan(1.2);

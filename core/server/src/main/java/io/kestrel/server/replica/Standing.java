@@ -197,7 +197,10 @@ record Standing(
                 && (ballot.epoch() < testimony.ballot().epoch() || ballot.votedFor() == Ballot.NOBODY);
         boolean lacksRecord = !state.admissions().covers(testimony.admissions())
                 || state.droppedLog().isBehind(testimony.droppedLog());
-        boolean wasAdmittedElsewhere = state.admissions().of(evidence.node()) > testimony.admissions().of(evidence.node());
-        return lacksVote || (lacksRecord && !wasAdmittedElsewhere) || evidence.log().isBehind(testimony.durable());
+        boolean wasAdmittedElsewhere =
+                state.admissions().of(evidence.node()) > testimony.admissions().of(evidence.node());
+        return lacksVote
+                || (lacksRecord && !wasAdmittedElsewhere)
+                || evidence.log().isBehind(testimony.durable());
     }
 }

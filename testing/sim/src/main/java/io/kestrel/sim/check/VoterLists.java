@@ -91,7 +91,8 @@ public final class VoterLists {
 
     void onCommitted(MemberList next) {
         if (committed != null
-                && (!committedOrAskedFor().contains(next.voterIds()) || next.ids().stream().anyMatch(committed::hasRemoved))) {
+                && (!committedOrAskedFor().contains(next.voterIds())
+                        || next.ids().stream().anyMatch(committed::hasRemoved))) {
             throw new Violation("%s follows %s, though nobody asked for that or it uses an ID again", next, committed);
         }
         committed = next;
