@@ -170,6 +170,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [An independent check](independent-check.md)
 - [The audit](audit.md)
 - [The independent check moves into the repository](audit-kit.md)
+- [An independent check of members, filters and services](audit-of-members-and-filters.md)
 - [An independent check of the data folder](check-of-the-data-folder.md)
 - [An independent check of clients' records, on file format 2](check-of-clients-records.md)
 - [Faults of real hosts: closing, narrow paths, addresses, saved files](real-hosts.md)
