@@ -19,6 +19,9 @@ public final class HashAhead {
     private final StreamReader reader;
     private final UnsafeBuffer stride;
     private final Hasher hasher;
+    /** Those of the history whose bytes the hasher has been given. */
+    private DigestOffers offers;
+
     private long hashedEnd;
 
     /** @param commit how far the term buffers are committed, which a node that is recovering knows but does not publish */
@@ -40,9 +43,11 @@ public final class HashAhead {
 
     /** Takes a step, and returns whether there was one. */
     public boolean advance() {
+        DigestOffers present = digester.offers();
         long afterDigester = digester.sealedEnd() + geometry.segmentBytes();
         long first = Math.max(afterDigester, terms.floor());
-        if (hashedEnd < first) {
+        if (hashedEnd < first || offers != present) {
+            offers = present;
             hashedEnd = first;
             hasher.reset();
         }
@@ -57,9 +62,9 @@ public final class HashAhead {
         hasher.add(stride, stride.capacity());
         hashedEnd += stride.capacity();
         if (hashedEnd == geometry.segmentStart(hashedEnd)) {
-            digester.offer(hashedEnd - geometry.segmentBytes(), hasher.finish());
+            offers.offer(hashedEnd - geometry.segmentBytes(), hasher.finish());
         } else {
-            digester.offer(new SegmentDigester.PartialDigest(hashedEnd, hasher.save()));
+            offers.offer(new DigestOffers.PartialDigest(hashedEnd, hasher.save()));
         }
         return true;
     }

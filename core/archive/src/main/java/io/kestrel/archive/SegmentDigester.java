@@ -4,18 +4,14 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -24,13 +20,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class SegmentDigester {
     private static final int MAX_DOUBTS = 256;
-    /** Over four hours at peak, in some 8 MB. */
-    private static final int MAX_SEGMENTS_AHEAD = 1 << 16;
-
     private static final long REVIEW_REST_NS = TimeUnit.HOURS.toNanos(1);
-
-    /** The state of SHA-256 over a segment's bytes before {@code end}, which is inside that segment. */
-    record PartialDigest(long end, MessageDigest state) {}
 
     private final Segments segments;
     private final Geometry geometry;
@@ -42,11 +32,10 @@ public final class SegmentDigester {
     private final MissedHashes missed;
     private final NavigableSet<Long> doubts = new ConcurrentSkipListSet<>();
 
-    private final NavigableMap<Long, Hash> offered = new ConcurrentSkipListMap<>();
-    private final AtomicReference<PartialDigest> offeredPart = new AtomicReference<>();
     /** In the order in which they were computed. */
     private final Map<Long, Hash> recentDigests = Collections.synchronizedMap(new LinkedHashMap<>());
 
+    private volatile DigestOffers offers = new DigestOffers();
     private volatile long sealedEnd;
     private volatile long missingAnchor = -1;
     private volatile SegmentDigest storedAnchor;
@@ -84,16 +73,9 @@ public final class SegmentDigester {
         }
     }
 
-    /** For any thread: the digest of a committed segment that the chain has yet to reach. */
-    void offer(long ahead, Hash itsDigest) {
-        if (offered.size() < MAX_SEGMENTS_AHEAD) {
-            offered.put(ahead, itsDigest);
-        }
-    }
-
-    /** For any thread: the start of a committed segment that the chain has yet to reach. It replaces the last such offer. */
-    void offer(PartialDigest part) {
-        offeredPart.set(part);
+    /** For any thread: where to offer hashes of the present history's bytes. */
+    DigestOffers offers() {
+        return offers;
     }
 
     /**
@@ -179,16 +161,16 @@ public final class SegmentDigester {
         }
         long readyEnd = isAnchored() ? Math.min(durable, reader.commit()) : 0;
         long end = segment + geometry.segmentBytes();
-        digest = end <= readyEnd && !offered.isEmpty() ? offered.get(segment) : null;
+        digest = end <= readyEnd ? offers.digestOf(segment) : null;
         if (digest != null) {
             counters.increment(Counter.SEGMENTS_HASHED_AHEAD);
             hashedEnd = end;
             return true;
         }
-        PartialDigest part = hashedEnd == segment && end <= readyEnd ? offeredPart.getAndSet(null) : null;
-        if (part != null && geometry.segmentStart(part.end) == segment) {
-            hasher.resume(part.state);
-            hashedEnd = part.end;
+        DigestOffers.PartialDigest part = hashedEnd == segment && end <= readyEnd ? offers.takePart() : null;
+        if (part != null && geometry.segmentStart(part.end()) == segment) {
+            hasher.resume(part.state());
+            hashedEnd = part.end();
             missed.skipSegment();
         }
         if (hashedEnd + stride.capacity() > readyEnd || reader.read(hashedEnd, stride) != stride.capacity()) {
@@ -253,8 +235,7 @@ public final class SegmentDigester {
     public void forgetFrom(long changed) {
         catalog.eraseFrom(changed);
         recentDigests.clear();
-        offered.clear();
-        offeredPart.set(null);
+        offers = new DigestOffers();
         doubts.clear();
         storedAnchor = null;
         sealedEnd = Math.min(sealedEnd, changed);
@@ -289,7 +270,7 @@ public final class SegmentDigester {
         last = before;
         digest = null;
         hasher.reset();
-        offered.headMap(start).clear();
+        offers.dropBefore(start);
         if (before != null) {
             sealedEnd = start;
             counters.set(Counter.SEALED_END, start);

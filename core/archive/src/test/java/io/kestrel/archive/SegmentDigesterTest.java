@@ -99,6 +99,29 @@ class SegmentDigesterTest {
         assertAllIsSealedAsItIsOnDisk();
     }
 
+    /** One more step offers a part of the segment, and many offer all of it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void bytesThatWereHashedAheadAndThenLostAreInNoSeal(int stepsAfterTheLoss) throws Exception {
+        archive.commitUntil(SEGMENT + 100);
+        long lostFrom = archive.end();
+        archive.commitUntil(3L * SEGMENT + 100);
+        assertThat(hashAhead.advance()).isTrue();
+
+        archive.terms.publish(lostFrom);
+        archive.truncateTo(lostFrom);
+        archive.sync();
+        digester.forgetFrom(SEGMENT);
+        archive.commitUntil(3L * SEGMENT + 100);
+        digester.advance(archive.writer.durable());
+        for (int step = 0; step < stepsAfterTheLoss; step++) {
+            hashAhead.advance();
+        }
+        seal();
+
+        assertAllIsSealedAsItIsOnDisk();
+    }
+
     @Test
     void damageInsideARunIsReportedAtItsOwnStrideAndNothingIsSealedOverIt() throws IOException {
         archive.commitUntil(8L * SEGMENT);
