@@ -74,6 +74,30 @@ class UdpPipeTest {
         assertThat(pair.nowNs - startNs).as("a hundred narrow windows").isLessThan(30 * pair.there.delayNs);
     }
 
+    @Property(tries = 20)
+    void ringsThatAreWidenedAmidGapsAndRepairsKeepEveryByte(
+            @ForAll long seed, @ForAll @IntRange(min = 1, max = 20) int lossPercent) {
+        Pair pair = new Pair(seed, 64 << 10);
+        for (Link link : List.of(pair.there, pair.back)) {
+            link.delayNs = 1_000_000;
+            link.loss = lossPercent / 100.0;
+            link.duplication = 0.1;
+            link.jitterNs = 1_000_000;
+        }
+        for (int step = 0; step < 400; step++) {
+            Pair.use(pair.asker, Long.MAX_VALUE);
+            Pair.use(pair.answerer, 0);
+            pair.step();
+            if (step == 200) {
+                pair.answerer.widenIn(Pair.ring(UdpPipe.WIDE_WINDOW_BYTES));
+            } else if (step == 300) {
+                pair.asker.widenOut(Pair.ring(UdpPipe.WIDE_WINDOW_BYTES));
+            }
+        }
+
+        pair.transfer(pair.asker.written() + (64 << 10), 0);
+    }
+
     @Test
     void senderWaitsForAReaderThatDoesNotConsume() {
         Pair pair = new Pair(1, 16 << 10);
