@@ -49,4 +49,32 @@ class BurstTest {
         speed(() -> assertThat(flows)
                 .allSatisfy(flow -> assertThat(flow.longestWaitNs()).isLessThan(STALL_NS * 3 / 2)));
     }
+
+    @KnownIssue("slow-8")
+    @Test
+    void runawayThatPulsesDelaysALightGatewayLittleMoreThanASteadyRunawayDoes() {
+        rig.hosts.forEach(host -> rig.fabric.throttle(host, 40_000_000, 1 << 20));
+        Flow light = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 1, 1)).steady(1, 200, 5 * MS);
+        Flow runaway = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 2, 2)).runaway(2, PAYLOAD_BYTES);
+        pulse(runaway, 10);
+        light.startMeasuring();
+        pulse(runaway, 5);
+        long besidePulsesNs = light.p99Ns();
+
+        runaway.resume();
+        rig.world.runFor(2000 * MS);
+        light.startMeasuring();
+        rig.world.runFor(1000 * MS);
+
+        assertThat(besidePulsesNs).isLessThan(light.p99Ns() * 3 / 2);
+    }
+
+    private void pulse(Flow runaway, int pulses) {
+        for (int pulse = 0; pulse < pulses; pulse++) {
+            runaway.resume();
+            rig.world.runFor(120 * MS);
+            runaway.stop();
+            rig.world.runFor(80 * MS);
+        }
+    }
 }

@@ -108,6 +108,10 @@ final class Flow implements Publisher.Listener {
         isStopped = true;
     }
 
+    void resume() {
+        isStopped = false;
+    }
+
     long bytes() {
         return (long) latenciesNs.size() * payloadBytes;
     }
