@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 class ManySegmentsTest {
     private static final long RETENTION_NS = 200 * SECOND;
     private static final String READERS = "disk-cold-\\d+";
-    private static final String STARTERS = "|disk-cold-check";
     private static final String EXPIRY = "disk-cold-expiry";
 
     /** All but the time are numbers of calls to the store. */
@@ -63,13 +62,12 @@ class ManySegmentsTest {
 
         cluster.sites.forEach(site -> site.host.losePower());
         long beforeNs = cluster.world.nowNs();
-        long callsBefore = cluster.bucket.calls(STARTERS);
-        cluster.sites.forEach(Site::start);
-        assertThat(cluster.writer(2).publish(1).acknowledged).hasSize(1);
+        long start = callsOf("|disk-cold-check", () -> {
+            cluster.sites.forEach(Site::start);
+            assertThat(cluster.writer(2).publish(1).acknowledged).hasSize(1);
+        });
         long startNs = cluster.world.nowNs() - beforeNs;
-        // The followers compare their logs with the store just before or just after the first answer.
         cluster.world.runFor(SECOND);
-        long start = cluster.bucket.calls(STARTERS) - callsBefore;
 
         long middle = writer.acknowledged.ceilingKey(segments / 2L * SEGMENT_BYTES);
         long byPosition = callsOf(
