@@ -65,3 +65,9 @@ Still linear: a folder store reads one directory entry for each 64 GiB at every 
 
 It read one stride at a time: 5.2 MiB/s at 100 ms. `ColdReadAhead` keeps 64 strides and 64 indexes in flight, which allows 640 MiB/s. The walk itself stays in order, so the first finding is still the lowest,
 and a read that failed ahead of its turn is made again. Through the mock, which is one Python process, three runs over 608 MiB read at 39, 208 and 262 MiB/s from the first request to the last. The host had twice as much work as cores, and the first span may include the nodes' scrub. The limit on a quiet host is not measured.
+
+## A start waited for a sleeping thread
+
+After other changes of timing, `ManySegmentsTest` counted 27 calls for a start on 8,192 segments, and 15 on 256. The first guess was that the count ended too early to
+take in the followers' calls. A longer window gave the same numbers, and the test was restored. A trace showed the cause: nothing woke the thread that compares the log with the store,
+so the leader's comparison came up to 30 ms after the election, and meanwhile the followers made theirs. Asking for a comparison now wakes that thread.

@@ -119,7 +119,10 @@ final class ArchiveServices implements Retention.Custody {
                                 memory,
                                 network::giveWay)::advance));
         if (store != null) {
-            workers.add(worker("disk-cold-check", _ -> coldTierCheck::advance));
+            workers.add(worker("disk-cold-check", network -> {
+ coldTierCheck.wakeWith(network::wake);
+ return coldTierCheck::advance;
+}));
             storage.guard.onRunning();
             workers.add(worker("disk-cold-roll", _ -> this::reviewRollCall));
             List<StoredRevocations> revocations = store.copies().stream()

@@ -58,6 +58,7 @@ public final class ColdTierCheck {
 
     private volatile Evidence evidence = new Evidence(0, 0, 0);
     private volatile Comparison comparison;
+    private volatile Runnable wake = () -> {};
     private long dueNs = Long.MIN_VALUE;
     private StoreIdentity identity;
     private long historyDueNs = Long.MIN_VALUE;
@@ -77,6 +78,11 @@ public final class ColdTierCheck {
                 : new ColdAccess(node, storage.segments, storage.replicatedState::streamId).newReader(storage.store);
         this.catalog = storage.segments.catalog(node.host().memory());
         this.wantedFrom = new AtomicLong(storage.chain.position());
+    }
+
+    /** Clients wait for a comparison, so asking for one wakes the thread that calls {@link #advance}. */
+    public void wakeWith(Runnable wakeThread) {
+        wake = wakeThread;
     }
 
     /** For any thread: asks for another look, from that position on, unless one is still owed. */
@@ -104,6 +110,9 @@ public final class ColdTierCheck {
     /** For a node whose log ends there, and holds all that its leader's did at the election. */
     public void compare(long logEnd) {
         comparison = isOwed() ? new Comparison(logEnd) : null;
+        if (comparison != null) {
+            wake.run();
+        }
     }
 
     /** Whether this node has found nothing in the store beyond that end, or the operator has said that it need not look. */
