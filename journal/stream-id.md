@@ -56,4 +56,4 @@ then heard of the true stream, and stopped with an error. With more luck for tha
 
 A subscriber that has delivered nothing could turn to the other stream, but that leaves the race to deliver. It could insist on a source with a leader, but a replay must work
 without a majority. So a reader that does not know its stream now waits 100 ms for the other sources before it takes a place from one with no leader. Only a replay
-that starts in an outage pays that. The test now also asks the old node first, and fails without the rule. If no other source answers, the old stream is still read; a saved stream ID rules that out.
+that starts in an outage pays that. The test now also asks the old node first. At 943824c8 it failed without the rule, but an independent check found that later timing no longer reaches the rule. If no other source answers, the old stream is still read; a saved stream ID rules that out.

@@ -120,9 +120,9 @@ final class ArchiveServices implements Retention.Custody {
                                 network::giveWay)::advance));
         if (store != null) {
             workers.add(worker("disk-cold-check", network -> {
- coldTierCheck.wakeWith(network::wake);
- return coldTierCheck::advance;
-}));
+                coldTierCheck.wakeWith(network::wake);
+                return coldTierCheck::advance;
+            }));
             storage.guard.onRunning();
             workers.add(worker("disk-cold-roll", _ -> this::reviewRollCall));
             List<StoredRevocations> revocations = store.copies().stream()
