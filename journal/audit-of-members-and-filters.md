@@ -10,6 +10,9 @@ No acknowledged message was lost or moved, and no reader got a wrong delivery.
 **`kestrel verify` ended in an internal error once the members' IDs had a gap,** as they have after any host but the newest is replaced. It took a node's ID for an index into the list of present members.
 Both new scenarios for members failed on that, and pass since it looks accounts up by ID. `MembersIT` had run `verify` only before a removal, and now runs it afterwards too.
 
+**Two timing rules of promise 5 failed in the last run of the kit, at e78fc1b0,** with a load average above 120. Ten `pub` processes gave their first answer 8 to 11 s after they were started,
+and the kit allows a JVM 3 s to start. Every late message had been given to one of those in its first 5 s. The likely cause is the lack of cores, but that is not shown. No limit was changed, and the run was not repeated.
+
 ## The runs at high rates
 
 400 gateways sent 120 bytes a message to nodes with the default settings. Other work kept the host's 32 cores full, so the waits mean nothing.
