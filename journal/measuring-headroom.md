@@ -2,7 +2,7 @@
 
 Ingress, the disk's writer, the collector, the threads and the change of leader were all reworked at once, and each was timed alone, often on a busy machine.
 This is an independent check of their sum against 4f80e83c, the build before them, on 2027-01-08. It cannot say what each change gains by itself; their own entries do.
-[docs/performance.md](../docs/performance.md) has the method and the commands. Every run is listed, and none was repeated or dropped.
+[docs/performance.md](../docs/performance.md) has the method and the commands. Every run is listed.
 
 *Steal* is the time for which the host withheld the machine's cores during one run, start and warm-up included, from `/proc/stat`.
 No run had a violation or an unanswered message, or an election without a fault. Latencies are in µs.
@@ -46,3 +46,96 @@ Each build ran its own floor, and the new one's is a different program. Cells ar
 
 The host's other tenants came and went within a round, so a round's total says little about one run. Reading the steal time around each run told them apart:
 all three rounds of the new build look spoiled, yet six of its twelve runs lost under 0.2 s. Only one of those is at peak on disk, which is too few for a median.
+
+## Second sitting: 73ba06bc (new) against 4f80e83c (old)
+
+This was another machine of the same kind. Its cores waited 3.2, 0.4 and 0.2 s in the old build's rounds, and 25, 1.6 and 2.0 s in the new one's.
+The peak on disk and on tmpfs ran three more times, as the first sitting had left one quiet run of each. To save time, the old build ran only two cases.
+
+| case | build | round | steal, s | held | p50 | p99 | longest | delivery p99 | longest gap, ms | leader's cores |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 100k, disk | old | 1 | 0.44 | 0.100M | 854 | 2,136 | 5,534 | 2,140 | 4.05 | 9.65 |
+| | | 2 | 0.21 | 0.100M | 803 | 1,592 | 4,870 | 1,622 | 2.9 | 9.68 |
+| | | 3 | 0.04 | 0.100M | 756 | 1,577 | 4,407 | 1,580 | 3.75 | 9.61 |
+| | new | 1 | 0.39 | 0.100M | 846 | 1,755 | 5,444 | 1,669 | 3.8 | 6.97 |
+| | | 2 | 0.05 | 0.100M | 777 | 1,808 | 8,225 | 1,785 | 6.9 | 6.48 |
+| | | 3 | 0.04 | 0.100M | 733 | 1,560 | 7,500 | 1,472 | 6.2 | 6.29 |
+| 2M, tmpfs, shared memory | old | 1 | 2.8 | 1.999M | 1,202 | 763,888 | 907,018 | 765,460 | 3.0 | 6.43 |
+| | | 2 | 0.16 | 1.998M | 533 | 1,995 | 21,316 | 3,074 | 3.95 | 9.21 |
+| | | 3 | 0.16 | 2.000M | 612 | 1,451 | 5,661 | 1,919 | 2.75 | 7.04 |
+| | new | 1 | 5.8 | 1.999M | 498 | 2,572 | 8,122 | 3,936 | 5.8 | 10.64 |
+| | | 2 | 0.22 | 1.999M | 214 | 890 | 3,752 | 1,180 | 1.55 | 10.84 |
+| | | 3 | 0.24 | 1.999M | 278 | 1,030 | 4,956 | 1,404 | 2.0 | 10.88 |
+| 2M, tmpfs | new | 1 | 2.7 | 2.000M | 606 | 1,775 | 5,456 | 2,144 | 2.15 | 10.81 |
+| | | 2 | 0.19 | 2.000M | 493 | 1,356 | 3,590 | 1,375 | 1.05 | 11.03 |
+| | | 3 | 0.10 | 1.999M | 500 | 1,396 | 4,551 | 1,288 | 2.35 | 10.85 |
+| the same, Serial collector | new | 1 | 2.5 | 1.999M | 584 | 1,890 | 7,406 | 2,052 | 2.9 | 10.83 |
+| | | 2 | 0.08 | 1.999M | 428 | 1,282 | 3,717 | 1,218 | 1.5 | 10.90 |
+| | | 3 | 0.08 | 1.999M | 383 | 1,204 | 3,041 | 1,177 | 1.6 | 10.91 |
+| 2M, tmpfs, five nodes | new | 1 | 2.3 | 1.999M | 1,186 | 13,369 | 43,680 | 12,771 | 4.05 | 11.81 |
+| | | 2 | 0.15 | 2.001M | 812 | 5,128 | 14,336 | 6,545 | 2.15 | 12.15 |
+| | | 3 | 0.12 | 1.999M | 852 | 6,439 | 15,892 | 6,320 | 6.8 | 12.07 |
+| 2M, disk | new | 1 | 1.85 | 1.999M | 1,664 | 5,628 | 11,297 | 6,042 | 7.8 | 10.40 |
+| | | 2 | 0.14 | 2.000M | 1,132 | 3,408 | 12,255 | 3,748 | 5.15 | 10.51 |
+| | | 3 | 0.09 | 1.999M | 1,130 | 9,110 | 43,123 | 9,478 | 3.4 | 10.56 |
+| leader paused 300 ms, 2M, disk | new | 1 | 0.58 | 1.999M | 1,265 | 44,204 | 108,921 | 45,842 | 40.85 | 6.32 |
+| | | 2 | 0.06 | 2.000M | 1,116 | 61,309 | 121,438 | 62,325 | 49.55 | 6.33 |
+| | | 3 | 0.11 | 1.999M | 1,121 | 42,860 | 87,753 | 95,683 | 50.05 | 6.26 |
+| 5M, tmpfs | new | 1 | 1.5 | 3.472M | 13,787 | 4,020,240 | 4,188,012 | 3,894,411 | 11.2 | 10.22 |
+| | | 2 | 0.29 | 4.144M | 8,147 | 2,313,159 | 2,350,907 | 2,977,956 | 6.55 | 10.98 |
+| | | 3 | 0.94 | 3.537M | 9,306 | 3,919,577 | 4,070,572 | 3,919,577 | 7.2 | 10.90 |
+| 1M, tmpfs, a service: acknowledgments | new | 1 | 6.1 | 1.000M | 618 | 2,689 | 9,675 | 2,994 | 7.65 | 10.51 |
+| | | 2 | 0.37 | 1.000M | 404 | 1,284 | 9,765 | 1,338 | 2.35 | 10.63 |
+| | | 3 | 0.16 | 1.000M | 439 | 3,185 | 12,362 | 3,568 | 5.45 | 10.64 |
+| 2M, fresh files | new | 1 | 1.05 | 2.000M | 1,749 | 4,776 | 8,716 | 5,173 | 5.0 | 10.40 |
+| | | 2 | 0.06 | 2.000M | 1,378 | 3,484 | 10,494 | 4,346 | 4.8 | 10.50 |
+| | | 3 | 0.06 | 1.997M | 1,327 | 2,941 | 11,289 | 3,209 | 2.85 | 10.40 |
+
+The service's results took 1,462 / 5,767 / 13,853, then 699 / 2,320 / 7,291, then 737 / 7,791 / 16,024 (p50 / p99 / longest).
+The first run at 5M exited with 1: a subscriber was told that its part of the stream had expired. A budget of 512 MiB holds about a second at that rate.
+
+| floor: p50 / p99 (steal, s) | round 1 | round 2 | round 3 |
+|---|--:|--:|--:|
+| tmpfs | 304 / 618 (0.03) | 151 / 461 (0.01) | 243 / 515 (0.01) |
+| disk, `prewritten` | 716 / 1,306 (0.15) | 583 / lost (0.01) | 592 / lost (0.01) |
+| disk, `fallocated` | 1,146 / 2,065 (0.07) | 1,014 / 1,454 (0) | 1,015 / 1,481 (0) |
+
+Our own script lost two p99s. It cut each line at the pattern `p99.9`, which also matches `p99 9`. So both began with a 9, and were probably 900 to 999.
+
+## Against the aims
+
+These use the quiet runs of both sittings, each over the floor that ran beside it.
+
+| case | aim | result | met |
+|---|---|---|---|
+| disk: p50 and p99 over the floor's | 1.25x, 1.5x; none above 3x | 1.8 to 1.9x; 2.8x, and probably 3.6x and 10x | no |
+| disk: delivery p99 over the acknowledgments' | 1.2x | 1.04 to 1.10x | yes |
+| fresh files: p99 over the floor's | 2x | 2.0 and 2.4x, at 2M | no |
+| tmpfs: p50 and p99 over the floor's | 1.25x, 2x | 2.1 to 3.7x, 2.7 to 2.9x | no |
+| shared memory: the same | 0.4x, 0.5x | 1.1 to 1.4x, 1.9 to 2.0x | no |
+| five nodes | 2M, with p99 2x that of three | 2M, with 3.8 and 4.6x | only the rate |
+| the highest rate on tmpfs | 5M for 60 s | 4M for 4 s; 5M was not held | no |
+| the leader's cores at 100k | 4, with latency no worse | 6.3 to 7.0, from 9.6; p50 and p99 about the same | no |
+| the longest wait when the leader is killed | 15 ms | 72 and 73, from 117 and 140 | no |
+| the same when it freezes | 25 ms | 88 to 121 | no |
+| a service at 1M: p99 over that of the same run's acknowledgments | 2.5x | 1.8 and 2.4x | yes |
+
+## What the runs suggest
+
+- **ZGC costs some of the median.** With `KESTREL_JAVA_OPTS=-XX:+UseSerialGC` the p50 on tmpfs was 4, 13 and 23% lower, and the p99 6% higher, 5% lower and 14% lower.
+  The flag changes the benchmark's own collector too, and Serial always ran second. Runs this short do not show [the pauses for which ZGC was chosen](garbage-collector.md).
+- **The disk is still half of the median.** In the first sitting's quiet run, `write_wait` took 194 µs and `write` 287, of 903. At p99 they took 631 and 653, of 2,187.
+- **At 5M the slowest messages wait before they are sent.** The `offer` stage is about 99% of the p99, and `generator_late_us` had a p99 of 0.7 to 1.6 s.
+  These runs do not tell whether the benchmark or the cluster was the limit.
+- **A backlog drains better.** At peak with 48 to 93 s of steal, the new build held 1.99M with a p99 under 0.1 s. With a little more, 102 and 107 s, the old one fell to 1.7M and a p99 of about 3 s.
+
+Not measured: runs of 60 s, rates over 2M on disk, 8 sockets, 4,000 gateways, bursts, delayed links, other work on six cores, and Aeron.
+
+## Shortfalls of earlier builds that were not measured again
+
+The manual listed these until now.
+
+- While other work filled six of the 32 cores, 6fb37ca6 had a p99 at peak of 0.4 to 0.8 s.
+- On a host with far more work than cores, a live leader was voted out now and then.
+- Of four runs with failures at peak on one shared disk, one had [a p99 of 17 s](audit.md).
+- Subscribers added 0.2 to 1 ms to a p99 of about 1 ms. On separate machines with full links and milliseconds of jitter, they [doubled it](link-scheduler.md).
