@@ -102,9 +102,28 @@ The first run at 5M exited with 1: a subscriber was told that its part of the st
 
 Our own script lost two p99s. It cut each line at the pattern `p99.9`, which also matches `p99 9`. So both began with a 9, and were probably 900 to 999.
 
+## Third sitting: 314f3045 alone
+
+The host spoiled all nine runs: the cores waited 138, 75 and 59 s in the three rounds.
+
+| case | round | steal, s | held | p50 | p99 | longest | delivery p99 | longest gap, ms | leader's cores |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `step-down`, 2M, disk | 1 | 46 | 1.997M | 5,558 | 80,347 | 149,422 | 92,930 | 25.1 | 5.84 |
+| | 2 | 19 | 1.996M | 4,694 | 73,663 | 129,434 | 83,624 | 22.7 | 5.99 |
+| | 3 | 38 | 2.000M | 5,194 | 122,552 | 198,312 | 128,516 | 31.75 | 5.87 |
+| 1M, tmpfs, a service with snapshots and a death | 1 | 34 | 0.999M | 1,917 | 33,718 | 103,023 | 35,029 | 10.1 | 9.64 |
+| | 2 | 19 | 0.998M | 1,155 | 10,871 | 29,049 | 16,925 | 12.05 | 10.08 |
+| | 3 | 11 | 1.000M | 790 | 5,095 | 14,033 | 7,266 | 7.0 | 10.27 |
+| 2M, tmpfs, 4,000 gateways | 1 | 58 | 1.865M | 25,068 | 2,556,428 | 2,711,618 | 2,552,234 | 2.85 | 9.56 |
+| | 2 | 36 | 1.944M | 21,021 | 769,131 | 988,807 | 765,461 | 7.1 | 9.73 |
+| | 3 | 10 | 1.985M | 8,217 | 38,273 | 142,344 | 32,096 | 1.45 | 10.55 |
+
+The service's results took 5,071 / 231,604 / 275,513, then 3,496 / 31,293 / 59,638, then 2,043 / 9,994 / 18,874. Those p99s are 6.9, 2.9 and 2.0 times the acknowledgments'.
+Their p99 before and after the copy's death was 76 and 12 ms, 20 and 25, and 8.8 and 7.2. So the death does not stand out, but these runs cannot show whether a snapshot does.
+
 ## Against the aims
 
-These use the quiet runs of both sittings, each over the floor that ran beside it.
+These use the quiet runs of the first two sittings, each over the floor that ran beside it.
 
 | case | aim | result | met |
 |---|---|---|---|
@@ -129,7 +148,7 @@ These use the quiet runs of both sittings, each over the floor that ran beside i
   These runs do not tell whether the benchmark or the cluster was the limit.
 - **A backlog drains better.** At peak with 48 to 93 s of steal, the new build held 1.99M with a p99 under 0.1 s. With a little more, 102 and 107 s, the old one fell to 1.7M and a p99 of about 3 s.
 
-Not measured: runs of 60 s, rates over 2M on disk, 8 sockets, 4,000 gateways, bursts, delayed links, other work on six cores, and Aeron.
+Not measured: runs of 60 s, rates over 2M on disk, 8 sockets, bursts, delayed links, other work on six cores, and Aeron.
 
 ## Shortfalls of earlier builds that were not measured again
 
