@@ -43,3 +43,11 @@ These were read closely. Only the first got a new test.
 - **The answer without a probe.** It states where an earlier epoch ends in the leader's log, which cannot change within the leader's epoch. A death notice only starts a pre-vote.
 - **Runs of messages.** A repeat's flag is part of the type that the loop tests, so repeats, twins, openings and revocations all end a run. A run never leaves its batch, and so never crosses a checkpoint.
 - **Tags and multicast.** The flag for a digest's tag is itself under the tag, and a group key is for one history of one stream. A relay can forge another relay's stream, because they share that key.
+
+## Seeds that still fail
+
+At f4034a83, a sweep from seed 6000000 was stopped after about 7,300 seeds. Four failed, none with a lost or changed message, and none is traced.
+
+- In 6003674 and 6006693, node 1 has been removed, and all remaining voters stay recovering with no leader (hang-183). We guess that the unanimous election waits for the removed node.
+- In 6005483 and 6007413, a subscriber is told that it fell behind at a message that is 3 or 44 ms old (wrong-182). In both, the last two leaders were elected within 60 ms of each other.
+  We guess at [the second gap that can still arise](commit-times-in-the-log.md#one-gap-brought-on-the-next).
