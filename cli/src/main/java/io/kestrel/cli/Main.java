@@ -1,5 +1,32 @@
 package io.kestrel.cli;
 
+import io.kestrel.cli.admin.FormatCommand;
+import io.kestrel.cli.admin.InitCommand;
+import io.kestrel.cli.admin.KeyCommand;
+import io.kestrel.cli.admin.MemberCommand;
+import io.kestrel.cli.admin.StepDownCommand;
+import io.kestrel.cli.doctor.DoctorCommand;
+import io.kestrel.cli.history.ClaimStoreCommand;
+import io.kestrel.cli.history.ExpireCommand;
+import io.kestrel.cli.history.LeaveStoreCommand;
+import io.kestrel.cli.history.VerifyCommand;
+import io.kestrel.cli.messages.PubCommand;
+import io.kestrel.cli.messages.SubCommand;
+import io.kestrel.cli.monitor.StatusCommand;
+import io.kestrel.cli.monitor.TopCommand;
+import io.kestrel.cli.process.Converters;
+import io.kestrel.cli.process.Errors;
+import io.kestrel.cli.process.FixedLocale;
+import io.kestrel.cli.process.Termination;
+import io.kestrel.cli.process.TestTools;
+import io.kestrel.cli.serve.HeadStart;
+import io.kestrel.cli.serve.NodeCommand;
+import io.kestrel.cli.serve.RelayCommand;
+import io.kestrel.cli.trial.BenchCommand;
+import io.kestrel.cli.trial.ChaosCommand;
+import io.kestrel.cli.trial.DemoCommand;
+import io.kestrel.cli.trial.DevCommand;
+import io.kestrel.cli.trial.SimCommand;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.Quantities;
@@ -8,14 +35,11 @@ import io.kestrel.server.audit.Head;
 import java.security.Security;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine.TypeConversionException;
 
 /** The entry point behind {@code ./kestrel}. A verb reports failure by throwing a {@link KestrelException}. */
 @Command(
@@ -77,10 +101,10 @@ public final class Main {
         verbsFor(args).forEach(line::addSubcommand);
         line.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
-                .registerConverter(Duration.class, converter(text -> Duration.ofNanos(Quantities.durationNs(text))))
-                .registerConverter(Endpoint.class, converter(Endpoint::parse))
-                .registerConverter(Head.class, converter(Head::parse))
-                .registerConverter(From.class, converter(SubCommand::parsePlace))
+                .registerConverter(Duration.class, Converters.of(text -> Duration.ofNanos(Quantities.durationNs(text))))
+                .registerConverter(Endpoint.class, Converters.of(Endpoint::parse))
+                .registerConverter(Head.class, Converters.of(Head::parse))
+                .registerConverter(From.class, Converters.of(SubCommand::parsePlace))
                 .setParameterExceptionHandler((e, _) -> Errors.reportUsage(e))
                 .setExecutionExceptionHandler((e, _, _) -> Errors.report(e));
         if (args.length == 0) {
@@ -91,23 +115,13 @@ public final class Main {
 
     /** Only the verb that is named, if one is: reading the flags of all would slow every start. */
     private static List<Class<?>> verbsFor(String[] args) {
-        List<Class<?>> all =
-                Stream.concat(VERBS.stream(), TestTools.verbs().stream()).toList();
+        Stream<Class<?>> testTools =
+                TestTools.ARE_PRESENT ? Stream.of(SimCommand.class, ChaosCommand.class) : Stream.empty();
+        List<Class<?>> all = Stream.concat(VERBS.stream(), testTools).toList();
         List<Class<?>> named = all.stream()
                 .filter(verb -> args.length > 0
                         && verb.getAnnotation(Command.class).name().equals(args[0]))
                 .toList();
         return named.isEmpty() ? all : named;
-    }
-
-    /** Makes a parser's complaint one of bad usage. */
-    static <T> ITypeConverter<T> converter(Function<String, T> parser) {
-        return text -> {
-            try {
-                return parser.apply(text);
-            } catch (KestrelException e) {
-                throw new TypeConversionException(e.getMessage());
-            }
-        };
     }
 }

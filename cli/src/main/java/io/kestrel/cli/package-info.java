@@ -1,2 +1,5 @@
-/** The command line: one class for each verb, and the few things that verbs have in common. */
+/**
+ * The command line. {@link io.kestrel.cli.Main} lists the verbs, each of which is one class. The verbs are grouped in
+ * packages by purpose, and what they share is in {@code process} and {@code cluster}.
+ */
 package io.kestrel.cli;

@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.cli.process.Errors;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.transport.Address;

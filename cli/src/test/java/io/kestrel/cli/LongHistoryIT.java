@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.process.Deadline;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.Hosts;

@@ -1,6 +1,8 @@
 package io.kestrel.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.cli.cluster.Operator;
+import io.kestrel.cli.process.Errors;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Via;

@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.process.Termination;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;

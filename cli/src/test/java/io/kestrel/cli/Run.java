@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.cli.process.Termination;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -16,7 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** One run of the launcher, with its output in files so that nothing ever blocks on a pipe. */
-final class Run implements AutoCloseable {
+public final class Run implements AutoCloseable {
     /** Far longer than anything takes; it only keeps a broken system from hanging the build. */
     static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -49,7 +50,7 @@ final class Run implements AutoCloseable {
         return builder;
     }
 
-    static void until(String what, BooleanSupplier condition) {
+    public static void until(String what, BooleanSupplier condition) {
         await(what)
                 .atMost(PATIENCE)
                 .pollInterval(Duration.ofMillis(10))

@@ -1,0 +1,245 @@
+package io.kestrel.cli.admin;
+
+import io.kestrel.cli.cluster.ClientOptions;
+import io.kestrel.cli.cluster.ClusterOption;
+import io.kestrel.cli.cluster.KeyRegister;
+import io.kestrel.cli.cluster.Operator;
+import io.kestrel.cli.cluster.RevokedKeysFile;
+import io.kestrel.cli.process.Errors;
+import io.kestrel.cli.process.NumberRange;
+import io.kestrel.cli.process.Output;
+import io.kestrel.cli.process.UsageException;
+import io.kestrel.client.Connection;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.KeyFile;
+import io.kestrel.log.os.FileKind;
+import io.kestrel.server.relay.Relay;
+import io.kestrel.soupbintcp.Users;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.ReadLimit;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "key",
+        description = "Manage who may do what.",
+        footer = {"", "Example:", "  kestrel key add --role publish --client 12 --out gateway-12.key"},
+        subcommands = {KeyCommand.Add.class, KeyListCommand.class, KeyCommand.Revoke.class, KeyCommand.Password.class})
+public final class KeyCommand {
+    private static final String KEY_ID = "\\p{XDigit}{16}";
+
+    private KeyCommand() {}
+
+    @Command(
+            name = "add",
+            description = "Make a key. It works at once, and the cluster need not be running.",
+            footer = {"", "Example:", "  kestrel key add --role publish --client 12 --out gateway-12.key"})
+    static final class Add implements Runnable {
+
+        enum Role {
+            PUBLISH,
+            SUBSCRIBE,
+            PUBLISH_SUBSCRIBE,
+            RELAY,
+            ADMIN;
+
+            @Override
+            public String toString() {
+                return name().toLowerCase(Locale.ROOT).replace('_', '-');
+            }
+        }
+
+        @Mixin
+        ClusterOption cluster;
+
+        @Option(
+                names = "--key",
+                paramLabel = "FILE",
+                description = "The nodes' key, from which all others descend. Default: beside the cluster file.")
+        Path nodeKey;
+
+        @Option(
+                names = "--role",
+                paramLabel = "ROLE",
+                required = true,
+                description = "publish, subscribe, publish-subscribe, relay or admin.")
+        Role role;
+
+        @Option(
+                names = "--client",
+                paramLabel = "ID[-ID]",
+                description =
+                        "The client ID, or the range of them, that it may publish as; for the role subscribe, whose messages it may read. Default: any.")
+        String clients;
+
+        @Option(
+                names = "--topic",
+                paramLabel = "N[-N]",
+                description =
+                        "It may read only the messages with those topics, and those of any --client. Default: no such limit.")
+        String topics;
+
+        @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the key.")
+        Path out;
+
+        @Option(
+                names = "--name",
+                paramLabel = "NAME",
+                description = "Its name in `key list` and `key revoke`. Default: the file's name, without .key.")
+        String name;
+
+        @Mixin
+        Output output;
+
+        @Override
+        public void run() {
+            Grant grant = grant();
+            if (name != null && (!name.matches("\\P{C}{1,64}") || name.isBlank() || name.matches(KEY_ID))) {
+                throw new UsageException(
+                        "A key's name has 1 to 64 visible characters, and does not look like an ID; give another --name.");
+            }
+            if (FileKind.of(out) != FileKind.ABSENT) {
+                throw new KestrelException(out + " exists already; choose another --out.");
+            }
+            KeyFile.write(out, cluster.nodeKey(nodeKey).issue(grant));
+            new KeyRegister(cluster.file())
+                    .noteIssued(
+                            name != null ? name : out.getFileName().toString().replaceFirst("(?<=.)\\.key$", ""),
+                            grant);
+            String id = HexFormat.of().toHexDigits(grant.keyId());
+            output.print(
+                    "Wrote " + out + (grant.maySubscribe() ? ", which may read " + grant.readable() : "")
+                            + "; `kestrel key revoke " + id + "` withdraws it.",
+                    Output.object().put("id", id).put("key", out.toString()));
+        }
+
+        private Grant grant() {
+            if (clients != null && role == Role.RELAY) {
+                throw new UsageException("A key of that role does not publish; leave --client out.");
+            }
+            if (topics != null && role != Role.SUBSCRIBE && role != Role.PUBLISH_SUBSCRIBE) {
+                throw new UsageException(
+                        "--topic limits what a key may read; leave it out, or use the role subscribe or publish-subscribe.");
+            }
+            NumberRange ids = clients == null ? new NumberRange(0, Integer.MAX_VALUE) : NumberRange.ofClients(clients);
+            boolean readsOwnClients = clients != null && (role == Role.SUBSCRIBE || topics != null);
+            NumberRange readable = topics == null ? new NumberRange(0, -1) : NumberRange.ofTopics(topics);
+            return new Grant(
+                    new SecureRandom().nextLong(),
+                    Grant.Role.valueOf(role.name()),
+                    (int) ids.first(),
+                    (int) ids.last(),
+                    new ReadLimit(readable.first(), readable.last() + 1, readsOwnClients));
+        }
+    }
+
+    @Command(
+            name = "password",
+            description = "Print the password with which a key's user logs in to a relay over SoupBinTCP.",
+            footer = {"", "Example:", "  kestrel key password users/gw12.key"})
+    static final class Password implements Runnable {
+        @Parameters(paramLabel = "FILE", description = "The user's key.")
+        Path file;
+
+        @Mixin
+        Output output;
+
+        @Override
+        public void run() {
+            String password = Users.password(KeyFile.read(file));
+            output.print(password, Output.object().put("password", password));
+        }
+    }
+
+    @Command(
+            name = "revoke",
+            description = "Withdraw a key for good, on every node and relay. Needs an admin key and a majority.",
+            footer = {
+                "",
+                "For a relay's key, and so for any not given as a file, it then waits about",
+                "17 s, until no reader believes that relay any more.",
+                "",
+                "It first notes the ID in the file revoked-keys, beside the cluster file; keep",
+                "that for `node --accept-loss`. Shared memory is guarded by its folder's",
+                "permissions, and not by keys.",
+                "",
+                "Example:",
+                "  kestrel key revoke gateway-12.key"
+            })
+    static final class Revoke implements Callable<Void> {
+        @Mixin
+        ClientOptions client;
+
+        @Parameters(
+                paramLabel = "ID|FILE|NAME",
+                description = "The key to revoke: its ID, or else its file, or else its name in `key list`.")
+        String target;
+
+        @Option(
+                names = "--timeout",
+                paramLabel = "TIME",
+                defaultValue = "5s",
+                description = "Default: ${DEFAULT-VALUE}.")
+        Duration timeout;
+
+        @Mixin
+        Output output;
+
+        @Override
+        public Void call() throws InterruptedException {
+            Grant grant = target.matches(KEY_ID) || FileKind.of(Path.of(target)) == FileKind.ABSENT
+                    ? null
+                    : client.key(Path.of(target), null).grant();
+            long keyId = grant == null ? idOfTarget() : grant.keyId();
+            if (keyId == 0) {
+                throw new KestrelException(
+                        "The nodes' key cannot be revoked; to change it, see \"Change the nodes' key\" in docs/runbook.md.");
+            }
+            if (keyId == client.key().grant().keyId()) {
+                throw new KestrelException(
+                        "A key cannot revoke itself; make another admin key, and pass it with --key.");
+            }
+            new Operator(client.cluster(), revoker()).command(connection -> askAndNote(connection, keyId), timeout);
+            new KeyRegister(client.file()).noteRevoked(keyId);
+            if (grant == null || grant.role() == Grant.Role.RELAY) {
+                Duration wait =
+                        Duration.ofNanos(Relay.believedForNs(client.cluster().settings()));
+                Errors.say("The revocation is committed. Waiting " + wait.toSeconds()
+                        + " s, for which the readers of a relay with that key may still believe it.");
+                Thread.sleep(wait);
+            }
+            String id = HexFormat.of().toHexDigits(keyId);
+            output.print("Revoked key " + id + ".", Output.object().put("revoked", id));
+            return null;
+        }
+
+        private long idOfTarget() {
+            return target.matches(KEY_ID)
+                    ? HexFormat.fromHexDigitsToLong(target)
+                    : new KeyRegister(client.file()).idOf(target);
+        }
+
+        /** The note comes before the request leaves, as that may be committed though this process times out or is killed. */
+        private CompletableFuture<Void> askAndNote(Connection connection, long keyId) {
+            CompletableFuture<Void> done = connection.revoke(keyId);
+            RevokedKeysFile.beside(client.file()).add(keyId);
+            return done;
+        }
+
+        /** The nodes' key, if it is named or at hand, as no other key can use up its reserve. Lanes take it as an admin key with its ID. */
+        private Key revoker() {
+            Key key = client.keyFile == null && client.hasNodeKey() ? client.nodeKey(null) : client.key();
+            return key.asClient();
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.kestrel.cli.cluster;
+
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.cli.process.Errors;
+import io.kestrel.cli.process.Output;
+import io.kestrel.client.KestrelException;
+import io.kestrel.transport.Grant;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * The operator's record of keys and their names, in the file {@code issued-keys} beside the cluster file. Nodes keep no list of keys,
+ * since each key proves itself. The file has no secrets, and decides nothing about who gets in.
+ *
+ * <p>Each line is a JSON object with a key's ID, and a later line adds its fields to an earlier one's. Lines are only ever
+ * appended, so commands may run at the same time without a lock.
+ */
+public record KeyRegister(Path clusterFile) {
+    private Path path() {
+        return clusterFile.resolveSibling("issued-keys");
+    }
+
+    public void noteIssued(String name, Grant grant) {
+        ObjectNode entry = entry(grant.keyId())
+                .put("name", name)
+                .put("role", grant.role().name().toLowerCase(Locale.ROOT).replace('_', '-'));
+        if (grant.mayPublishAs(grant.firstClient())) {
+            entry.put("first_client", grant.firstClient()).put("last_client", grant.lastClient());
+        }
+        if (grant.maySubscribe() && !grant.mayReadEverything()) {
+            entry.put("reads_only", grant.readable().toString());
+        }
+        append(entry.put("issued", now()).put("state", "issued"));
+    }
+
+    /** Call this only once the cluster has committed the revocation. */
+    public void noteRevoked(long keyId) {
+        append(entry(keyId).put("revoked", now()).put("state", "revoked"));
+    }
+
+    /** One object for each key, oldest first. A key whose revocation was asked for, but never confirmed, has the state "revoking". */
+    public List<ObjectNode> keys() {
+        Map<String, ObjectNode> byId = new LinkedHashMap<>();
+        for (ObjectNode line : read()) {
+            byId.merge(line.path("id").asText(), line, ObjectNode::setAll);
+        }
+        for (long keyId : RevokedKeysFile.beside(clusterFile).read()) {
+            ObjectNode key = byId.computeIfAbsent(HexFormat.of().toHexDigits(keyId), _ -> entry(keyId));
+            if (!key.has("revoked")) {
+                key.put("state", "revoking");
+            }
+        }
+        return List.copyOf(byId.values());
+    }
+
+    /**
+     * The ID of the one key with that name. Revoked keys count too: otherwise, repeating a revocation would hit the key that has
+     * replaced the first.
+     */
+    public long idOf(String name) {
+        List<String> ids = keys().stream()
+                .filter(key -> name.equals(key.path("name").textValue()))
+                .map(key -> key.path("id").asText())
+                .toList();
+        if (ids.isEmpty()) {
+            throw new KestrelException("There is no " + name + ", and no key has that name; see `kestrel key list`.");
+        }
+        if (ids.size() > 1) {
+            throw new KestrelException(
+                    "Several keys are named " + name + "; give one of the IDs " + String.join(", ", ids) + ".");
+        }
+        return HexFormat.fromHexDigitsToLong(ids.getFirst());
+    }
+
+    private List<ObjectNode> read() {
+        try (MappingIterator<ObjectNode> parser =
+                new ObjectMapper().readerFor(ObjectNode.class).readValues(Files.readAllBytes(path()))) {
+            List<ObjectNode> lines = parser.readAll();
+            if (!lines.stream()
+                    .allMatch(line -> line != null && line.path("id").asText().matches("\\p{XDigit}{16}"))) {
+                throw new KestrelException(
+                        path() + " has a line without a key's ID of 16 hexadecimal digits; correct it.");
+            }
+            return lines;
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException e) {
+            throw new KestrelException(
+                    "Cannot read " + path() + "; check that you may read it, and that each line is a JSON object.", e);
+        }
+    }
+
+    /** A failure is only a warning, as the key has been made or revoked by then. */
+    private void append(ObjectNode line) {
+        try {
+            Files.writeString(
+                    path(),
+                    line + "\n",
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.APPEND,
+                    StandardOpenOption.DSYNC);
+        } catch (IOException e) {
+            Errors.say("Cannot write " + path() + "; for `kestrel key list`, add this line there yourself: " + line);
+        }
+    }
+
+    private static ObjectNode entry(long keyId) {
+        return Output.object().put("id", HexFormat.of().toHexDigits(keyId));
+    }
+
+    private static String now() {
+        return Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
+    }
+}

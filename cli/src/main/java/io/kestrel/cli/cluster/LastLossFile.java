@@ -1,0 +1,82 @@
+package io.kestrel.cli.cluster;
+
+import io.kestrel.archive.cold.HistoryObject;
+import io.kestrel.cli.process.Errors;
+import io.kestrel.client.KestrelException;
+import io.kestrel.log.History;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The operator's own record of the last accepted loss, beside the cluster file. Without a cold tier it is the only one that is left
+ * when every disk of that history is lost too, and an older folder might then bring back what was given up.
+ */
+public record LastLossFile(Path path) {
+    public static LastLossFile beside(Path clusterFile) {
+        return new LastLossFile(clusterFile.resolveSibling("last-loss"));
+    }
+
+    /** The original history if there is no file. */
+    public History read() {
+        try {
+            byte[] bytes = Files.readAllBytes(path);
+            History history =
+                    HistoryObject.read(new UnsafeBuffer(bytes), bytes.length).checked();
+            if (history == null) {
+                throw new KestrelException(path + " is damaged; put back a sound copy, or move it aside.");
+            }
+            return history;
+        } catch (NoSuchFileException _) {
+            return History.ORIGINAL;
+        } catch (IOException e) {
+            throw new KestrelException("Cannot read " + path + " (" + e + "); mend it, or move it aside.", e);
+        }
+    }
+
+    /** Before a loss is accepted, since one that is not noted could be undone by the next. */
+    public void requireWritable(int node) {
+        try {
+            Files.delete(writeDraft(History.ORIGINAL, node));
+        } catch (IOException e) {
+            throw new KestrelException(
+                    "The loss could not be noted, as " + path
+                            + " cannot be written; run this node by hand, and let its user write"
+                            + " that folder until the loss has been accepted.",
+                    e);
+        }
+    }
+
+    /** A failure is only a warning, as the cluster is running by now. */
+    public void write(History history, int node) {
+        try {
+            Files.move(writeDraft(history, node), path, StandardCopyOption.ATOMIC_MOVE);
+            Errors.say("The loss is noted in " + path + "; keep that file with the cluster file.");
+        } catch (IOException e) {
+            Errors.say("The loss cannot be noted in " + path + " (" + e
+                    + "); never accept another on a folder from before this one, as what was given up would return.");
+        }
+    }
+
+    private Path writeDraft(History history, int node) throws IOException {
+        byte[] bytes = new byte[HistoryObject.MAX_BYTES];
+        int length = HistoryObject.write(history, new UnsafeBuffer(bytes));
+        Path draft = path.resolveSibling(path.getFileName() + "." + node + ".new");
+        Files.deleteIfExists(draft);
+        return Files.write(draft, Arrays.copyOf(bytes, length), StandardOpenOption.CREATE, StandardOpenOption.DSYNC);
+    }
+
+    /** A new stream has had no loss. */
+    public void delete() {
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException e) {
+            throw new KestrelException("Cannot delete " + path + ", which is an earlier stream's; move it aside.", e);
+        }
+    }
+}

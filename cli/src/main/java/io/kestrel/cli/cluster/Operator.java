@@ -1,0 +1,200 @@
+package io.kestrel.cli.cluster;
+
+import io.kestrel.cli.process.Deadline;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Connection;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.client.status.MemberChangeClient;
+import io.kestrel.client.status.NodeState;
+import io.kestrel.client.status.StatusClient;
+import io.kestrel.log.MemberChange;
+import io.kestrel.log.MemberChange.Verdict;
+import io.kestrel.log.MemberList;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.VersionRange;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Asks a running cluster about itself and gives it commands, and waits for the answers. */
+public final class Operator {
+
+    private final Key key;
+    private final Host host;
+    private Cluster cluster;
+
+    /**
+     * What the nodes said to one inquiry.
+     *
+     * @param nodes by ID; empty for a node that is silent, or no member
+     * @param lags by ID, how far the leader says that each member trails
+     * @param otherVersions by node ID, the wire versions of the nodes that this program cannot talk to
+     */
+    public record Answers(
+            List<Optional<NodeState>> nodes,
+            Optional<NodeState> leader,
+            SortedMap<Integer, VersionRange> otherVersions,
+            MemberList members,
+            Map<Integer, Duration> lags) {
+        /** Of a cluster that has only its founders. */
+        public Answers(
+                List<Optional<NodeState>> nodes,
+                Optional<NodeState> leader,
+                SortedMap<Integer, VersionRange> otherVersions) {
+            this(nodes, leader, otherVersions, MemberList.ofFounders(nodes.size()), Map.of());
+        }
+
+        public Answers(List<Optional<NodeState>> nodes, Optional<NodeState> leader) {
+            this(nodes, leader, new TreeMap<>());
+        }
+
+        public Optional<NodeState> of(int id) {
+            return id < nodes.size() ? nodes.get(id) : Optional.empty();
+        }
+
+        /** A sentence that names the first node of another wire version, if there is one. */
+        Optional<String> versionMismatch() {
+            return Optional.ofNullable(otherVersions.firstEntry())
+                    .map(first -> first.getValue().describeMismatch("Node " + first.getKey()) + ".");
+        }
+
+        /** There is a leader, and every voter is in good standing. */
+        public boolean isHealthy() {
+            return leader.isPresent()
+                    && inGoodStanding().size() == members.voterIds().size();
+        }
+
+        public void requireAny() {
+            if (nodes.stream().allMatch(Optional::isEmpty)) {
+                throw new KestrelException(
+                        versionMismatch()
+                                .orElse(
+                                        "No node answered; check that the cluster runs, that this cluster file is its own, and that this key is still valid."));
+            }
+        }
+
+        public List<NodeState> inGoodStanding() {
+            return nodes.stream()
+                    .flatMap(Optional::stream)
+                    .filter(state -> members.isVoter(state.node()) && state.role() != NodeState.Role.RECOVERING)
+                    .toList();
+        }
+    }
+
+    public Operator(Cluster cluster, Key key) {
+        this.cluster = cluster;
+        this.key = key;
+        this.host = Hosts.of(cluster);
+    }
+
+    /** With the latest members that any node has told of. */
+    public Cluster cluster() {
+        return cluster;
+    }
+
+    /** As {@link #cluster}, after asking until a leader is confirmed, or for a second. */
+    Cluster learnMembers() {
+        Answers _ = survey(some -> some.leader().isPresent(), Duration.ofSeconds(1));
+        return cluster;
+    }
+
+    /** Asks for that change until it is committed, the time is up, or the leader's verdict passes the test. Returns the verdict unless it is committed. */
+    public Optional<Verdict> change(MemberChange change, Predicate<Verdict> isFinal, Duration limit) {
+        try (Network network = host.networks().get();
+                MemberChangeClient client = new MemberChangeClient(host, network, cluster, key, change)) {
+            for (Deadline deadline = new Deadline(limit); ; network.await(StatusClient.PATIENCE_NS)) {
+                client.poll();
+                cluster = client.cluster();
+                if (client.isDone() || isFinal.test(client.verdict()) || deadline.hasPassed()) {
+                    return client.isDone() ? Optional.empty() : Optional.of(client.verdict());
+                }
+            }
+        }
+    }
+
+    /** Asks until the answers are enough or the time is up. */
+    public Answers survey(Predicate<Answers> enough, Duration limit) {
+        try (Network network = host.networks().get();
+                StatusClient statusClient = new StatusClient(host, network, cluster, key)) {
+            statusClient.poll();
+            for (Deadline deadline = new Deadline(limit); ; network.await(StatusClient.PATIENCE_NS)) {
+                boolean last = deadline.hasPassed();
+                statusClient.poll();
+                cluster = statusClient.cluster();
+                MemberList members = cluster.memberList();
+                SortedMap<Integer, VersionRange> otherVersions = new TreeMap<>();
+                members.ids().stream()
+                        .filter(id -> statusClient.state(id).isEmpty())
+                        .forEach(id ->
+                                statusClient.otherVersions(id).ifPresent(theirs -> otherVersions.put(id, theirs)));
+                Answers answers = new Answers(
+                        IntStream.range(0, members.nextId())
+                                .mapToObj(id -> statusClient.state(id).filter(_ -> members.contains(id)))
+                                .toList(),
+                        statusClient.confirmedLeader(),
+                        otherVersions,
+                        members,
+                        members.ids().stream().collect(Collectors.toMap(id -> id, statusClient::lag)));
+                if (last || enough.test(answers)) {
+                    return answers;
+                }
+            }
+        }
+    }
+
+    /** Asks until every node has answered and a leader is confirmed, or the time is up. */
+    public Answers surveyAll(Duration limit) {
+        return survey(
+                some -> some.leader().isPresent()
+                        && some.members().ids().stream().map(some::of).allMatch(Optional::isPresent),
+                limit);
+    }
+
+    /** A leader that a majority confirmed after this call began. */
+    public NodeState requireLeader(Duration limit) {
+        Answers answers = survey(some -> some.leader().isPresent(), limit);
+        answers.requireAny();
+        return answers.leader()
+                .orElseThrow(() -> new KestrelException(answers.versionMismatch()
+                        .orElse("The cluster has no leader that a majority confirms; see `kestrel status`.")));
+    }
+
+    /** Sends one of {@link Connection}'s commands, and waits until the leader has done it. */
+    public void command(Function<Connection, CompletableFuture<Void>> command, Duration limit) {
+        try (Network network = host.networks().get();
+                Connection connection = new Connection(host, network, cluster, key, Connection.Options.DEFAULTS)) {
+            CompletableFuture<Void> done = command.apply(connection);
+            for (Deadline deadline = new Deadline(limit); !done.isDone() && !deadline.hasPassed(); ) {
+                if (connection.poll() == 0) {
+                    network.await(Math.min(connection.patienceNs(), StatusClient.PATIENCE_NS));
+                }
+            }
+            if (!done.isDone()) {
+                throw new KestrelException(
+                        connection
+                                .rejection()
+                                .map(why -> "A node turned this away, as " + why.advice() + ".")
+                                .or(() -> connection
+                                        .versionMismatch()
+                                        .map(why -> "No leader confirmed that, though it may yet take effect: " + why
+                                                + "."))
+                                .orElse(
+                                        "No majority confirmed that in time, though it may yet take effect; check `kestrel status`, then try again."));
+            }
+            if (done.isCompletedExceptionally()) {
+                throw new KestrelException(done.exceptionNow().getMessage(), done.exceptionNow());
+            }
+        }
+    }
+}

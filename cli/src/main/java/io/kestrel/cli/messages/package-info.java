@@ -1,0 +1,2 @@
+/** The verbs {@code pub} and {@code sub}. */
+package io.kestrel.cli.messages;

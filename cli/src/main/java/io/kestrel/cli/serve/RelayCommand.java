@@ -1,0 +1,132 @@
+package io.kestrel.cli.serve;
+
+import io.kestrel.cli.cluster.ClusterOption;
+import io.kestrel.cli.doctor.AddressCheck;
+import io.kestrel.cli.metrics.Metrics;
+import io.kestrel.cli.metrics.MetricsServer;
+import io.kestrel.cli.metrics.Watchdog;
+import io.kestrel.cli.process.Output;
+import io.kestrel.cli.process.Termination;
+import io.kestrel.cli.process.UsageException;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.Endpoint;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.client.os.KeyFile;
+import io.kestrel.log.os.Shortage;
+import io.kestrel.server.relay.Relay;
+import io.kestrel.soupbintcp.SoupServer;
+import io.kestrel.soupbintcp.Users;
+import io.kestrel.transport.Key;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "relay",
+        description = "Serve the committed stream to further subscribers and relays.",
+        footer = {
+            "",
+            "Subscribers prefer the relays that their cluster file lists. Metrics and /ready",
+            "are served over HTTP at the same address.",
+            "",
+            "Example:",
+            "  kestrel key add --role relay --out relay.key",
+            "  kestrel relay --key relay.key --listen 127.0.0.1:7600"
+        })
+public final class RelayCommand implements Runnable {
+    private static final String RELAY_KEY = "relay.key";
+    private static final String USERS = "users";
+    private static final int MAX_THREADS = 64;
+
+    @Mixin
+    ClusterOption options;
+
+    @Option(names = "--listen", required = true, paramLabel = "HOST:PORT", description = "The relay's own address.")
+    Endpoint listen;
+
+    @Option(
+            names = "--upstream",
+            paramLabel = "HOST:PORT",
+            description = "A relay or node to read from, in order of preference. The nodes are the last resort.")
+    List<Endpoint> upstreams = new ArrayList<>();
+
+    @Option(
+            names = "--key",
+            paramLabel = "FILE",
+            description = "A relay's key. Default: " + RELAY_KEY + ", or else the nodes' key, beside the cluster file.")
+    Path keyFile;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "How many threads send to readers over UDP. Default: half of the cores, and at most 8.")
+    int threads = Relay.Options.defaultThreads(Runtime.getRuntime().availableProcessors());
+
+    @Option(names = "--soup", paramLabel = "HOST:PORT", description = "Also serve SoupBinTCP, at this TCP address.")
+    Endpoint soupAddress;
+
+    @Option(
+            names = "--soup-users",
+            paramLabel = "D",
+            description = "The folder that holds NAME.key for each SoupBinTCP user. Default: " + USERS
+                    + ", beside the cluster file.")
+    Path usersFolder;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        if (threads < 1 || threads > MAX_THREADS) {
+            throw new UsageException("--threads must be from 1 to " + MAX_THREADS + ".");
+        }
+        Cluster cluster = options.cluster();
+        HeapNeed.RELAY.require(cluster.settings(), Runtime.getRuntime().maxMemory());
+        long address = listen.resolve();
+        AddressCheck.onThisHost(cluster.nodes()).ofRelay(listen, address).require();
+        List<Long> feeds = options.feeds(upstreams);
+        CompletableFuture<Void> stop = Termination.interceptInServer();
+        try (Relay relay = new Relay(
+                        Hosts.of(cluster, feeds), cluster, key(), address, feeds, new Relay.Options(threads));
+                SoupServer soup = soupAddress == null ? null : serveSoup(cluster, address, relay::isRevoked);
+                Watchdog watchdog = new Watchdog();
+                MetricsServer metrics = new MetricsServer(
+                        address,
+                        Metrics.of(relay, watchdog, () -> soup == null ? 0 : soup.sessions()),
+                        () -> watchdog.stuckThreads() == 0 && relay.isCurrent());
+                Crew crew = new Crew(relay.workers(), cluster.settings())) {
+            Shortage.waitFromNowOn(LoggerFactory.getLogger(Shortage.class)::warn);
+            watchdog.watch(crew.threads());
+            output.print(
+                    "The relay runs at " + listen + "; metrics are at " + metrics.url() + ".",
+                    Output.object().put("pid", ProcessHandle.current().pid()).put("metrics", metrics.url()));
+            stop.join();
+        }
+    }
+
+    /** Its sessions read from this relay, whichever the cluster file lists. */
+    private SoupServer serveSoup(Cluster cluster, long relay, LongPredicate isRevoked) {
+        return new SoupServer(
+                cluster.withRelays(List.of(relay)),
+                soupAddress.resolve(),
+                new Users(usersFolder == null ? options.file().resolveSibling(USERS) : usersFolder),
+                isRevoked);
+    }
+
+    private Key key() {
+        boolean hasOwn = Files.exists(options.file().resolveSibling(RELAY_KEY));
+        Key key = options.key(keyFile, hasOwn ? RELAY_KEY : KeyFile.NODE);
+        if (!key.grant().keepsCopy()) {
+            throw new KestrelException("This key cannot run a relay; make one with `kestrel key add --role relay`.");
+        }
+        return key;
+    }
+}
