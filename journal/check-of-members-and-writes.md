@@ -50,4 +50,4 @@ At f4034a83, a sweep from seed 6000000 was stopped after about 7,300 seeds. Four
 
 - In 6003674 and 6006693, node 1 has been removed, and all remaining voters stay recovering with no leader (hang-183). We guess that the unanimous election waits for the removed node.
 - In 6005483 and 6007413, a subscriber is told that it fell behind at a message that is 3 or 44 ms old (wrong-182). In both, the last two leaders were elected within 60 ms of each other.
-  We guess at [the second gap that can still arise](commit-times-in-the-log.md#one-gap-brought-on-the-next).
+  It has since been [traced and mended](commit-times-in-the-log.md#a-gaps-length-is-often-known).

@@ -103,3 +103,22 @@ an upper bound of the clock only from the answer to its first report, so the sev
 The notice kept to the letter of the promise, and we could have let the checker excuse it. But the bound was there to be had: a vote is cast before the clock starts.
 Votes now carry the voter's boot clock, and the first heartbeat gives each voter its bound. The seed passes with its timing unchanged, and
 `LogClockTest.leaderThatDiesJustAfterItsGapCostsNoSecondGap` scripts it. A second gap remains if none of the next majority both voted for that leader and heard it.
+
+## A gap's length is often known
+
+Seeds 6005483 and 6007413 told a subscriber that it was behind at messages that were 3 and 44 ms old (wrong-182). We guessed at the second gap above, and were wrong: each trace had only one.
+The cluster had been without a confirmed reading for about 300 ms. A leader then appended messages, and was cut off within a millisecond. Its successor was the only voter that had heard it.
+One host's clock is not believed so far beyond a confirmed reading, so the successor marked a gap, and everything before a gap counted as stale.
+
+That distrust is right for expiry, which needs a lower bound of the time that has passed. Staleness needs an upper bound, and the successor had one: the gap was at most 55 ms long.
+
+| option | verdict |
+|---|---|
+| Let the election confirm a reading. | It only moves the window. A leader can append for four election timeouts after its last confirmation. |
+| Let the clocks of voters from earlier epochs bear the successor's out. | It avoids these two gaps, but not one whose other voter has rebooted, and it touches what expiry rests on. |
+| The new leader alone uses the bound. | If it dies too, the third leader sees a plain gap. |
+| **The marker carries the bound,** and an age grows by the bounds of the gaps since, up to the stale age. | Chosen. It costs 8 bytes in a rare marker, and expiry is untouched. |
+
+Our first version looked the gaps up by a message's position. A test showed that a commit which is dated after a gap must not be charged for it, so commits have a list of their own.
+Both seeds pass, and `CommitDaterTest` scripts the leader's case and the follower's.
+A follower that has heard of a gap, but has not yet reached its marker, still takes it to be of unknown length.

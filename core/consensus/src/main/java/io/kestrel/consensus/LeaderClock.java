@@ -3,6 +3,7 @@ package io.kestrel.consensus;
 import static io.kestrel.consensus.LogClock.TOLERANCE_NS;
 import static io.kestrel.consensus.LogClock.UNKNOWN;
 
+import io.kestrel.log.Marker;
 import java.util.Arrays;
 
 /**
@@ -22,8 +23,12 @@ public final class LeaderClock {
     /** Leaders this many epochs apart may give their gaps the same reading. */
     private static final int DISTINCT_GAPS = 1000;
 
-    /** The clock runs from {@code readingNs}, but shows {@code floorNs} until it has passed that. */
-    record Start(long timeline, long gapNs, long readingNs, long floorNs, long confirmedNs, boolean followsGap) {}
+    /**
+     * The clock runs from {@code readingNs}, but shows {@code floorNs} until it has passed that.
+     *
+     * @param maxGapNs as {@link #owedGapNs}
+     */
+    record Start(long timeline, long gapNs, long readingNs, long floorNs, long confirmedNs, long maxGapNs) {}
 
     private final LogClock clock;
     private final int epoch;
@@ -57,7 +62,7 @@ public final class LeaderClock {
     private long lastNs;
 
     private long gapNs;
-    private boolean owesGap;
+    private long owedGapNs;
 
     LeaderClock(
             LogClock clock, int epoch, int id, Membership members, long maxUnconfirmedNs, Start start, long bootNs) {
@@ -79,8 +84,8 @@ public final class LeaderClock {
         this.confirmedNs = Math.max(start.confirmedNs, start.readingNs - maxUnconfirmedNs);
         this.lastNs = start.floorNs;
         this.gapNs = start.gapNs;
-        if (start.followsGap) {
-            oweGap();
+        if (start.maxGapNs != 0) {
+            oweGap(start.maxGapNs);
         }
         publish();
     }
@@ -92,7 +97,7 @@ public final class LeaderClock {
 
     /** The reading for a record, or {@link LogClock#UNKNOWN} for the moment after a leap, or until a gap has been marked. */
     public long readNs() {
-        return owesGap ? UNKNOWN : markerReadingNs();
+        return owesGap() ? UNKNOWN : markerReadingNs();
     }
 
     /** As {@link #readNs}, for a marker that says {@link #owesGap}. The caller then calls {@link #onMarker}. */
@@ -126,13 +131,18 @@ public final class LeaderClock {
 
     /** Whether time may have gone uncounted, which the next marker must say. */
     public boolean owesGap() {
-        return owesGap;
+        return owedGapNs != 0;
+    }
+
+    /** What the next marker must give as its {@link Marker#maxGapNs}. */
+    public long owedGapNs() {
+        return owedGapNs;
     }
 
     /** From now on the gap is known by its marker's reading, as it is in the log. */
     public void onMarker(long readingNs) {
-        if (owesGap) {
-            owesGap = false;
+        if (owesGap()) {
+            owedGapNs = 0;
             gapNs = readingNs;
             publish();
         }
@@ -204,7 +214,7 @@ public final class LeaderClock {
         // A follower that has rebooted may have counted less than a majority once confirmed.
         offsetNs = Math.max(offsetNs - backNs, Math.min(offsetNs, confirmedNs - clock.bootNs()));
         if (isGap) {
-            oweGap();
+            oweGap(Marker.UNBOUNDED);
         }
     }
 
@@ -223,8 +233,8 @@ public final class LeaderClock {
 
     /** The marker of a gap has a higher reading than anything before it, so a reading alone tells on which side it lies. The epoch keeps two
      * leaders that start from the same reading from giving their gaps the same one. */
-    private void oweGap() {
-        owesGap = true;
+    private void oweGap(long maxGapNs) {
+        owedGapNs = maxGapNs;
         lastNs += 1 + (epoch - 1) % DISTINCT_GAPS;
         gapNs = lastNs;
     }

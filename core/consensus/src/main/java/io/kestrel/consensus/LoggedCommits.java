@@ -18,6 +18,10 @@ public final class LoggedCommits {
     static final long READING_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final CommitTimes commits = new CommitTimes();
+    private final LoggedGaps gaps = new LoggedGaps();
+
+    /** The same gaps, each placed at the end of what the markers before it had dated. */
+    private final LoggedGaps gapsAmongCommits = new LoggedGaps();
 
     // For each reading that may bound an append after datedEnd: where it begins to apply, its value, and datedEnd as of
     // then.
@@ -27,7 +31,6 @@ public final class LoggedCommits {
 
     private long start;
     private long datedEnd;
-    private long datedBeforeGap;
     private long lastCommitNs = Long.MIN_VALUE;
     private int epoch;
     /** The end of the first marker that has been seen of that epoch. */
@@ -43,9 +46,14 @@ public final class LoggedCommits {
         return datedEnd;
     }
 
-    /** The dates before this position were logged before the last gap, so their readings do not show their age. */
-    public long datedBeforeGap() {
-        return Math.min(datedBeforeGap, datedEnd);
+    /** As {@link #maxUncountedSinceAppendNs}, but since the marker that dated its commit. */
+    public long maxUncountedSinceCommitNs(long position) {
+        return gapsAmongCommits.maxUncountedNs(position);
+    }
+
+    /** The most time that gaps hide since the batch at that position was appended, or {@link Marker#UNBOUNDED}. */
+    public long maxUncountedSinceAppendNs(long position) {
+        return gaps.maxUncountedNs(position);
     }
 
     /** A reading before which nothing beyond {@link #datedEnd} was committed, or {@link Long#MIN_VALUE}. */
@@ -53,14 +61,12 @@ public final class LoggedCommits {
         return lastCommitNs;
     }
 
-    /** Finds a reading by which that position was committed, and how far that holds on the same side of the last gap. */
+    /** Finds a reading by which that position was committed, and how far that holds without crossing a gap. */
     public boolean findCommit(long position, CommitTimes.Sample into) {
         if (position >= datedEnd || !commits.find(position, into)) {
             return false;
         }
-        if (position < datedBeforeGap()) {
-            into.end = Math.min(into.end, datedBeforeGap());
-        }
+        into.end = Math.min(into.end, gapsAmongCommits.next(position));
         return true;
     }
 
@@ -96,15 +102,17 @@ public final class LoggedCommits {
                     Marker.readingNs(record),
                     Math.min(Marker.datedEnd(record), record.position()),
                     Marker.commitAgeNs(record),
-                    Marker.followsGap(record));
+                    Marker.maxGapNs(record));
         } else if (record.type() == Frame.TIME) {
             onReading(record.position(), record.seq());
         }
     }
 
-    void onMarker(
-            int markerEpoch, long batchEnd, long readingNs, long newDatedEnd, long commitAgeNs, boolean followsGap) {
-        datedBeforeGap = followsGap ? datedEnd : datedBeforeGap;
+    void onMarker(int markerEpoch, long batchEnd, long readingNs, long newDatedEnd, long commitAgeNs, long maxGapNs) {
+        if (maxGapNs != 0) {
+            gaps.add(batchEnd, maxGapNs);
+            gapsAmongCommits.add(datedEnd, maxGapNs);
+        }
         firstMarkerEnd = markerEpoch == epoch ? firstMarkerEnd : batchEnd;
         epoch = markerEpoch;
         if (newDatedEnd > datedEnd) {
@@ -121,6 +129,10 @@ public final class LoggedCommits {
 
     /** The batch's current frame is part of a tail that is being cut off. A commit time that is cut off stays true, but must be logged again. */
     void undo(Batch record) {
+        if (record.type() == Frame.MARKER && Marker.followsGap(record)) {
+            gaps.removeLast();
+            gapsAmongCommits.removeLast();
+        }
         if (record.type() == Frame.MARKER || record.type() == Frame.TIME) {
             remove(positions.size() - 1);
             datedEnd = datedEnds.isEmpty() ? 0 : last(datedEnds);
@@ -129,6 +141,8 @@ public final class LoggedCommits {
 
     void clear(long newStart) {
         commits.clear();
+        gaps.clear();
+        gapsAmongCommits.clear();
         positions.clear();
         readingsNs.clear();
         datedEnds.clear();
@@ -136,7 +150,6 @@ public final class LoggedCommits {
         lastCommitNs = Long.MIN_VALUE;
         epoch = 0;
         datedEnd = 0;
-        datedBeforeGap = 0;
     }
 
     private void onReading(long position, long readingNs) {

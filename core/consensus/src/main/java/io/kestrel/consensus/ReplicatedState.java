@@ -189,14 +189,14 @@ public final class ReplicatedState implements Appender.Checkpoints {
             return false;
         }
         long commitAgeNs = readingNs - clock.runningAt(committedNs);
-        boolean followsGap = clock.owesGap();
-        long position = claimMarker(appender, epoch, mac, Marker.PAYLOAD_BYTES);
-        Marker.write(appender.buffer(), appender.payloadOffset(position), clock.timeline(), readingNs, followsGap);
+        long maxGapNs = clock.owedGapNs();
+        long position = claimMarker(appender, epoch, mac, Marker.payloadBytes(maxGapNs));
+        Marker.write(appender.buffer(), appender.payloadOffset(position), clock.timeline(), readingNs, maxGapNs);
         Marker.writeCommitAge(appender.buffer(), appender.payloadOffset(position), datedEnd, commitAgeNs);
-        time.onMarker(position, clock.timeline(), readingNs, followsGap);
+        time.onMarker(position, clock.timeline(), readingNs, maxGapNs != 0);
         clock.onMarker(readingNs);
         appender.flush();
-        commits.onMarker(epoch, appender.position(), readingNs, datedEnd, commitAgeNs, followsGap);
+        commits.onMarker(epoch, appender.position(), readingNs, datedEnd, commitAgeNs, maxGapNs);
         return true;
     }
 

@@ -4,6 +4,7 @@ import static io.kestrel.consensus.LogClock.TOLERANCE_NS;
 import static io.kestrel.consensus.LogClock.UNKNOWN;
 
 import io.kestrel.consensus.LogClock.View;
+import io.kestrel.log.Marker;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -70,17 +71,20 @@ public final class VoterClocks {
                 .orElse(UNKNOWN);
 
         long chosenNs = choose(lowerBounds, upperBoundNs, confirmedNs);
-        LeaderClock.Start start;
-        if (chosenNs == UNKNOWN) {
-            long floorNs = Math.max(confirmedNs, log.lastNs());
-            start = new LeaderClock.Start(random.getAsLong() | 1, log.gapNs(), floorNs, floorNs, floorNs, true);
-        } else {
-            long readingNs = Math.max(confirmedNs, chosenNs);
-            long floorNs = Math.max(readingNs, log.lastNs());
-            long highestNs = Math.max(Math.max(floorNs, upperBoundNs), lowerBounds[lowerBounds.length - 1]);
-            boolean mayLoseTime = upperBoundNs == UNKNOWN || highestNs - chosenNs > TOLERANCE_NS;
-            start = new LeaderClock.Start(log.timeline(), log.gapNs(), readingNs, floorNs, confirmedNs, mayLoseTime);
-        }
+        long readingNs = Math.max(confirmedNs, chosenNs == UNKNOWN ? log.lastNs() : chosenNs);
+        long floorNs = Math.max(readingNs, log.lastNs());
+        long highestNs = Arrays.stream(lowerBounds).reduce(Math.max(floorNs, upperBoundNs), Math::max);
+        boolean mayLoseTime = chosenNs == UNKNOWN || upperBoundNs == UNKNOWN || highestNs - chosenNs > TOLERANCE_NS;
+        // One host's clock cannot prove that time has passed, but it does bound how much can have.
+        long maxGapNs = upperBoundNs == UNKNOWN ? Marker.UNBOUNDED : Math.max(1, highestNs - readingNs);
+        long timeline = chosenNs == UNKNOWN ? random.getAsLong() | 1 : log.timeline();
+        LeaderClock.Start start = new LeaderClock.Start(
+                timeline,
+                log.gapNs(),
+                readingNs,
+                floorNs,
+                chosenNs == UNKNOWN ? floorNs : confirmedNs,
+                mayLoseTime ? maxGapNs : 0);
         LeaderClock started = new LeaderClock(clock, epoch, id, members, maxUnconfirmedNs, start, bootNs);
         // So the first heartbeat bounds the clock from above too, and a successor need not mark a gap for lack of that.
         for (int voter = 0; voter < votes.length; voter++) {

@@ -83,7 +83,7 @@ class LoggedCommitsTest {
 
     private long appendMarker(long markerReadingNs, long commitAgeNs) {
         int payload = appender.payloadOffset(appender.claim(Frame.MARKER, 0, chain.position(), Marker.PAYLOAD_BYTES));
-        Marker.write(appender.buffer(), payload, 1, markerReadingNs, false);
+        Marker.write(appender.buffer(), payload, 1, markerReadingNs, 0);
         Marker.writeCommitAge(appender.buffer(), payload, chain.position(), commitAgeNs);
         return closeBatch();
     }

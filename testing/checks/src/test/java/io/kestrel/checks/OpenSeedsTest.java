@@ -9,13 +9,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Seeds whose failures are not yet traced. A change of timing can hide them, so script each before changing the system. */
 class OpenSeedsTest {
     @ParameterizedTest
-    @ValueSource(longs = {6005483, 6007413})
-    @KnownIssue("wrong-182")
-    void subscriberIsNotToldThatItFellBehindAtARecentMessage(long seed) {
-        assertThat(Simulation.run(seed, null).violation()).isNull();
-    }
-
-    @ParameterizedTest
     @ValueSource(longs = {6003674, 6006693})
     @KnownIssue("hang-183")
     void clusterElectsALeaderOnceAllVotersHaveRestartedAfterAChangeOfMembers(long seed) {

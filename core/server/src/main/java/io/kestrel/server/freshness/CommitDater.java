@@ -4,6 +4,7 @@ import io.kestrel.consensus.LogClock;
 import io.kestrel.consensus.LoggedCommits;
 import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.CommitTimes;
+import io.kestrel.log.Marker;
 import io.kestrel.log.TermBuffers;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
@@ -17,7 +18,8 @@ import java.util.function.LongUnaryOperator;
  *       readers wait for that, because a successor may have made the same commit long ago.
  *   <li>A follower dates a commit as it hears of it, if the commit is provably recent. Otherwise it waits for that marker.
  *   <li>A new leader cannot tell whether its predecessor committed the log's end, so it dates that from its append.
- *   <li>What has no known age counts as stale: what precedes a gap in the log's clock, or the part of the log that a start has read.
+ *   <li>What has no known age counts as stale: what precedes a gap of unknown length in the log's clock, or the part of the log that a
+ *       start has read. A gap of bounded length adds its bound to the age.
  * </ol>
  */
 public final class CommitDater {
@@ -67,6 +69,9 @@ public final class CommitDater {
     private long heartbeatReadingNs = NEVER;
     private long gapEnd;
 
+    /** The most time that a gap beyond the log's end hides. Only a leader that has yet to mark its own gap knows that. */
+    private long maxGapAheadNs = Marker.UNBOUNDED;
+
     /** @param messagesBefore as {@link io.kestrel.server.replica.Replica#messagesBefore} */
     public CommitDater(
             LogClock clock,
@@ -107,10 +112,16 @@ public final class CommitDater {
         return trustedEnd;
     }
 
-    /** A follower that must catch up may need all that is committed before this leader can commit anything, so that is dated at once. */
-    public void onElected(long end) {
+    /**
+     * A follower that must catch up may need all that is committed before this leader can commit anything, so that is dated at once.
+     *
+     * @param owedGapNs as {@link io.kestrel.consensus.LeaderClock#owedGapNs}
+     */
+    public void onElected(long end, long owedGapNs) {
         ownFrom = Math.min(ownFrom, end);
+        maxGapAheadNs = owedGapNs;
         dateByAppends(replicatedState.commit());
+        maxGapAheadNs = Marker.UNBOUNDED;
         trustedEnd = datedEnd;
         trustedDateNs = lastDateNs;
         awaitedEnd = 0;
@@ -220,7 +231,7 @@ public final class CommitDater {
     private void readMarkers(long nowNs) {
         record(logged.start(), nowNs - staleAgeNs, false);
         while (logged.findCommit(datedEnd, sample)) {
-            recordReading(sample.end, sample.timeNs, datedEnd < logged.datedBeforeGap() || isGapAhead(nowNs), nowNs);
+            recordReading(sample.end, sample.timeNs, logged.maxUncountedSinceCommitNs(datedEnd), nowNs);
         }
     }
 
@@ -232,22 +243,20 @@ public final class CommitDater {
             logged.findAppend(datedEnd, sample);
             long partEnd = Math.min(sample.end, end);
             if (mayHaveMessages(datedEnd, partEnd)) {
-                recordReading(
-                        partEnd,
-                        sample.timeNs,
-                        datedEnd < replicatedState.time().gapPosition() || isGapAhead(nowNs),
-                        nowNs);
+                recordReading(partEnd, sample.timeNs, logged.maxUncountedSinceAppendNs(datedEnd), nowNs);
             } else {
                 record(partEnd, nowNs, false);
             }
         }
     }
 
-    private void recordReading(long end, long readingNs, boolean precedesGap, long nowNs) {
+    private void recordReading(long end, long readingNs, long maxUncountedNs, long nowNs) {
         long ageNs = ageNs(readingNs, nowNs);
-        if (precedesGap) {
+        long aheadNs = isGapAhead(nowNs) ? Math.min(maxGapAheadNs, staleAgeNs) : 0;
+        long addedNs = aheadNs + Math.min(maxUncountedNs, staleAgeNs - aheadNs);
+        if (addedNs > 0) {
             // The gap adds to the counted time, so the date is stale too for a follower whose clock trails this one.
-            ageNs = Math.max(staleAgeNs, Math.min(ageNs + staleAgeNs, CommitTimes.MAX_AGE_NS));
+            ageNs = Math.max(addedNs, Math.min(ageNs + addedNs, CommitTimes.MAX_AGE_NS));
             gapEnd = end;
         }
         // A sample speaks for all before it, so it must not be older than the messages that are dated already.

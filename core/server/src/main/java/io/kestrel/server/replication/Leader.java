@@ -100,7 +100,7 @@ final class Leader implements StatusService.ReadIndex {
         Arrays.setAll(links, peer -> new FollowerLink(node, peer));
         this.node = node;
         this.replica = parts.replica();
-        replica.dater.onElected(replica.end());
+        replica.dater.onElected(replica.end(), logClock.owedGapNs());
         this.retention = parts.retention();
         this.custody = parts.custody();
         this.sequencerPipes = parts.sequencerPipes();

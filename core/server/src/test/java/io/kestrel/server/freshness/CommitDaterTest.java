@@ -70,13 +70,58 @@ class CommitDaterTest {
         assertThat(ageNs(position)).isEqualTo(105 * MS);
     }
 
+    @Test
+    void followerAddsOnlyTheBoundOfAGapToTheAgeOfAnEarlierCommit() {
+        long position = commitJustBeforeALeaderThatMustGiveUp50Ms();
+
+        follow();
+
+        assertThat(ageNs(position)).isEqualTo(51 * MS);
+    }
+
+    @Test
+    void gapOfUnknownLengthAfterABoundedOneMakesAnEarlierCommitStale() {
+        long position = commitJustBeforeALeaderThatMustGiveUp50Ms();
+        elect(leadersView.state().afterReboot());
+
+        follow();
+
+        assertThat(ageNs(position)).isGreaterThan(BEHIND_AFTER_NS);
+    }
+
+    @Test
+    void leaderAddsOnlyTheBoundOfTheGapThatItHasYetToMark() {
+        bootNs += 280 * MS;
+        long position = commitAndMarkAfter(MS);
+        bootNs += 50 * MS;
+        win(leadersView.state());
+
+        new CommitDater(leadersView, leader, terms, at -> at, BEHIND_AFTER_NS)
+                .onElected(chain.position(), leaderClock.owedGapNs());
+
+        assertThat(ageNs(position)).isEqualTo(51 * MS);
+    }
+
+    /** No majority has confirmed a reading for over 300 ms, so the second leader cannot go on from its own count. */
+    private long commitJustBeforeALeaderThatMustGiveUp50Ms() {
+        bootNs += 280 * MS;
+        long position = commitAndMarkAfter(MS);
+        bootNs += 50 * MS;
+        elect(leadersView.state());
+        return position;
+    }
+
     private void elect(LogClock.State saved) {
+        win(saved);
+        mark(leader.commits().datedEnd(), bootNs);
+    }
+
+    private void win(LogClock.State saved) {
         leadersView = new LogClock(() -> bootNs, saved, () -> {});
         leaderClock = new VoterClocks(0, new Membership(3), leadersView, 30 * MS)
                 .lead(epoch + 1, epoch, leader.time(), () -> bootNs);
         appender = new Appender(geometry, terms, chain, leader, () -> 0, ++epoch);
         assertThat(leaderClock.owesGap()).isTrue();
-        mark(leader.commits().datedEnd(), bootNs);
     }
 
     /** Returns the position of the batch that is committed. */
