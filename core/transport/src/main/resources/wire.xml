@@ -135,6 +135,7 @@
     <field name="token" id="1" type="int64"/>
     <field name="wantedTimeNs" id="2" type="int64" description="The time that the publisher wants to see in the stream, or 0"/>
     <field name="client" id="3" type="int32"/>
+    <field name="heldBackPercent" id="84" type="int8" description="For how much of the time the publisher has lately waited for credit"/>
   </sbe:message>
 
   <!-- Between a reader and a feed. -->
@@ -167,6 +168,7 @@
     <field name="isFiltered" id="30" type="int8" description="Send Extracts by the session's ReaderFilter, and nothing until that has come"/>
         <field name="membersVersion" id="70" type="int64" description="Of the latest committed list of members that the sender knows"/>
         <field name="isStandby" id="71" type="int8" description="The sender is a node without a vote, so its copy takes nothing from the log's writes"/>
+    <field name="relayAddress" id="84" type="int64" description="Where the sender listens, if it is a relay"/>
   </sbe:message>
   <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its path, if it is a relay, and its history">
     <field name="session" id="1" type="int64"/>

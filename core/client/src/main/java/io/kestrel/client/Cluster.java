@@ -177,6 +177,11 @@ public record Cluster(
         return Address.host(feedAddress) + "-" + Address.port(feedAddress) + ".stream";
     }
 
+    /** The name of the roster of those who read {@link #streamName}. */
+    public static String readersName(long feedAddress) {
+        return Address.host(feedAddress) + "-" + Address.port(feedAddress) + ".readers";
+    }
+
     /** The name of the region in which the feed with that address lends out strides. */
     public static String loansName(long feedAddress) {
         return Address.host(feedAddress) + "-" + Address.port(feedAddress) + ".loans";

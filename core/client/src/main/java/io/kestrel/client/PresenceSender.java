@@ -29,6 +29,7 @@ final class PresenceSender {
     private long serial;
     private long sentNs;
     private long gapNs;
+    private long periodStartNs;
 
     PresenceSender(Wire wire, Socket socket, List<Publisher> publishers, long gatewayTimeoutNs, long nowNs) {
         this.wire = wire;
@@ -37,6 +38,7 @@ final class PresenceSender {
         this.usualGapNs = Math.min(MAX_GAP_NS, gatewayTimeoutNs / REPORTS_PER_TIMEOUT);
         this.gapNs = usualGapNs;
         this.sentNs = nowNs;
+        this.periodStartNs = nowNs;
     }
 
     /** Reports at once, and again with exponential backoff in case that is lost. */
@@ -55,6 +57,7 @@ final class PresenceSender {
     /** Returns when to call again. {@code leader} is null if none is known. */
     long poll(NodeSession leader, long nowNs) {
         if (nowNs - sentNs >= gapNs) {
+            endPeriodIfDue(nowNs);
             send(leader, false);
             sentNs = nowNs;
             gapNs = Math.min(usualGapNs, BACKOFF * gapNs);
@@ -65,6 +68,16 @@ final class PresenceSender {
     /** If this is lost, the gateways are reported as silent instead. */
     void sayClosing(NodeSession leader) {
         send(leader, true);
+    }
+
+    /** A hurried report repeats the last period's share of time held back, as a moment would say little. */
+    private void endPeriodIfDue(long nowNs) {
+        if (nowNs - periodStartNs >= usualGapNs) {
+            for (int i = 0; i < publishers.size(); i++) {
+                publishers.get(i).share.endPeriod(nowNs - periodStartNs);
+            }
+            periodStartNs = nowNs;
+        }
     }
 
     private void send(NodeSession leader, boolean isClosing) {
@@ -82,6 +95,7 @@ final class PresenceSender {
             entry.wrap(wire.out(), wire.extend(PresenceEntryEncoder.BLOCK_LENGTH))
                     .token(publisher.token)
                     .wantedTimeNs(publisher.wantedTimeNs)
+                    .heldBackPercent((byte) publisher.share.heldBackPercent())
                     .client(publisher.client());
             if (wire.roomWithin(Wire.MIN_DATAGRAM_BYTES) < PresenceEntryEncoder.BLOCK_LENGTH) {
                 session.send(wire, socket);

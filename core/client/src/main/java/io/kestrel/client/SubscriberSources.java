@@ -88,7 +88,12 @@ final class SubscriberSources implements AutoCloseable {
                 feeds().wantsRelay(),
                 options.needsFirstFeed(),
                 via == Via.UDP ? null : new SharedReplayReader(host, geometry));
-        this.local = new LocalStream(host, () -> via == Via.UDP ? List.of() : feeds().mapped(), geometry, standstillNs);
+        this.local = new LocalStream(
+                host,
+                () -> via == Via.UDP ? List.of() : feeds().mapped(),
+                geometry,
+                standstillNs,
+                key.grant().keyId());
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
         this.chain = chain;
         this.cursor = cursor;
@@ -135,8 +140,9 @@ final class SubscriberSources implements AutoCloseable {
         return isAttached;
     }
 
-    /** Does the little for which a reader of shared memory still needs UDP. */
+    /** For a reader of shared memory: says how far it has read, and does the little for which it still needs UDP. */
     void keepInTouch(long sincePollNs, long nowNs) {
+        local.setReadPosition(chain.position(), nowNs);
         if (cursor.isBehind()) {
             reportPosition(nowNs);
         } else if (upstream != null && upstream.reportsPosition()) {
@@ -208,7 +214,7 @@ final class SubscriberSources implements AutoCloseable {
         return feeds;
     }
 
-    /** A node cannot see who reads its shared memory, so a reader that is behind there says so over UDP, for the operator's gauge. */
+    /** A feed's thread does not look at the readers of shared memory, so a reader that is behind there says so over UDP, for the operator's gauge. */
     private void reportPosition(long nowNs) {
         if (nowNs < reportDueNs) {
             return;

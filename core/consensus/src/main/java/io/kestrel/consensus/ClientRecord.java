@@ -122,6 +122,12 @@ public final class ClientRecord {
         return seq >= firstRecent && seq <= lastSeq ? recent[slot(seq)] : FORGOTTEN;
     }
 
+    /** For any thread: where that message probably is. The caller must check the frame that it finds there. */
+    public long guessPositionOf(long seq) {
+        long[] positions = recent;
+        return positions[(int) seq & positions.length - 1];
+    }
+
     /** For a number whose position is remembered: the generation of the twin whose copy it is, or 0. */
     public long twinOf(long seq) {
         return recentTwins == null ? 0 : recentTwins[slot(seq)];

@@ -1,5 +1,7 @@
 package io.kestrel.log;
 
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A host's memory. Shared regions have names, outlive their process, and vanish when the host loses power. */
@@ -45,6 +47,11 @@ public interface Memory {
     /** Lets other processes {@link #offer} regions of that size to this one. It takes over the name. */
     Inbox openInbox(String name, int bytes);
 
+    /** As {@link #openInbox}, for regions that this process only watches. In a memory without rosters, no offer finds that name. */
+    default Roster openRoster(String name, int bytes) {
+        return _ -> {};
+    }
+
     /** Whether it is worth making an {@link #offer} again, where the last found no inbox. */
     default boolean hasInbox(String name) {
         return false;
@@ -70,10 +77,22 @@ public interface Memory {
         void close();
     }
 
+    /** The regions that have been offered under one name, each until about a second after its sender has closed it or died. */
+    interface Roster extends AutoCloseable {
+        /** Passes a copy of each region, which is valid during the call. It makes system calls, so it is not for a thread that carries messages. */
+        void forEach(Consumer<DirectBuffer> action);
+
+        @Override
+        default void close() {}
+    }
+
     /** The sender's mapping of a region that it has offered. */
     interface Offer extends Region {
         /** Whether the inbox has dealt with it, so that its owner can {@link Inbox#take} it now or never. */
         boolean hasArrived();
+
+        /** For a sender that will never ask {@link #hasArrived}: frees what that needs. The offer stands. */
+        default void stopWaiting() {}
     }
 
     /** One mapping of a shared region. */

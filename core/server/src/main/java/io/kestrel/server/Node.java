@@ -26,6 +26,8 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.census.ClientCensus;
+import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.dedup.LookupBufferPool;
 import io.kestrel.server.dedup.PeerRetryLookup;
 import io.kestrel.server.dedup.RetryLookups;
@@ -95,6 +97,8 @@ public final class Node implements AutoCloseable {
     private ReplicatedState replicatedState;
     private CommitDater dater;
     private RevokedKeys revoked;
+    private ClientCensus clients;
+    private ReaderCensus readers;
 
     /**
      * Binds the node's ports and recovers its log. It stays recovering unless the disk can be shown to be current.
@@ -141,6 +145,19 @@ public final class Node implements AutoCloseable {
     /** For any thread: the cluster, with the members as they are now. */
     public Cluster cluster() {
         return context.cluster();
+    }
+
+    /** For any thread. */
+    public boolean isRevoked(long keyId) {
+        return replicatedState.isRevoked(keyId);
+    }
+
+    public ClientCensus clients() {
+        return clients;
+    }
+
+    public ReaderCensus readers() {
+        return readers;
     }
 
     public Counters counters() {
@@ -240,11 +257,12 @@ public final class Node implements AutoCloseable {
         for (int i = 0; i < DiskScheduler.MAX_READS; i++) {
             workers.add(archive.addThread(resources.network()));
         }
+        readers = new ReaderCensus(host, storage.stream);
         Feed.Station station = new Feed.Station(
                 node.key(),
                 node.directory(),
                 false,
-                new FeedGroup(host, settings, feedAddresses),
+                new FeedGroup(host, settings, feedAddresses, readers),
                 terms,
                 segments,
                 storage.replicatedState,
@@ -296,6 +314,7 @@ public final class Node implements AutoCloseable {
         Retention retention = addHousekeeping(node, disk, storage, writer, archiveServices, archives);
         workers.addAll(archiveServices.workers(writer, retention));
         SequencerPipe[] sequencerPipes = addLanes(node, coreNetwork, storage.replicatedState);
+        clients = new ClientCensus(() -> sequencerPipes[0].leadership, terms);
         ConsensusWorker.Parts parts = new ConsensusWorker.Parts(
                 replica,
                 sequencerPipes,

@@ -29,6 +29,7 @@ public final class LocalStream implements AutoCloseable {
     public final UnsafeBuffer copy = new UnsafeBuffer(new byte[COPY_BYTES]);
 
     private final Host host;
+    private final ReaderPage page;
     private final Geometry geometry;
     private final Supplier<List<Long>> feeds;
     private final int marginBytes;
@@ -45,7 +46,8 @@ public final class LocalStream implements AutoCloseable {
     private long damagedAt = -1;
     private long tendedNs;
 
-    public LocalStream(Host host, Supplier<List<Long>> feeds, Geometry geometry, long leaseNs) {
+    public LocalStream(Host host, Supplier<List<Long>> feeds, Geometry geometry, long leaseNs, long keyId) {
+        this.page = new ReaderPage(host.memory(), keyId);
         this.host = host;
         this.longestLeaseNs = leaseNs + LEASE_SLACK_NS;
         this.geometry = geometry;
@@ -109,6 +111,7 @@ public final class LocalStream implements AutoCloseable {
             if (serves && !isTended(nowNs + longestLeaseNs) && (isOfOwnHistory() || laterHistory(nowNs) != null)) {
                 retryDueNs = Long.MIN_VALUE;
                 tendedNs = nowNs;
+                page.offerTo(host.current(feed), nowNs);
                 return true;
             }
             close();
@@ -141,6 +144,11 @@ public final class LocalStream implements AutoCloseable {
         return chain.position() + chain.verifyCopies(copy, first, copied - first);
     }
 
+    /** Lets the operator see that the reader has handled all before that position. */
+    public void setReadPosition(long position, long nowNs) {
+        page.setPosition(position, nowNs);
+    }
+
     /** What it holds there does not verify, so the reader must get past that elsewhere, however long it takes. */
     public void distrust(long position) {
         damagedAt = position;
@@ -168,6 +176,7 @@ public final class LocalStream implements AutoCloseable {
 
     @Override
     public void close() {
+        page.close();
         if (region != null) {
             region.close();
         }

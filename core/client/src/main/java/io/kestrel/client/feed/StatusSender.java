@@ -35,6 +35,7 @@ final class StatusSender {
     long membersVersion = Long.MAX_VALUE;
 
     boolean isStandby;
+    long relayAddress;
 
     private long toldReceived;
     private long toldLimit;
@@ -125,6 +126,7 @@ final class StatusSender {
                 .history(filter.historyId())
                 .readPosition(readPosition)
                 .membersVersion(membersVersion)
+                .relayAddress(relayAddress)
                 .isStandby(Wire.flag(isStandby))
                 .wantsOffer(Wire.flag(wantsOffer))
                 .wasAway(Wire.flag(wasAway))

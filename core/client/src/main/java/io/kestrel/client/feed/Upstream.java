@@ -12,6 +12,7 @@ import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.log.StreamId;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Handshake;
@@ -173,6 +174,11 @@ public final class Upstream implements AutoCloseable {
     /** Tells the sources that this node has no vote, so that they do not hurry its copy at the log's expense. */
     public void markAsStandby() {
         statusSender.isStandby = true;
+    }
+
+    /** Tells the sources where this relay listens, so that an operator can find its readers. */
+    public void markAsRelayAt(long listenAddress) {
+        statusSender.relayAddress = Address.of(Address.ip(listenAddress), Address.port(listenAddress));
     }
 
     /** For a relay: uses no source whose stream comes through the relay with that ID, which is not 0. */

@@ -22,6 +22,28 @@ public final class Credit {
         private long tag;
         private long backloggedUntilNs = Long.MIN_VALUE;
         private long refusedInRound = -1;
+
+        /** When the last offer was refused, or {@link Long#MAX_VALUE} if it was accepted. */
+        private long refusedNs = Long.MAX_VALUE;
+
+        private long heldBackNs;
+        private int heldBackPercent;
+
+        /** For how much of the last period the publisher waited, from each refused offer to its next offer. */
+        public int heldBackPercent() {
+            return heldBackPercent;
+        }
+
+        /** Ends a period that has lasted so long. */
+        public void endPeriod(long periodNs) {
+            heldBackPercent = (int) Math.min(100, 100 * heldBackNs / periodNs);
+            heldBackNs = 0;
+        }
+
+        private void endWait(long nowNs) {
+            heldBackNs += nowNs > refusedNs ? nowNs - refusedNs : 0;
+            refusedNs = Long.MAX_VALUE;
+        }
     }
 
     private final int maxPayloadBytes;
@@ -68,7 +90,11 @@ public final class Credit {
 
     /** Returns whether the message is accepted. {@code roomBytes} is the largest payload that the outbox has room for. */
     public boolean tryAcquire(Share share, int payloadBytes, int roomBytes, long nowNs) {
-        long lagBytes = nowNs < share.backloggedUntilNs ? creditBytes + maxPayloadBytes : creditBytes / BURST_DIVISOR;
+        long lagBytes = creditBytes / BURST_DIVISOR;
+        if (nowNs < share.backloggedUntilNs) {
+            lagBytes = creditBytes + maxPayloadBytes;
+            share.endWait(nowNs);
+        }
         share.tag = Math.max(share.tag, virtualTime - lagBytes);
         boolean fits = payloadBytes <= roomBytes;
         if (share.tag > virtualTime && fits && !wasContended && refused == 0 && spareBytes(roomBytes, nowNs) > 0) {
@@ -85,6 +111,7 @@ public final class Credit {
             awaitedUntilNs = nowNs + BACKLOGGED_NS;
         }
         share.backloggedUntilNs = nowNs + BACKLOGGED_NS;
+        share.refusedNs = nowNs;
         if (share.refusedInRound != round) {
             share.refusedInRound = round;
             lowestRefusedTag = refused++ == 0 ? share.tag : Math.min(lowestRefusedTag, share.tag);

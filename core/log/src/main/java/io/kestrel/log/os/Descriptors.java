@@ -1,6 +1,7 @@
 package io.kestrel.log.os;
 
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 
 /** File descriptors, which Java's channels hide, and close whenever a thread is interrupted. */
@@ -17,6 +18,7 @@ public final class Descriptors {
     public static final int ENXIO = 6;
     public static final int EAGAIN = 11;
     public static final int EACCES = 13;
+    public static final int EBUSY = 16;
     public static final int EINVAL = 22;
     public static final int ENOSPC = 28;
     public static final int EDQUOT = 122;
@@ -26,6 +28,7 @@ public final class Descriptors {
     private static final int OWNER_ONLY = 0b110_000_000;
     private static final int SEEK_END = 2;
     private static final LibcFunction LSEEK = LibcFunction.named("lseek");
+    private static final LibcFunction PREAD = LibcFunction.named("pread");
     private static final LibcFunction OPEN = LibcFunction.named("open");
     private static final LibcFunction CLOSE = LibcFunction.named("close");
     private static final LibcFunction FALLOCATE = LibcFunction.named("fallocate");
@@ -63,6 +66,11 @@ public final class Descriptors {
     /** Negative if the file has none. */
     static long length(int descriptor) {
         return LSEEK.callLong(descriptor, 0, SEEK_END, 0, 0, 0);
+    }
+
+    /** Returns how many bytes it has read, or a negative number. */
+    static long readFromStart(int descriptor, MemorySegment into) {
+        return PREAD.callLong(descriptor, into.address(), into.byteSize(), 0, 0, 0);
     }
 
     public static void close(int descriptor) {

@@ -167,7 +167,16 @@ public final class HostMemory implements Memory {
 
     @Override
     public Inbox openInbox(String name, int bytes) {
-        return new SocketInbox(() -> listen(name), () -> isGone(name), () -> remove(name), folder::trouble, bytes);
+        return new SocketInbox(listener(name), folder::trouble, bytes);
+    }
+
+    @Override
+    public Roster openRoster(String name, int bytes) {
+        return new SocketRoster(listener(name), bytes);
+    }
+
+    private DescriptorListener listener(String name) {
+        return new DescriptorListener(() -> listen(name), () -> isGone(name), () -> remove(name));
     }
 
     @Override

@@ -14,6 +14,7 @@ final class SealedFile {
     private static final int F_ADD_SEALS = 1033;
     private static final int F_GET_SEALS = 1034;
     private static final int F_SEAL_SHRINK = 2;
+    private static final int F_SEAL_WRITE = 8;
     private static final int F_SEAL_FUTURE_WRITE = 0x10;
     private static final long TMPFS_MAGIC = 0x0102_1994;
     private static final int STATFS_BYTES = 128;
@@ -45,7 +46,7 @@ final class SealedFile {
      * mappings that there are. That rules out punching holes, for which a fault on this mapping would have to wait.
      */
     static Mapping adopt(int descriptor, int bytes) {
-        if (!is(descriptor) || length(descriptor) != bytes) {
+        if (!is(descriptor, bytes)) {
             return null;
         }
         Mapping mapping = new Mapping(Pages.shared(descriptor, bytes, true, false));
@@ -58,13 +59,23 @@ final class SealedFile {
         return mapping;
     }
 
+    /** Whether a sender's file is of this kind and that size. */
+    static boolean is(int descriptor, int bytes) {
+        return isSealed(descriptor) && length(descriptor) == bytes;
+    }
+
+    /** Whether any process still has the file mapped for writing. The kernel refuses to seal it against writes for exactly that long. */
+    static boolean hasWriter(int descriptor) {
+        return FCNTL.attempt(descriptor, F_ADD_SEALS, F_SEAL_WRITE) == -Descriptors.EBUSY;
+    }
+
     /** Not by seeking, which waits for a lock that the sender shares. Zero if it cannot be found. */
     private static long length(int descriptor) {
         return new File("/proc/self/fd/" + descriptor).length();
     }
 
     /** A memfd of huge pages is refused, as a hole that is punched in it may find no page to fill it. */
-    private static boolean is(int descriptor) {
+    private static boolean isSealed(int descriptor) {
         int seals = FCNTL.attempt(descriptor, F_GET_SEALS);
         if (seals < 0 || (seals & F_SEAL_SHRINK) == 0) {
             return false;

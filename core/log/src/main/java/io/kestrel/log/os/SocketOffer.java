@@ -21,18 +21,19 @@ final class SocketOffer implements Memory.Offer {
     @Override
     public boolean hasArrived() {
         if (socket >= 0 && UnixSockets.receive(socket, Descriptors::close) != null) {
-            hangUp();
+            stopWaiting();
         }
         return socket < 0;
     }
 
     @Override
     public void close() {
-        hangUp();
+        stopWaiting();
         mapping.close();
     }
 
-    private void hangUp() {
+    @Override
+    public void stopWaiting() {
         if (socket >= 0) {
             Descriptors.close(socket);
             socket = -1;

@@ -1,6 +1,7 @@
 package io.kestrel.server.feed;
 
 import io.kestrel.client.Settings;
+import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.runtime.SessionCounts;
 import io.kestrel.server.runtime.SessionRefusals;
 import io.kestrel.transport.Address;
@@ -21,6 +22,7 @@ public final class FeedGroup {
     private static final int MAX_DISPLACING = 16;
 
     final Secret cookies;
+    final ReaderCensus census;
     final SessionRefusals refusals;
     final ForwardingLimit forwardingLimit;
 
@@ -32,7 +34,8 @@ public final class FeedGroup {
     private int busyFeeds;
     private long dealt;
 
-    public FeedGroup(Host host, Settings settings, List<Long> addresses) {
+    public FeedGroup(Host host, Settings settings, List<Long> addresses, ReaderCensus census) {
+        this.census = census;
         this.cookies = Secret.random(host.random());
         this.refusals = new SessionRefusals("subscribers", settings.maxSessions());
         this.forwardingLimit = new ForwardingLimit(host.clock().nanoTime());

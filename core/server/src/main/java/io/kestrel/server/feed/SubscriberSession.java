@@ -4,6 +4,7 @@ import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Filter;
 import io.kestrel.log.Marker;
+import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.link.ReaderDelay;
 import io.kestrel.server.link.TrafficClass;
 import io.kestrel.server.replay.StrideCache;
@@ -41,6 +42,7 @@ final class SubscriberSession implements SendWindow.Source {
     private static final long MAX_POSITION = Long.MAX_VALUE / 2;
 
     final Session session;
+    final ReaderCensus.Entry listing;
     /** Null unless the feed multicasts, and this is a relay. */
     final MulticastSender.Member member;
 
@@ -101,6 +103,7 @@ final class SubscriberSession implements SendWindow.Source {
         this.session = session;
         this.feed = feed;
         this.heardNs = nowNs;
+        this.listing = feed.feedGroup.census.open(session.grant(), session.address(), nowNs);
         this.isPeer = session.grant().role() == Grant.Role.NODE;
         this.strides = feed.strides.ticket(session.grant());
         this.takesLink = feed.takesLink(session);
@@ -206,6 +209,7 @@ final class SubscriberSession implements SendWindow.Source {
         }
         if (demand.flow() == flow) {
             readPosition = demand.reportsPosition() != 0 ? demand.readPosition() : -1;
+            listing.onReport(readPosition, demand.relayAddress(), atNs);
         }
         if (demand.flow() == flow && flowing) {
             borrows = demand.borrows() != 0 && !isFiltered;

@@ -208,9 +208,11 @@ final class SubscriberSessions implements Acceptor.Sessions {
             boolean isDisplaced = displaced.isPresent()
                     && displaced.getAsLong()
                             == subscriberSession.session.grant().keyId();
-            if (isDisplaced
-                    || nowNs - subscriberSession.heardNs > Feeds.SESSION_TIMEOUT_NS
-                    || screen(subscriberSession.session.grant()) != null) {
+            boolean isSilent = nowNs - subscriberSession.heardNs > Feeds.SESSION_TIMEOUT_NS;
+            if (isSilent) {
+                subscriberSession.listing.onTimedOut();
+            }
+            if (isDisplaced || isSilent || screen(subscriberSession.session.grant()) != null) {
                 close(subscriberSession);
                 displaced = feed.feedGroup.keyToDisplace();
             }
@@ -248,6 +250,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
         }
         schedule.reset(inTurn.size());
         subscriberSession.leaveQueues();
+        subscriberSession.listing.close();
         if (subscriberSession.member != null) {
             feed.multicast.remove(subscriberSession.member);
         }

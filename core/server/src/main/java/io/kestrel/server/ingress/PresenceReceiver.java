@@ -1,6 +1,8 @@
 package io.kestrel.server.ingress;
 
+import io.kestrel.server.runtime.GatewayReports;
 import io.kestrel.server.runtime.Leadership;
+import io.kestrel.transport.Grant;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.PresenceDecoder;
@@ -31,9 +33,17 @@ final class PresenceReceiver {
                     wire.restOffset(),
                     PresenceEntryDecoder.BLOCK_LENGTH,
                     PresenceEntryDecoder.SCHEMA_VERSION);
-            if (sender.session.grant().mayPublishAs(entry.client())
-                    && leadership.gateways.onPresence(
-                            entry.client(), entry.token(), presence.isClosing() != 0, entry.wantedTimeNs())) {
+            Grant grant = sender.session.grant();
+            GatewayReports.Holder holder = leadership.gateways.holder(entry.client(), entry.token());
+            if (holder == null || !grant.mayPublishAs(entry.client())) {
+                continue;
+            }
+            holder.heldBackPercent = entry.heldBackPercent();
+            holder.usesSharedMemory = sender.region != null;
+            holder.keyId = grant.keyId();
+            holder.address = sender.session.address();
+            if (leadership.gateways.onPresence(
+                    holder, entry.client(), entry.token(), presence.isClosing() != 0, entry.wantedTimeNs())) {
                 coreNetwork.wake();
             }
         }

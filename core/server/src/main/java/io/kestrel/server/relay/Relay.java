@@ -9,6 +9,7 @@ import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.Counters;
 import io.kestrel.log.TermBuffers;
+import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.disk.DiskScheduler;
 import io.kestrel.server.feed.ChunkDigests;
 import io.kestrel.server.feed.Feed;
@@ -42,6 +43,7 @@ public final class Relay implements AutoCloseable {
     private final Resources resources;
     private final NanoClock clock;
     private final TermBuffers terms;
+    private final ReaderCensus readers;
     private final List<Worker> workers = new ArrayList<>();
 
     /**
@@ -95,6 +97,7 @@ public final class Relay implements AutoCloseable {
             SharedStream stream = new SharedStream(host.memory(), settings, listenAddress);
             resources.add(stream::close);
             this.terms = stream.terms;
+            this.readers = new ReaderCensus(host, stream);
             replicatedState = new ReplicatedState(cluster.id(), settings.geometry());
             DiskScheduler scheduler = new DiskScheduler(clock, settings, terms::commit, counters);
             ArchiveReader archive =
@@ -107,7 +110,7 @@ public final class Relay implements AutoCloseable {
                             .map(cluster::feedAddress)
                             .toList()
                     : shuffled;
-            FeedGroup group = new FeedGroup(host, settings, List.of(listenAddress));
+            FeedGroup group = new FeedGroup(host, settings, List.of(listenAddress), readers);
             ChunkDigests digests = new ChunkDigests(host.memory(), terms.ring(), settings.datagramBytes());
             List<Feed> senders = new ArrayList<>();
             for (Map.Entry<Network, Socket> bound : sockets.entrySet()) {
@@ -136,6 +139,7 @@ public final class Relay implements AutoCloseable {
                 upstream.keepToFirstFollower();
             }
             upstream.followMembers(directory);
+            upstream.markAsRelayAt(listenAddress);
             workers.add(archive.addThread(resources.network()));
             workers.addAll(senders);
             workers.add(new RelayReceiver(
@@ -172,6 +176,10 @@ public final class Relay implements AutoCloseable {
 
     public List<Worker> workers() {
         return List.copyOf(workers);
+    }
+
+    public ReaderCensus readers() {
+        return readers;
     }
 
     public Counters counters() {

@@ -59,7 +59,7 @@ public final class NodeStorage implements AutoCloseable {
     public final TailClearance clearance;
 
     private final NodeContext node;
-    private final SharedStream stream;
+    public final SharedStream stream;
     private final AtomicLong knownCommit = new AtomicLong();
     private final Startup startup;
     private final ColdRestore.Findings cold;

@@ -1,5 +1,6 @@
 package io.kestrel.server.runtime;
 
+import io.kestrel.consensus.ClientRecord;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,9 +31,20 @@ public final class GatewayReports {
 
         public long heardNs;
 
-        public Holder(long firstToken, long lastToken) {
-            this.firstToken = firstToken;
-            this.lastToken = lastToken;
+        /** Other threads than the consensus thread may read it only for statistics. */
+        public final ClientRecord record;
+
+        /** For statistics: the key and the address of the latest report, and what it said. The address is 0 until one has come. */
+        public volatile long keyId;
+
+        public volatile long address;
+        public volatile boolean usesSharedMemory;
+        public volatile int heldBackPercent;
+
+        public Holder(ClientRecord record) {
+            this.record = record;
+            this.firstToken = record.token();
+            this.lastToken = record.lastToken();
         }
     }
 
@@ -50,12 +62,16 @@ public final class GatewayReports {
     /** It sorts after every request that this leader has met. */
     private volatile TimeRequest written = lastAt(0);
 
-    /** For a lane. Only the client ID's holder is believed. Returns whether the consensus thread should be woken. */
-    public boolean onPresence(int client, long token, boolean isClosing, long wantedTimeNs) {
+    /** Null unless a publisher with that token holds the client ID. Nobody else's report is believed. */
+    public Holder holder(int client, long token) {
         Holder holder = holders.get(client);
-        if (holder == null || token < holder.firstToken || token > holder.lastToken || holder.isClosed) {
-            return false;
-        }
+        return holder == null || token < holder.firstToken || token > holder.lastToken || holder.isClosed
+                ? null
+                : holder;
+    }
+
+    /** For a lane. Returns whether the consensus thread should be woken. */
+    public boolean onPresence(Holder holder, int client, long token, boolean isClosing, long wantedTimeNs) {
         if (!isClosing) {
             holder.isHeard = true;
             return (wantedTimeNs > written.timeNs || !holder.requests.isEmpty())

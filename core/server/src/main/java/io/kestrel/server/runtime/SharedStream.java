@@ -2,12 +2,16 @@ package io.kestrel.server.runtime;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
+import io.kestrel.client.feed.ReaderPage;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 
 /** A node's or relay's term buffers, under the name by which readers on this host find them. */
 public final class SharedStream implements AutoCloseable {
     public final TermBuffers terms;
+
+    /** A {@link ReaderPage} for each reader on this host. */
+    public final Memory.Roster readers;
 
     private final Memory memory;
     private final String name;
@@ -23,6 +27,13 @@ public final class SharedStream implements AutoCloseable {
         }
         memory.remove(name);
         this.region = memory.publish(name, TermBuffers.regionBytes(settings.segmentBytes(), settings.terms()));
+        try {
+            this.readers = memory.openRoster(Cluster.readersName(feedAddress), ReaderPage.BYTES);
+        } catch (RuntimeException e) {
+            region.close();
+            memory.remove(name);
+            throw e;
+        }
         this.terms = TermBuffers.create(region.buffer(), settings.segmentBytes());
     }
 
@@ -33,6 +44,7 @@ public final class SharedStream implements AutoCloseable {
 
     @Override
     public void close() {
+        readers.close();
         TermBuffers.giveUp(region);
         region.close();
         memory.remove(name);

@@ -131,7 +131,7 @@ public final class EventWriter {
     }
 
     private GatewayReports.Holder watch(ClientRecord client) {
-        GatewayReports.Holder holder = new GatewayReports.Holder(client.token(), client.lastToken());
+        GatewayReports.Holder holder = new GatewayReports.Holder(client);
         reports.holders.put(client.id(), holder);
         return holder;
     }

@@ -15,7 +15,7 @@ class FeedGroupTest {
 
     @Test
     void newReaderPassesOverABusyFeedUnlessAllAreBusy() {
-        FeedGroup ofTwo = new FeedGroup(HOST, SETTINGS, List.of(1L, 2L));
+        FeedGroup ofTwo = new FeedGroup(HOST, SETTINGS, List.of(1L, 2L), null);
         assertThat(ofTwo.assignPort()).isEqualTo(1);
         ofTwo.setBusy(1, true);
         assertThat(ofTwo.assignPort()).isEqualTo(2);
