@@ -46,8 +46,8 @@ These were read closely. Only the first got a new test.
 
 ## Seeds that still fail
 
-At f4034a83, a sweep from seed 6000000 was stopped after about 7,300 seeds. Four failed, none with a lost or changed message, and none is traced.
+At f4034a83, a sweep from seed 6000000 was stopped after about 7,300 seeds. Four failed, none with a lost or changed message.
 
-- In 6003674 and 6006693, node 1 has been removed, and all remaining voters stay recovering with no leader (hang-183). We guess that the unanimous election waits for the removed node.
+- In 6003674 and 6006693, node 1 has been removed, and all remaining voters stay recovering with no leader (hang-183). They had [two causes](members.md#two-elections-that-nobody-could-win).
 - In 6005483 and 6007413, a subscriber is told that it fell behind at a message that is 3 or 44 ms old (wrong-182). In both, the last two leaders were elected within 60 ms of each other.
   It has since been [traced and mended](commit-times-in-the-log.md#a-gaps-length-is-often-known).

@@ -56,3 +56,17 @@ Promoting a near standby and removing a founder at the peak, on the busy host, l
 ## The model's bounds
 
 With five nodes, searches of two epochs with a power loss and a log of two or three entries had not finished after 13 minutes on a busy host, and were stopped. So `members-shrink` and `members-six` cover one change each, and only `members-3-4`, `members-grow`, `members-4-5` and `members-rival` have room for two.
+
+## Two elections that nobody could win
+
+Seeds 6003674 and 6006693 both ended with every voter recovering and no leader (hang-183). We guessed at one cause. There were two.
+
+**A removal was made known before its commit was on any disk.** All power failed 2 ms after the commit, and before the marker that restates it. The nodes then needed the old list's voters,
+but the operator had been free to retire the removed one.
+
+- We first thought of letting the new list suffice when all its voters hold the record. That loses data in Raft's "figure 8": a later leader of the old list overwrites the record on two nodes, which are then both restored.
+- Instead, a list is told to clients, operators and the removed node only once a marker that states its commit is committed too. A change takes about 20 ms longer.
+  The simulator's operator now keeps a removed node until it has been told of the removal. Before, it gave the node up at a commit that nobody had reported.
+
+**A standby had the latest log.** One voter held an uncommitted promotion. A later leader's marker reached only the standby's disk before the power failed. The voter needed the standby's vote, the standby refused
+because its log was ahead, and no standby can lead. Such a log proves that the promotion was never committed, so the standby now grants, without standing. The old list's voters must still all grant, and the model holds with that rule.

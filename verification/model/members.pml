@@ -55,6 +55,9 @@
 #define VOTERS(n) node[n].list[node[n].end]
 #define LAST_EPOCH(n) node[n].entry[node[n].end]
 #define IS_AHEAD(a, b) (LAST_EPOCH(a) > LAST_EPOCH(b) || (LAST_EPOCH(a) == LAST_EPOCH(b) && node[a].end > node[b].end))
+/* No list in its own log has ever made it a voter. The lists beyond the log's end are empty. */
+#define LIST_AT(n, position) node[n].list[(position < LOG -> position : LOG)]
+#define IS_STANDBY(n) (!HAS(LIST_AT(n, 0) | LIST_AT(n, 1) | LIST_AT(n, 2) | LIST_AT(n, 3), n))
 #define WAS_AHEAD(a, b) (node[a].droppedEpoch > LAST_EPOCH(b) || (node[a].droppedEpoch == LAST_EPOCH(b) && node[a].droppedEnd > node[b].end))
 
 /* An entry is its epoch and the voters from there on. Entry 0 is the committed marker of node 0, which leads epoch 0. */
@@ -96,7 +99,7 @@ inline elect() {
     ok = b == set || ((b & standing & VOTERS(a)) == b && COUNT(b) == COUNT(VOTERS(a)) / 2 + 1);
     k = 0;
     for (i : 0 .. N - 1) {
-        ok = ok && !(HAS(b, i) && (IS_AHEAD(i, a) || WAS_AHEAD(i, a)));
+        ok = ok && !(HAS(b, i) && ((IS_AHEAD(i, a) && !(b == set && IS_STANDBY(i))) || WAS_AHEAD(i, a)));
         k = (HAS(b, i) && node[i].epoch >= k -> node[i].epoch + 1 : k)
     }
     if

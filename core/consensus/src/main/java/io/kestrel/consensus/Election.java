@@ -229,8 +229,11 @@ public final class Election {
     }
 
     public void onVoteRequest(VoteRequest voteRequest, long nowNs) {
+        // A standby is asked only by a candidate whose log promotes it. If its own log is ahead and lacks that record,
+        // the promotion was
+        // never committed. It cannot lead, so its refusal would block every unanimous election.
         boolean upToDate = voter.takesPart()
-                && !voteRequest.log().isBehind(member.logEnd())
+                && (!voteRequest.log().isBehind(member.logEnd()) || members.isStandby(id))
                 && !voteRequest.log().isBehind(voter.state().droppedLog())
                 && voteRequest.log().position() >= member.missingCommit();
         if (voteRequest.round() == VoteRequest.Round.TRIAL) {

@@ -203,7 +203,9 @@ public final class ReplicatedState implements Appender.Checkpoints {
     /** The epoch is noted first: if the marker spills into a new segment, that segment's checkpoint must know of it. */
     private long claimMarker(Appender appender, int epoch, MarkerMac mac, int payloadBytes) {
         onBatch(epoch, appender.position());
-        return appender.claim(Frame.MARKER, mac.of(epoch, commit), commit, payloadBytes);
+        long position = appender.claim(Frame.MARKER, mac.of(epoch, commit), commit, payloadBytes);
+        members.onMarker(position, commit);
+        return position;
     }
 
     public void onBatch(int epoch, long position) {

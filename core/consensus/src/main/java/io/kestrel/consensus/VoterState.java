@@ -157,14 +157,16 @@ public final class VoterState {
         saved = true;
     }
 
+    /** A grant to a log that is behind this node's counts toward no majority. */
     void answer(VoteRequest voteRequest, boolean granted) {
+        boolean yields = granted && voteRequest.log().isBehind(member.logEnd());
         member.send(
                 voteRequest.candidate(),
                 new Vote(
                         id,
                         incarnation,
                         state.ballot().epoch(),
-                        standing,
+                        standing && !yields,
                         voteRequest.incarnation(),
                         voteRequest.epoch(),
                         voteRequest.round(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
+import io.kestrel.log.MemberList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -297,5 +298,29 @@ class ElectionTest {
                 true,
                 CrashVector.NONE,
                 DiskState.INTACT);
+    }
+
+    @Test
+    void standbyWithTheLatestLogDoesNotBlockAUnanimousElectionThatItCannotWin() {
+        Hall.Seat candidate = hall.seat(false, LOG);
+        hall.seat(false, LOG);
+        seatStandbyThatIsAheadAndLacksItsPromotion();
+
+        assertThat(hall.timeOut(candidate)).contains("0 leads epoch 5");
+    }
+
+    @Test
+    void standbyThatYieldsToAnEarlierLogMakesNoMajority() {
+        Hall.Seat candidate = hall.seat(true, LOG);
+        hall.seat(true, new LogEnd(LOG.epoch(), LOG.position() + 8));
+        seatStandbyThatIsAheadAndLacksItsPromotion();
+
+        assertThat(hall.timeOut(candidate)).isEqualTo("1 would deny 0 in epoch 5\n2 would grant 0 in epoch 5\n");
+    }
+
+    private void seatStandbyThatIsAheadAndLacksItsPromotion() {
+        MemberList list = MemberList.ofFounders(3).with(new MemberList.Member(2, false, ""));
+        HardState state = HardState.blank(DiskState.INTACT).with(Ballot.blank(LOG.epoch()));
+        hall.seat(true, new LogEnd(LOG.epoch(), LOG.position() + 8), state, new Membership(list));
     }
 }

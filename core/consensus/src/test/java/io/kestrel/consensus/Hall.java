@@ -34,9 +34,12 @@ final class Hall {
     }
 
     Seat seat(boolean standing, LogEnd log, HardState state) {
+        return seat(standing, log, state, new Membership(size));
+    }
+
+    Seat seat(boolean standing, LogEnd log, HardState state, Membership members) {
         int id = seats.size();
-        seats.add(
-                new Seat(new Election.Start(id, new Membership(size), 100 + id, state, standing, Vouching.NONE), log));
+        seats.add(new Seat(new Election.Start(id, members, 100 + id, state, standing, Vouching.NONE), log));
         return seats.getLast();
     }
 

@@ -96,6 +96,23 @@ class MemberScenarioTest {
         assertThat(standby.count(Counter.SEGMENTS_OFFLOADED)).isZero();
     }
 
+    @Test
+    void removedVoterIsNotNeededAfterAPowerLossAsTheCommandReturns() {
+        make(MemberChange.promote(addStandby().id));
+        Member removed = stage.followers().getFirst();
+        changes.ask(MemberChange.remove(removed.id));
+        stage.await("the removal is committed", () -> !stage.venue.members.contains(removed));
+        // A command that is run again asks at once, and so returns as early as any can.
+        make(MemberChange.remove(removed.id));
+        removed.kill();
+
+        stage.venue.members.forEach(Member::losePower);
+        stage.venue.members.forEach(Member::start);
+
+        stage.awaitService();
+        stage.finish();
+    }
+
     private Member addStandby() {
         make(changes.addition());
         Member standby = stage.venue.members.getLast();

@@ -71,6 +71,9 @@ final class Aftermath {
     /** With everything running again, everybody finishes and every disk is whole. */
     void requireFullRecovery() {
         venue.members.forEach(this::keepRunning);
+        venue.formerMembers.stream()
+                .filter(former -> !venue.reportedGone.contains(former))
+                .forEach(Member::start);
         venue.startRelays();
         requirePublishing();
         venue.await(

@@ -133,6 +133,9 @@ final class MemberChanges {
             int work = client.poll();
             MemberList told = client.cluster().memberList();
             venue.chronicle.claimUntil(() -> venue.lists.committed().version() >= told.version(), program);
+            venue.reportedGone.addAll(venue.formerMembers.stream()
+                    .filter(former -> told.hasRemoved(former.id))
+                    .toList());
             MemberList list = venue.lists.committed();
             if (told.version() > 0 && told.version() == list.version() && !told.equals(list)) {
                 throw new Violation("%s was told of %s, but %s is committed", program, told, list);

@@ -29,9 +29,11 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
@@ -61,6 +63,10 @@ final class Venue {
     final List<Member> members = new CopyOnWriteArrayList<>();
 
     final List<Member> formerMembers = new ArrayList<>();
+
+    /** The former members of whose removal the operator has been told. Until then the operator keeps a node. */
+    final Set<Member> reportedGone = new HashSet<>();
+
     final VoterLists lists;
     final List<Machine> clientHosts = new ArrayList<>();
     final List<Gateway> gateways = new ArrayList<>();

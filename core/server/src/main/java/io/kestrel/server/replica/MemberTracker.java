@@ -27,7 +27,7 @@ public final class MemberTracker {
     private final MemberList founders;
     private final MemberList atStart;
 
-    /** The latest list that is known to be committed, from the log or from a peer. */
+    /** The latest list that is known to be committed and final, from the log or from a peer. */
     private MemberList committed;
 
     /** The list with which the present history began, if the operator named its voters; otherwise null. */
@@ -39,6 +39,7 @@ public final class MemberTracker {
     private MemberList latest;
     private MemberList seenLatest;
     private MemberList seenCommitted;
+    private MemberList seenFinal;
     private long seenHistory;
 
     MemberTracker(NodeContext node, NodeStorage storage) {
@@ -66,10 +67,10 @@ public final class MemberTracker {
                         || latest.isMadeSince(storage.history().id()));
     }
 
-    /** Whether the log holds a list that is not committed yet. */
+    /** Whether the log holds a list that is not {@linkplain LoggedMembers final} yet. */
     @SuppressWarnings("ReferenceEquality")
     public boolean isChanging() {
-        return logged.latest() != logged.committed();
+        return logged.latest() != logged.lastFinal();
     }
 
     /** Whether a committed list lacks this node. A list from before an accepted loss may be about to be overruled. */
@@ -82,7 +83,10 @@ public final class MemberTracker {
     /** Takes in what has happened to the log. It is cheap if that has not touched the members. */
     @SuppressWarnings("ReferenceEquality")
     public void poll() {
-        if (logged.latest() != seenLatest || logged.committed() != seenCommitted || reachedHistory() != seenHistory) {
+        if (logged.latest() != seenLatest
+                || logged.committed() != seenCommitted
+                || logged.lastFinal() != seenFinal
+                || reachedHistory() != seenHistory) {
             update();
         }
     }
@@ -126,27 +130,33 @@ public final class MemberTracker {
     private void update() {
         seenLatest = logged.latest();
         seenCommitted = logged.committed();
+        seenFinal = logged.lastFinal();
         seenHistory = reachedHistory();
         MemberList inLog = Objects.requireNonNullElse(seenLatest, founders);
         MemberList committedInLog = Objects.requireNonNullElse(seenCommitted, founders);
+        MemberList finalInLog = Objects.requireNonNullElse(seenFinal, founders);
         // A list that only a peer has told of may have been given up with the rest of the loss.
         boolean mayBeLost = seenHistory != 0 && committed.version() > 0 && !committed.isMadeSince(seenHistory);
-        if (knowsThisNode(committedInLog) && (committedInLog.version() > committed.version() || mayBeLost)) {
-            committed = committedInLog;
+        if (knowsThisNode(finalInLog) && (finalInLog.version() > committed.version() || mayBeLost)) {
+            committed = finalInLog;
         }
-        MemberList next = inLog.version() > committed.version() && knowsThisNode(inLog) ? inLog : committed;
+        MemberList next = unlessOutdated(inLog);
         boolean isInLog = next.version() == inLog.version() && next.voterIds().equals(inLog.voterIds());
         next = withNamedVoters(isImposed() ? imposed : next);
         boolean isOverruled = isImposed() || !namedVoters.isEmpty();
         requirePortsFor(next);
         node.directory().replace(next, committed);
-        node.members().set(next, isOverruled ? next : committed, isImposed() || isInLog);
+        node.members().set(next, isOverruled ? next : unlessOutdated(committedInLog), isImposed() || isInLog);
         node.counters().set(Counter.VOTERS, next.voterIds().size());
         node.counters().set(Counter.STANDBYS, next.standbyIds().size());
         if (!next.members().equals(latest.members())) {
             LOG.info("Node {} has the voters {} and the standbys {}", node.id(), next.voterIds(), next.standbyIds());
         }
         latest = next;
+    }
+
+    private MemberList unlessOutdated(MemberList inLog) {
+        return inLog.version() > committed.version() && knowsThisNode(inLog) ? inLog : committed;
     }
 
     private boolean isImposed() {
