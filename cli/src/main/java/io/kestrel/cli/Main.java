@@ -12,6 +12,8 @@ import io.kestrel.cli.history.LeaveStoreCommand;
 import io.kestrel.cli.history.VerifyCommand;
 import io.kestrel.cli.messages.PubCommand;
 import io.kestrel.cli.messages.SubCommand;
+import io.kestrel.cli.monitor.ClientsCommand;
+import io.kestrel.cli.monitor.ReadersCommand;
 import io.kestrel.cli.monitor.StatusCommand;
 import io.kestrel.cli.monitor.TopCommand;
 import io.kestrel.cli.process.Converters;
@@ -61,6 +63,8 @@ public final class Main {
             SubCommand.class,
             StatusCommand.class,
             TopCommand.class,
+            ClientsCommand.class,
+            ReadersCommand.class,
             MemberCommand.class,
             StepDownCommand.class,
             DoctorCommand.class,

@@ -7,6 +7,7 @@ import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.server.Node;
+import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.relay.Relay;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -73,7 +74,7 @@ public final class Metrics {
         return () -> {
             NodeState state = node.state();
             Bottleneck bottleneck = Bottleneck.values()[(int) node.counters().get(Counter.BOTTLENECK)];
-            return stages.addTo(counters(node.counters(), watchdog))
+            return stages.addTo(counters(node.counters(), node.readers(), watchdog))
                     .metricSnapshot(oneOf(
                             "role", "1 for the node's present role.", "role", state.role(), !watchdog.isCoreStuck()))
                     .metricSnapshot(oneOf(
@@ -98,7 +99,7 @@ public final class Metrics {
     }
 
     public static MultiCollector of(Relay relay, Watchdog watchdog, IntSupplier soupSessions) {
-        return () -> counters(relay.counters(), watchdog)
+        return () -> counters(relay.counters(), relay.readers(), watchdog)
                 .metricSnapshot(gauge(
                         "relay_current", "1 while the relay is in touch with a leader.", relay.isCurrent() ? 1 : 0))
                 .metricSnapshot(commitPosition(relay.commit()))
@@ -110,8 +111,17 @@ public final class Metrics {
         return gauge("commit_position", "How far this process knows the stream to be committed.", (double) commit);
     }
 
-    private static MetricSnapshots.Builder counters(Counters counters, Watchdog watchdog) {
+    private static MetricSnapshots.Builder counters(Counters counters, ReaderCensus census, Watchdog watchdog) {
+        ReaderCensus.Summary readers = census.summary();
         MetricSnapshots.Builder all = MetricSnapshots.builder()
+                .metricSnapshot(gauge(
+                        "readers",
+                        "Subscribers and relays that read from this process, over UDP or shared memory.",
+                        readers.count()))
+                .metricSnapshot(gauge(
+                        "slowest_reader_lag_seconds",
+                        "For how long the slowest of those readers has had a message waiting. `kestrel readers` names it.",
+                        readers.maxLagNs() / SECOND_NS))
                 .metricSnapshot(gauge(
                         "stuck_threads",
                         "Threads on the messages' path that have been stuck for 2 s.",

@@ -1,5 +1,6 @@
 package io.kestrel.cli.metrics;
 
+import io.kestrel.cli.census.ListingService;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.os.Descriptors;
 import io.kestrel.transport.Address;
@@ -21,12 +22,13 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves {@code /metrics} and {@code /ready} over TCP, at the address that a node or relay has for UDP. Anyone who can reach the port
+ * Serves {@code /metrics}, {@code /ready} and a {@link ListingService} over TCP, at the address that a node or relay has for UDP. Anyone who can reach the port
  * may call, and garbage pauses the node, so what a caller can cost is bounded. One thread serves all, and waits for none. Of a request it
  * keeps only the start of the first line, and answers it once. The page is made only so often, for all that are waiting by then.
  */
@@ -39,7 +41,7 @@ public final class MetricsServer implements AutoCloseable {
     /** Callers get at most a quarter of the descriptors, so that the server keeps enough for its files. */
     private static final int DESCRIPTORS_PER_CALL = 4;
 
-    private static final int LINE_BYTES = 32;
+    private static final int LINE_BYTES = 192;
     private static final int MAX_PAGE_BYTES = 128 << 10;
     private static final long CALL_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long IDLE_MS = 1000;
@@ -48,6 +50,7 @@ public final class MetricsServer implements AutoCloseable {
     private final long address;
     private final MultiCollector metrics;
     private final BooleanSupplier ready;
+    private final BiFunction<String, String, ListingService.Answer> listings;
     private final Selector selector;
     private final ServerSocketChannel listener;
     private final Thread thread;
@@ -61,7 +64,12 @@ public final class MetricsServer implements AutoCloseable {
 
     private volatile boolean isClosed;
 
-    public MetricsServer(long address, MultiCollector metrics, BooleanSupplier ready) {
+    public MetricsServer(
+            long address,
+            MultiCollector metrics,
+            BooleanSupplier ready,
+            BiFunction<String, String, ListingService.Answer> listings) {
+        this.listings = listings;
         this.address = address;
         this.metrics = metrics;
         this.ready = ready;
@@ -122,7 +130,11 @@ public final class MetricsServer implements AutoCloseable {
 
     private void onReady(SelectionKey key) {
         if (key.attachment() instanceof Call call) {
-            call.read(key);
+            if (call.unsent == null) {
+                call.read(key);
+            } else {
+                call.write();
+            }
             return;
         }
         try {
@@ -154,6 +166,11 @@ public final class MetricsServer implements AutoCloseable {
         page.put(text.getBytes(StandardCharsets.UTF_8));
     }
 
+    private static ByteBuffer head(String status, String type, int bodyBytes) {
+        return StandardCharsets.US_ASCII.encode("HTTP/1.1 " + status + "\r\nContent-Type: " + type
+                + "\r\nContent-Length: " + bodyBytes + "\r\nConnection: close\r\n\r\n");
+    }
+
     private static void closeQuietly(Closeable resource) {
         try {
             resource.close();
@@ -169,6 +186,9 @@ public final class MetricsServer implements AutoCloseable {
         private final StringBuilder start = new StringBuilder(LINE_BYTES);
         private int bytes;
         private int lineEnds;
+
+        /** Null until a list is being sent, which may be more than the socket takes at once. */
+        private ByteBuffer unsent;
 
         Call(SocketChannel channel) {
             this.channel = channel;
@@ -199,7 +219,7 @@ public final class MetricsServer implements AutoCloseable {
                 key.interestOps(0);
                 scrapes.add(this);
             } else if (!asksFor("/ready")) {
-                answer("404 Not Found", "ask for /metrics or /ready\n");
+                answerListing(key);
             } else if (ready.getAsBoolean()) {
                 answer("200 OK", "ready\n");
             } else {
@@ -209,12 +229,11 @@ public final class MetricsServer implements AutoCloseable {
 
         /** The socket's buffer is made to hold all of it, so nothing waits for the caller. */
         void answer(String status, String type, ByteBuffer body) {
-            String head = "HTTP/1.1 " + status + "\r\nContent-Type: " + type + "\r\nContent-Length: " + body.remaining()
-                    + "\r\nConnection: close\r\n\r\n";
+            ByteBuffer head = head(status, type, body.remaining());
             body.limit(start.indexOf("HEAD ") == 0 ? 0 : body.limit());
             try {
                 channel.setOption(StandardSocketOptions.SO_SNDBUF, MAX_PAGE_BYTES);
-                channel.write(new ByteBuffer[] {StandardCharsets.US_ASCII.encode(head), body});
+                channel.write(new ByteBuffer[] {head, body});
             } catch (IOException e) {
                 LOG.debug("Cannot answer a request: {}", e.getMessage());
             }
@@ -225,6 +244,34 @@ public final class MetricsServer implements AutoCloseable {
             calls.remove(this);
             scrapes.remove(this);
             closeQuietly(channel);
+        }
+
+        /** The JDK would copy all the rest for each call, and keep the buffer, so it is given a slice. */
+        void write() {
+            try {
+                int sent = channel.write(unsent.slice(unsent.position(), Math.min(unsent.remaining(), MAX_PAGE_BYTES)));
+                if (!unsent.position(unsent.position() + sent).hasRemaining()) {
+                    end();
+                }
+            } catch (IOException e) {
+                end();
+            }
+        }
+
+        private void answerListing(SelectionKey key) {
+            String[] words = start.toString().split(" ", 4);
+            ListingService.Answer answer =
+                    words.length < 3 || !words[0].equals("GET") ? null : listings.apply(words[1], words[2]);
+            if (answer == null) {
+                answer("404 Not Found", "ask for /metrics or /ready\n");
+                return;
+            }
+            ByteBuffer head = head(answer.status() + " ", "application/octet-stream", answer.body().length);
+            unsent = ByteBuffer.allocate(head.remaining() + answer.body().length)
+                    .put(head)
+                    .put(answer.body())
+                    .flip();
+            key.interestOps(SelectionKey.OP_WRITE);
         }
 
         private void answer(String status, String text) {

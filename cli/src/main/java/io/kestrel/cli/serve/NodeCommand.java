@@ -5,6 +5,7 @@ import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.archive.os.SlowDisk;
+import io.kestrel.cli.census.ListingService;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.ColdStores;
 import io.kestrel.cli.cluster.LastLossFile;
@@ -242,7 +243,8 @@ public final class NodeCommand implements Runnable {
                 MetricsServer metrics = new MetricsServer(
                         address,
                         Metrics.of(node, watchdog, stages.histograms),
-                        () -> watchdog.stuckThreads() == 0 && node.state().isReady(cluster.settings()));
+                        () -> watchdog.stuckThreads() == 0 && node.state().isReady(cluster.settings()),
+                        ListingService.of(node, key)::answer);
                 LifelineWatcher _ = deathNotices.watchPeersOf(node, host);
                 Crew crew = Crew.ofNode(workers(node, revoked), cluster.settings(), again);
                 store) {

@@ -1,5 +1,6 @@
 package io.kestrel.cli.serve;
 
+import io.kestrel.cli.census.ListingService;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.doctor.AddressCheck;
 import io.kestrel.cli.metrics.Metrics;
@@ -101,7 +102,8 @@ public final class RelayCommand implements Runnable {
                 MetricsServer metrics = new MetricsServer(
                         address,
                         Metrics.of(relay, watchdog, () -> soup == null ? 0 : soup.sessions()),
-                        () -> watchdog.stuckThreads() == 0 && relay.isCurrent());
+                        () -> watchdog.stuckThreads() == 0 && relay.isCurrent(),
+                        ListingService.of(relay)::answer);
                 Crew crew = new Crew(relay.workers(), cluster.settings())) {
             Shortage.waitFromNowOn(LoggerFactory.getLogger(Shortage.class)::warn);
             watchdog.watch(crew.threads());

@@ -27,7 +27,7 @@ class MetricsServerTest {
     private final AtomicInteger collections = new AtomicInteger();
     private volatile MultiCollector collector = this::collect;
     private final MetricsServer server =
-            new MetricsServer(Address.of(0x7F00_0001, 0), () -> collector.collect(), () -> true);
+            new MetricsServer(Address.of(0x7F00_0001, 0), () -> collector.collect(), () -> true, (_, _) -> null);
     private final List<Socket> sockets = new ArrayList<>();
 
     @AfterEach

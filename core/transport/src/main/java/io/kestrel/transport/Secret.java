@@ -66,7 +66,7 @@ public final class Secret {
     }
 
     /** Encrypts another secret under this one, with AES Key Wrap (RFC 3394). */
-    byte[] wrap(Secret other) {
+    public byte[] wrap(Secret other) {
         try {
             return keyWrap(Cipher.ENCRYPT_MODE).doFinal(other.bytes);
         } catch (GeneralSecurityException e) {
@@ -75,7 +75,7 @@ public final class Secret {
     }
 
     /** Null unless those bytes came from {@link #wrap} under this secret. */
-    Secret unwrap(byte[] wrapped) {
+    public Secret unwrap(byte[] wrapped) {
         try {
             return new Secret(keyWrap(Cipher.DECRYPT_MODE).doFinal(wrapped));
         } catch (GeneralSecurityException _) {

@@ -7,10 +7,12 @@ import io.kestrel.log.Marker;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.runtime.SharedStream;
+import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +31,7 @@ public final class ReaderCensus {
     private static final long KEEP_SILENT_NS = TimeUnit.MINUTES.toNanos(5);
 
     private static final int MAX_SILENT = 1024;
+    private static final long SUMMARY_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Host host;
     private final TermBuffers terms;
@@ -39,6 +42,11 @@ public final class ReaderCensus {
     private final AtomicReferenceArray<Entry> silent = new AtomicReferenceArray<>(MAX_SILENT);
 
     private final AtomicInteger timeouts = new AtomicInteger();
+
+    private Summary summary;
+
+    /** Of the readers that still have a session or a page. */
+    public record Summary(int count, long maxLagNs, long timeNs) {}
 
     /** One session over UDP. Its feed writes the fields without ordering, as a listing may well mix two successive reports. */
     public final class Entry {
@@ -83,6 +91,19 @@ public final class ReaderCensus {
         Entry entry = new Entry(grant, address, nowNs);
         open.add(entry);
         return entry;
+    }
+
+    /** Anyone may ask for metrics, so this is worked out at most once a second. */
+    public synchronized Summary summary() {
+        long nowNs = host.clock().nanoTime();
+        if (summary == null || nowNs - summary.timeNs >= SUMMARY_NS) {
+            LongSummaryStatistics lags = rows().stream()
+                    .filter(row -> row.silentNs() < Feeds.SESSION_TIMEOUT_NS)
+                    .mapToLong(ReaderRow::lagNs)
+                    .summaryStatistics();
+            summary = new Summary((int) lags.getCount(), Math.max(0, lags.getMax()), nowNs);
+        }
+        return summary;
     }
 
     public List<ReaderRow> rows() {

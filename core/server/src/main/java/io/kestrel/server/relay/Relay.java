@@ -44,6 +44,7 @@ public final class Relay implements AutoCloseable {
     private final NanoClock clock;
     private final TermBuffers terms;
     private final ReaderCensus readers;
+    private final Key key;
     private final List<Worker> workers = new ArrayList<>();
 
     /**
@@ -88,7 +89,7 @@ public final class Relay implements AutoCloseable {
             throw new KestrelException("A relay needs a relay key of this cluster; make one with `kestrel key add`.");
         }
         boolean ofNodes = givenKey.grant().role() == Grant.Role.NODE;
-        Key key = ofNodes ? givenKey.issue(new Grant(0, Grant.Role.RELAY, 0, 0)) : givenKey;
+        this.key = ofNodes ? givenKey.issue(new Grant(0, Grant.Role.RELAY, 0, 0)) : givenKey;
         this.clock = host.clock();
         this.resources = new Resources(host);
         Settings settings = cluster.settings();
@@ -176,6 +177,11 @@ public final class Relay implements AutoCloseable {
 
     public List<Worker> workers() {
         return List.copyOf(workers);
+    }
+
+    /** Always a relay's key, even if the relay was given the nodes'. */
+    public Key key() {
+        return key;
     }
 
     public ReaderCensus readers() {
