@@ -70,6 +70,17 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>compile</scope>
     </dependency>
+    <!-- For the example's FIX gateway. They are in the release's lib/fix and its notices, and not in kestrel.jar. -->
+    <dependency>
+      <groupId>org.quickfixj</groupId>
+      <artifactId>quickfixj-core</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.quickfixj</groupId>
+      <artifactId>quickfixj-messages-fix44</artifactId>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>com.paritytrading.nassau</groupId>
       <artifactId>nassau-core</artifactId>
@@ -167,7 +178,7 @@
             <phase>${release.phase}</phase>
             <goals><goal>add-third-party</goal></goals>
             <configuration>
-              <includedScopes>compile,runtime</includedScopes>
+              <includedScopes>compile,runtime,provided</includedScopes>
               <excludedGroups>io\.kestrel</excludedGroups>
               <failOnMissing>true</failOnMissing>
               <force>true</force>
@@ -197,7 +208,6 @@
       <plugin>
         <!-- The tests run S3Proxy as a process, so that its libraries stay off their class path. -->
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
         <executions>
           <execution>
             <phase>pre-integration-test</phase>

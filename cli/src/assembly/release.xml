@@ -45,6 +45,7 @@
         <include>docs/</include>
         <include>ops/</include>
         <include>examples/java.args</include>
+        <include>examples/fix.*</include>
         <include>examples/python/</include>
         <include>examples/src/main/</include>
         <include>journal/</include>
@@ -58,6 +59,10 @@
         <exclude>**/.*/</exclude>
         <exclude>**/*.key</exclude>
       </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>../examples/target/fix</directory>
+      <outputDirectory>lib/fix</outputDirectory>
     </fileSet>
     <fileSet>
       <directory>../core/log/target</directory>
@@ -84,6 +89,18 @@
     <dependencySet>
       <outputDirectory>notices/${artifact.groupId}.${artifact.artifactId}</outputDirectory>
       <excludes><exclude>io.kestrel:*</exclude></excludes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>**/*LICENSE*</include>
+          <include>**/*NOTICE*</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>notices/${artifact.groupId}.${artifact.artifactId}</outputDirectory>
+      <scope>provided</scope>
+      <includes><include>org.apache.mina:mina-core</include></includes>
       <unpack>true</unpack>
       <unpackOptions>
         <includes>

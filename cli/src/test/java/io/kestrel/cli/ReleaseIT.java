@@ -55,7 +55,7 @@ class ReleaseIT {
             unpack();
             try (JarFile jar = new JarFile(folder.resolve("lib/kestrel.jar").toFile())) {
                 assertThat(jar.stream().map(JarEntry::getName))
-                        .noneMatch(name -> name.matches("io/kestrel/(sim|chaos)/.*"));
+                        .noneMatch(name -> name.matches("(io/kestrel/(sim|chaos)|quickfix|org/apache/mina)/.*"));
             }
             assertThat(run("--help").succeeds().stdout()).contains("bench").doesNotContain("chaos");
 
@@ -96,8 +96,9 @@ class ReleaseIT {
             }
             assertThat(folder.resolve("notices/THIRD-PARTY.txt"))
                     .content()
-                    .contains("org.agrona:agrona", "zstd-jni")
+                    .contains("org.agrona:agrona", "zstd-jni", "org.quickfixj:quickfixj-core", "mina-core")
                     .doesNotContain("junit");
+            assertThat(folder.resolve("notices/org.apache.mina.mina-core/META-INF/NOTICE")).isNotEmptyFile();
             assertThat(folder.resolve("notices/org.slf4j.slf4j-api/META-INF/LICENSE.txt"))
                     .isNotEmptyFile();
 
@@ -109,6 +110,22 @@ class ReleaseIT {
                         .as("files that a page links to, and that cli/src/assembly/release.xml leaves out")
                         .isEmpty();
             }
+        } finally {
+            IoUtil.delete(folder.toFile(), true);
+        }
+    }
+
+    @Test
+    void releaseRunsTheDemoWithItsFixGateway() throws IOException {
+        try {
+            unpack();
+            try (Run demo = run("demo", "--seconds=1", "--port=" + ProcessCluster.freePorts(120))) {
+                Run.until("the first kill", () -> demo.stdout().contains("Killed") || !demo.process.isAlive());
+                assertThat(demo.succeeds().stdout()).contains("|35=8|", "|150=4|");
+            }
+            assertThat(Pattern.compile("lib/[^:]+").matcher(Run.read(folder.resolve("examples/fix.args"))).results())
+                    .hasSize(4)
+                    .allSatisfy(jar -> assertThat(folder.resolve(jar.group())).isNotEmptyFile());
         } finally {
             IoUtil.delete(folder.toFile(), true);
         }

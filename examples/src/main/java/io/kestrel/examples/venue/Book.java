@@ -37,6 +37,7 @@ final class Book {
                 byId.containsKey(target) && byId.get(target).client == client
                         ? List.of(cancel(byId.get(target)))
                         : List.of();
+            case Order.CancelAll _ -> cancelAllOf(client);
             case Order.Auction _ -> {
                 isInAuction = true;
                 yield List.of();

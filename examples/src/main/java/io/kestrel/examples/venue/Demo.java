@@ -29,6 +29,9 @@ public final class Demo {
     private static final int FAR_BELOW_THE_MARKET = 9000;
     private static final int AUCTION_MS = 1000;
     private static final int ACTS = 6;
+    /** The last of the demo's ports, on which no node listens for TCP. */
+    private static final int FIX_PORT_OFFSET = 119;
+
     private static final long FRAME_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long STALL_NS = TimeUnit.SECONDS.toNanos(60);
 
@@ -89,9 +92,15 @@ public final class Demo {
             screen.tell(BROKER + " gateways send orders; engines A and B both publish results, as client "
                     + Engine.CLIENT + ".");
             long resumedAt = breakThings();
-            disconnectBroker();
-            Trader operator = new Trader(gateways.gateway(OPERATOR), orders);
-            return check(closeWithAuction(operator), resumedAt);
+            tryFaultyVersion();
+            try (ServiceRunner next = venue.engine(processes.snapshots()).compareOnly().start(Engine::new)) {
+                upgradeTo(next);
+                disconnectBroker();
+                Trader operator = new Trader(gateways.gateway(OPERATOR), orders);
+                long auction = closeWithAuction(operator);
+                tradeOverFix(port + FIX_PORT_OFFSET);
+                return check(operator.send(new Order.Cancel(auction)), resumedAt);
+            }
         } finally {
             open = false;
         }
@@ -124,6 +133,27 @@ public final class Demo {
         return Long.parseLong(start.replaceAll("\\D", ""));
     }
 
+    private void tryFaultyVersion() {
+        try (ServiceRunner faulty = venue.engine(processes.snapshots()).compareOnly().start(FaultyEngine::new)) {
+            CompletableFuture<Void> stopped = CompletableFuture.runAsync(faulty::join);
+            watchUntil("the faulty engine to stop", stopped::isDone);
+            screen.tell("Tried a new version that ignores cancels. It only compared, and stopped: " + stopped.exceptionNow().getMessage());
+        }
+    }
+
+    private void upgradeTo(ServiceRunner next) {
+        long before = next.matchedOutputs();
+        watchUntil("the new engine to agree", () -> next.matchedOutputs() > before);
+        next.promote();
+        processes.killEngine("A");
+        screen.tell("A mended version agreed on " + (next.matchedOutputs() - before) + " results. Promoted it, and killed engine A.");
+    }
+
+    private void tradeOverFix(int port) throws IOException {
+        List<String> reports = processes.tradeOverFix(port);
+        screen.tell("A QuickFIX/J trader sent two orders and a cancel through the FIX gateway, and got " + reports.size() + " reports. The last: " + reports.getLast());
+    }
+
     private void disconnectBroker() {
         watchUntil("the broker's orders", () -> !dropCopy.isEmpty());
         isBrokerConnected = false;
@@ -133,7 +163,7 @@ public final class Demo {
                         + " disconnected. Its drop copy, which can read no other client's results, shows all its orders cancelled.");
     }
 
-    /** Trading ends halfway through the call, so only the timer can end the auction. Returns the position of a last order, which has no result. */
+    /** Trading ends halfway through the call, so only the timer can end the auction. Returns the call's position. */
     private long closeWithAuction(Trader operator) {
         long position = operator.send(new Order.Auction(AUCTION_MS));
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(AUCTION_MS) / 2);
@@ -142,7 +172,7 @@ public final class Demo {
         watchUntil("the auction", () -> market.auction().isPresent());
         screen.tell("A timer ended the closing auction, which traded "
                 + market.auction().orElseThrow() + ".");
-        return operator.send(new Order.Cancel(position));
+        return position;
     }
 
     /** A new engine without a snapshot compares each of its results with the stream's. */

@@ -42,7 +42,9 @@ public final class Engine implements Service {
 
     @Override
     public void onMessage(Message message, Context context) {
-        Order.parse(message.bytes()).ifPresent(order -> {
+        byte[] request = message.bytes();
+        Receipt.forRequest(request).ifPresent(receipt -> context.emit(message.client(), receipt));
+        Order.parse(request).ifPresent(order -> {
             if (order instanceof Order.Auction(int millis)) {
                 context.schedule(UNCROSS, context.timeNs() + TimeUnit.MILLISECONDS.toNanos(millis));
             }
@@ -57,7 +59,14 @@ public final class Engine implements Service {
 
     @Override
     public void onTimer(long id, Context context) {
-        publish(book.uncross(), context);
+        List<Book.Entry> changes = book.uncross();
+        publish(changes, context);
+        // Each client that traded needs the auction's price, and may be unable to read the market's topic.
+        changes.stream()
+                .map(Book.Entry::client)
+                .filter(client -> client != Book.NOBODY)
+                .distinct()
+                .forEach(client -> context.emit(client, changes.getLast().result().bytes()));
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.kestrel.examples.venue;
 
+import io.kestrel.client.Delivery;
 import io.kestrel.client.Subscription;
+import io.kestrel.service.Output;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -20,7 +22,11 @@ final class Market {
 
     /** Until the subscription is closed. */
     void follow(Subscription subscription) {
-        subscription.forEach(message -> apply(Result.of(message)));
+        for (Delivery message : subscription) {
+            if (Receipt.ofOutput(Output.of(message).bytes()).isEmpty()) {
+                apply(Result.of(message));
+            }
+        }
     }
 
     synchronized long results() {

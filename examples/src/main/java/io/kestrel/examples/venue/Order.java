@@ -13,6 +13,9 @@ sealed interface Order {
 
     record Cancel(long order) implements Order {}
 
+    /** Cancels all of the sender's orders. A gateway sends this when its own customer has disconnected. */
+    record CancelAll() implements Order {}
+
     /** Stops matching, and holds an auction after that time. A real venue would take this only from its operator's client ID. */
     record Auction(int millis) implements Order {}
 
@@ -23,6 +26,7 @@ sealed interface Order {
             return Optional.of(
                     switch (words[0]) {
                         case "CANCEL" -> new Cancel(Long.parseLong(words[1]));
+                        case "CANCEL_ALL" -> new CancelAll();
                         case "AUCTION" -> new Auction(Integer.parseInt(words[1]));
                         default ->
                             new Limit(Side.valueOf(words[0]), Integer.parseInt(words[1]), Integer.parseInt(words[2]));
@@ -36,6 +40,7 @@ sealed interface Order {
         String text = switch (this) {
             case Limit(Side side, int price, int quantity) -> side + " " + price + " " + quantity;
             case Cancel(long order) -> "CANCEL " + order;
+            case CancelAll() -> "CANCEL_ALL";
             case Auction(int millis) -> "AUCTION " + millis;
         };
         return text.getBytes(StandardCharsets.US_ASCII);

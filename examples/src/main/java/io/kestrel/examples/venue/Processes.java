@@ -1,5 +1,6 @@
 package io.kestrel.examples.venue;
 
+import java.util.UUID;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.client.KestrelException;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 /** The demo's clusters and engines, as real processes. Each stops when its stdin ends, so none outlives the demo. */
 final class Processes implements AutoCloseable {
     private static final int STOP_PATIENCE_S = 15;
+    private static final int FIX_CLIENT = 5;
 
     private final Path launcher;
     private final Venue venue;
@@ -39,6 +41,8 @@ final class Processes implements AutoCloseable {
                 addKey(venue.orders(), "gateways", "--role=publish", "--client=1-" + clients),
                 addKey(venue.orders(), "engine", "--role=publish-subscribe", "--client=" + Engine.CLIENT),
                 addKey(venue.results(), "engine", "--role=publish-subscribe", "--client=" + Engine.CLIENT),
+                addKey(venue.orders(), "fix", "--role=publish-subscribe", "--client=" + FIX_CLIENT, "--topic=" + FIX_CLIENT),
+                addKey(venue.results(), "fix", "--role=subscribe", "--topic=" + FIX_CLIENT),
                 addKey(venue.results(), "market", "--role=subscribe", "--topic=" + Engine.MARKET_TOPIC),
                 addKey(venue.results(), "drop-copy", "--role=subscribe", "--topic=" + broker))) {
             answer(adding);
@@ -47,18 +51,35 @@ final class Processes implements AutoCloseable {
 
     /** Returns what the engine says of where it starts. */
     String startEngine(String name) throws IOException {
-        Process engine = start(Stream.of(
-                Path.of(System.getProperty("java.home"), "bin", "java"),
-                "-XX:+UseSerialGC",
-                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-                "--add-opens=java.base/java.util.zip=ALL-UNNAMED",
-                "--enable-native-access=ALL-UNNAMED",
-                "--class-path=" + System.getProperty("java.class.path"),
-                Engine.class.getName(),
-                venue.folder(),
-                snapshots()));
+        Process engine = java(Engine.class.getName(), venue.folder(), snapshots());
         engines.put(name, engine);
         return firstLine(engine);
+    }
+
+    /** Starts the FIX gateway, and returns the reports that a trader got from it. Their classes cannot be loaded here, without QuickFIX/J. */
+    List<String> tradeOverFix(int port) throws IOException {
+        String password = UUID.randomUUID().toString();
+        Path settings = Files.writeString(venue.folder().resolve("fix.cfg"), """
+                [SESSION]
+                ConnectionType=acceptor
+                BeginString=FIX.4.4
+                SenderCompID=VENUE
+                TargetCompID=DEMO
+                NonStopSession=Y
+                SocketAcceptAddress=127.0.0.1
+                SocketAcceptPort=%d
+                SocketReuseAddress=Y
+                LogonPassword=%s
+                KestrelClient=%d
+                """.formatted(port, password, FIX_CLIENT));
+        Process gateway = java("io.kestrel.examples.venue.FixGateway", venue.folder(), settings);
+        firstLine(gateway);
+        Process trader = java("io.kestrel.examples.venue.FixTrader", "DEMO", password, port);
+        List<String> reports = trader.inputReader().lines().toList();
+        if (trader.onExit().join().exitValue() != 0) {
+            throw failure(trader);
+        }
+        return reports;
     }
 
     Path snapshots() {
@@ -107,6 +128,18 @@ final class Processes implements AutoCloseable {
     private Process addKey(Venue.Site site, String user, Object... more) throws IOException {
         Stream<Object> add = Stream.of("key", "add", "--cluster", site.clusterFile(), "--out", site.key(user));
         return verb(Stream.concat(add, Stream.of(more)).toArray());
+    }
+
+    /** QuickFIX/J is in the first of the two folders in a release, and in the second in a checkout. */
+    private Process java(Object... arguments) throws IOException {
+        Stream<Object> jvm = Stream.of(
+                Path.of(System.getProperty("java.home"), "bin", "java"),
+                "-XX:+UseSerialGC",
+                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "--add-opens=java.base/java.util.zip=ALL-UNNAMED",
+                "--enable-native-access=ALL-UNNAMED",
+                "--class-path=" + System.getProperty("java.class.path") + ":" + launcher.resolveSibling("lib/fix/*") + ":" + launcher.resolveSibling("examples/target/fix/*"));
+        return start(Stream.concat(jvm, Stream.of(arguments)));
     }
 
     private Process verb(Object... arguments) throws IOException {

@@ -1,0 +1,312 @@
+package io.kestrel.cli;
+
+import static io.kestrel.examples.venue.FixTrader.cancel;
+import static io.kestrel.examples.venue.FixTrader.limit;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quickfix.field.Side.BUY;
+import static quickfix.field.Side.SELL;
+
+import quickfix.field.SendingTime;
+import quickfix.fix44.Logon;
+import java.nio.charset.StandardCharsets;
+import java.net.InetAddress;
+import java.net.Socket;
+import io.kestrel.examples.venue.Engine;
+import io.kestrel.examples.venue.FixGateway;
+import io.kestrel.examples.venue.FixTrader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quickfix.ConfigError;
+import quickfix.FileStore;
+import quickfix.FileStoreFactory;
+import quickfix.Message;
+import quickfix.SessionID;
+import quickfix.SessionSettings;
+
+/** Real QuickFIX/J initiators trade through the example's gateway, engine and two clusters, which are all processes. */
+class FixGatewayIT {
+    private final List<AutoCloseable> opened = new ArrayList<>();
+    private final int port = ProcessCluster.freePorts(1);
+    private ProcessCluster orders;
+    private ProcessCluster results;
+    private Path venue;
+    private Run gateway;
+    private Broker alice;
+    private Broker bob;
+
+    private final class Broker {
+        final List<Message> answers = new CopyOnWriteArrayList<>();
+        final FixTrader trader;
+        int checked;
+
+        Broker(String name, String password) throws ConfigError {
+            trader = open(new FixTrader(name, password, port, answers::add));
+        }
+
+        Broker awaitLogon() {
+            Run.until("a logon", trader.session()::isLoggedOn);
+            return this;
+        }
+
+        Broker send(Message message) {
+            trader.session().send(message);
+            return this;
+        }
+
+        /** Each argument gives some fields of the next answer. */
+        void expect(String... expected) {
+            for (String fields : expected) {
+                Run.until(fields, () -> answers.size() > checked);
+                Message answer = answers.get(checked++);
+                assertThat(answer.toString().split("\u0001")).contains(fields.split(" "));
+            }
+        }
+    }
+
+    @BeforeEach
+    void startVenue() throws IOException, ConfigError {
+        System.setProperty("org.slf4j.simpleLogger.log.quickfixj", "off");
+        System.setProperty("org.slf4j.simpleLogger.log.quickfix", "off");
+        orders = open(ProcessCluster.started(3));
+        results = open(ProcessCluster.started(3));
+        venue = Files.createDirectory(orders.folder.resolve("venue"));
+        addSite(orders, "orders", "--role=publish-subscribe", "--client=5-6", "--topic=5-6");
+        addSite(results, "results", "--role=subscribe", "--topic=5-6");
+        Files.writeString(
+                venue.resolve("fix.cfg"), Files.readString(Path.of("../examples/fix.cfg")).replace("=9880", "=" + port));
+        start(Engine.class, "snapshots");
+        gateway = start(FixGateway.class, "fix.cfg");
+        alice = new Broker("ALICE", "alice-example").awaitLogon();
+        bob = new Broker("BOB", "bob-example").awaitLogon();
+    }
+
+    @AfterEach
+    void stopVenue() {
+        CloseHelper.closeAll(opened.reversed());
+    }
+
+    @Test
+    void ordersAreFilledCancelledAndAuctionedAndBadOnesAreRejected() {
+        alice.send(limit("a 1#é", SELL, "100.10", "10")).expect("35=8 150=0 39=0 151=10 44=100.10");
+        bob.send(limit("b1", BUY, "101", "4.0")).expect("150=0", "11=b1 150=F 39=2 31=100.10 32=4 14=4 151=0 6=100.10");
+        alice.expect("150=F 39=1 32=4 14=4 151=6");
+        bob.send(cancel("b2", "a 1#é", SELL)).expect("35=9 11=b2 102=1");
+        alice.send(cancel("a2", "a 1#é", SELL)).expect("11=a2 150=4 39=4 14=4 151=0");
+        bob.send(cancel("b3", "b1", BUY)).expect("35=9 41=b1 102=0 39=2");
+        bob.send(cancel("b3", "b1", BUY)).expect("35=9 102=6");
+
+        bob.send(limit("b1", BUY, "101", "4")).expect("11=b1 150=8 103=6");
+        for (String price : List.of("0", "-1", "1.001", "10000.01", "99999999999999999999")) {
+            bob.send(limit("p" + price, BUY, price, "1")).expect("150=8 39=8 103=99");
+        }
+        for (String quantity : List.of("0", "-5", "1.5", "4294967297")) {
+            bob.send(limit("q" + quantity, BUY, "1", quantity)).expect("150=8 103=13");
+        }
+        bob.send(orderWith(55, "OTHER")).expect("150=8 103=1 55=OTHER");
+        bob.send(orderWith(40, "1")).expect("150=8 103=11");
+        bob.send(orderWith(59, "3")).expect("150=8 103=11");
+        bob.send(orderWith(54, "5")).expect("150=8 103=11");
+        bob.send(orderWith(44, "cheap")).expect("35=3 371=44");
+        bob.send(orderWith(11, "x".repeat(70_000))).expect("35=3 371=11");
+        Message replace = orderWith(41, "b1");
+        replace.getHeader().setString(35, "G");
+        bob.send(replace).expect("35=j 380=3");
+
+        orders.publish(4, "AUCTION 600000\n");
+        alice.send(limit("a3", SELL, "98", "5")).expect("11=a3 150=0");
+        bob.send(limit("b4", BUY, "102", "5")).expect("11=b4 150=0");
+        orders.publish(4, "AUCTION 1\n");
+        alice.expect("11=a3 150=F 39=2 31=100.00");
+        bob.expect("11=b4 150=F 39=2 31=100.00");
+    }
+
+    @Test
+    void ordersAreCancelledWhenTheirSessionDropsOrTheGatewayDies() throws IOException {
+        alice.send(limit("a1", SELL, "100", "10")).expect("150=0");
+        bob.send(limit("b1", BUY, "90", "7")).expect("150=0");
+
+        alice.trader.session().disconnect("the line drops", false);
+        alice.expect("11=a1 150=4 151=0");
+        bob.send(limit("b2", BUY, "100", "1")).expect("11=b2 150=0");
+
+        killGateway();
+        Run reader = results.run("sub", "--from=start", "--topic=6");
+        Run.until("the engine cancels both", () -> reader.stdout().split("CANCELLED", -1).length == 3);
+        gateway = start(FixGateway.class, "fix.cfg");
+        bob.expect("11=b1 150=4 14=0", "11=b2 150=4 14=0");
+    }
+
+    @Test
+    void gatewayThatDiedBeforeCountingAnOrderOrNotingItsReportRepeatsNeither() throws IOException {
+        alice.send(limit("a1", SELL, "100", "10")).expect("11=a1 150=0");
+        killGateway();
+        SessionID id = new SessionID("FIX.4.4", "VENUE", "ALICE");
+        SessionSettings settings = new SessionSettings();
+        settings.setString(id, "FileStorePath", venue.resolve("fix-store").toString());
+        try (FileStore store = (FileStore) new FileStoreFactory(settings).create(id)) {
+            store.setNextTargetMsgSeqNum(2);
+        }
+        Files.delete(venue.resolve("fix-store/client-5.position"));
+
+        gateway = start(FixGateway.class, "fix.cfg");
+
+        alice.expect("11=a1 150=4");
+        alice.send(limit("a2", SELL, "100", "1")).expect("11=a2 150=0");
+        alice.send(limit("a1", SELL, "100", "1")).expect("11=a1 150=8 103=6");
+    }
+
+    @Test
+    void restartAfterAResetOfSequenceNumbersRepeatsNoReport() throws ConfigError {
+        alice.send(limit("a1", SELL, "0", "10")).expect("11=a1 150=8");
+        alice.trader.close();
+        Broker again = new Broker("ALICE", "alice-example").awaitLogon();
+
+        killGateway();
+        gateway = start(FixGateway.class, "fix.cfg");
+
+        again.send(limit("a2", SELL, "100", "1")).expect("11=a2 150=0");
+    }
+
+    @Test
+    void logonWithAWrongPasswordIsRefusedAndCannotResetTheSession() throws IOException {
+        alice.send(limit("a1", SELL, "100", "10")).expect("150=0");
+        alice.trader.session().logout();
+        Path stored = venue.resolve("fix-store/FIX.4.4-VENUE-ALICE.body");
+        Run.until("the cancellation waits in the store", () -> Run.read(stored).contains("150=4"));
+
+        Message logon = new Logon();
+        Map.of(49, "ALICE", 56, "VENUE", 34, "1").forEach(logon.getHeader()::setString);
+        logon.getHeader().setField(new SendingTime());
+        Map.of(98, "0", 108, "30", 141, "Y", 554, "mistyped").forEach(logon::setString);
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.setSoTimeout((int) Run.PATIENCE.toMillis());
+            socket.getOutputStream().write(logon.toString().getBytes(StandardCharsets.US_ASCII));
+            assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+            assertThat(gateway.stderr()).contains("password is wrong");
+        }
+
+        alice.trader.session().logon();
+        alice.expect("11=a1 150=4");
+    }
+
+    @Test
+    void nothingIsLostOrDoubledWhenBothLeadersAndTheGatewayDieUnderLoad() {
+        int each = 250;
+        List<Integer> ordersLeader = List.of(orders.leader());
+        List<Integer> resultsLeader = List.of(results.leader());
+        List<Runnable> faults = List.of(
+                () -> orders.kill(ordersLeader),
+                this::restartGateway,
+                () -> results.kill(resultsLeader),
+                this::restartGateway);
+        int sent = 0;
+        for (Runnable fault : faults) {
+            for (int i = 0; i < each; i++, sent++) {
+                alice.send(limit("o" + sent, SELL, "100", "3"));
+                bob.send(limit("o" + sent, BUY, "100", "2"));
+            }
+            String early = "o" + (sent - each + 10);
+            Run.until(early, () -> bob.answers.stream().anyMatch(answer -> field(answer, 11).equals(early)));
+            fault.run();
+        }
+        for (Broker broker : List.of(alice, bob)) {
+            broker.send(cancel("last", "none", BUY));
+            Run.until("the last answer", () -> broker.answers.stream().anyMatch(answer -> field(answer, 11).equals("last")));
+        }
+        restartGateway();
+
+        int total = sent;
+        for (Broker broker : List.of(alice, bob)) {
+            Run.until("every order has ended", () -> reports(broker).filter(it -> number(it, 151) == 0).count() >= total);
+            assertThat(reports(broker).map(report -> field(report, 17))).doesNotHaveDuplicates();
+            Map<String, List<Message>> byOrder = reports(broker).collect(Collectors.groupingBy(report -> field(report, 11)));
+            assertThat(byOrder).hasSize(total).allSatisfy((_, life) -> {
+                assertThat(life.stream().map(report -> field(report, 39)).collect(Collectors.joining())).matches("01*[24]");
+                assertThat(traded(life.stream())).isEqualTo(number(life.getLast(), 14));
+            });
+        }
+        assertThat(traded(reports(alice))).isPositive().isEqualTo(traded(reports(bob)));
+        assertThat(orders.run("sub", "--from=start", "--to-end").succeeds().stdout().lines())
+                .filteredOn(line -> line.contains("BUY") || line.contains("SELL"))
+                .hasSize(2 * total);
+    }
+
+    @Test
+    void secondGatewayOnTheSameFolderStopsAndLeavesTheFirstAlone() {
+        alice.send(limit("a1", SELL, "100", "10")).expect("150=0");
+
+        Run second = start(FixGateway.class, "fix.cfg");
+
+        assertThat(second.exitCode()).isOne();
+        assertThat(second.stderr()).contains("Another gateway");
+        alice.send(cancel("a2", "a1", SELL)).expect("11=a2 150=4");
+    }
+
+    private static Stream<Message> reports(Broker broker) {
+        return broker.answers.stream().filter(answer -> answer.isSetField(17));
+    }
+
+    private static int traded(Stream<Message> reports) {
+        return reports.mapToInt(report -> number(report, 32)).sum();
+    }
+
+    private static String field(Message message, int tag) {
+        return message.getOptionalString(tag).orElse("");
+    }
+
+    private static int number(Message message, int tag) {
+        return message.getOptionalString(tag).map(Integer::parseInt).orElse(0);
+    }
+
+    private static Message orderWith(int tag, String value) {
+        Message order = limit("with" + tag, BUY, "1", "1");
+        order.setString(tag, value);
+        return order;
+    }
+
+    private void killGateway() {
+        gateway.process.destroyForcibly().onExit().join();
+    }
+
+    private void restartGateway() {
+        killGateway();
+        gateway = start(FixGateway.class, "fix.cfg");
+    }
+
+    private void addSite(ProcessCluster cluster, String name, String... gatewayRights) throws IOException {
+        Path site = Files.createDirectory(venue.resolve(name));
+        Files.copy(cluster.file, site.resolve("cluster.toml"));
+        cluster.run("key", "add", "--role=publish-subscribe", "--client=900", "--out", site.resolve("engine.key")).succeeds();
+        cluster.run("key", "add", gatewayRights, "--out", site.resolve("fix.key")).succeeds();
+    }
+
+    private Run start(Class<?> main, String file) {
+        ProcessBuilder java = new ProcessBuilder(
+                System.getProperty("java.home") + "/bin/java",
+                "-Xmx256m",
+                "@examples/java.args",
+                "@examples/fix.args",
+                main.getName(),
+                venue.toString(),
+                venue.resolve(file).toString());
+        Run run = open(new Run(orders.folder, java.directory(Path.of("..").toFile())));
+        Run.until("it has started", () -> !run.stdout().isEmpty() || !run.process.isAlive());
+        return run;
+    }
+
+    private <T extends AutoCloseable> T open(T resource) {
+        opened.add(resource);
+        return resource;
+    }
+}

@@ -1,0 +1,139 @@
+package io.kestrel.examples.venue;
+
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import io.kestrel.client.Delivery;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Subscription;
+import io.kestrel.log.Filter;
+import io.kestrel.log.From;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import quickfix.ApplicationAdapter;
+import quickfix.ConfigError;
+import quickfix.DefaultSessionFactory;
+import quickfix.FieldConvertError;
+import quickfix.FieldNotFound;
+import quickfix.FileStoreFactory;
+import quickfix.IncorrectTagValue;
+import quickfix.Message;
+import quickfix.RuntimeError;
+import quickfix.SLF4JLogFactory;
+import quickfix.Session;
+import quickfix.SessionID;
+import quickfix.SessionSettings;
+import quickfix.ThreadedSocketAcceptor;
+import quickfix.UnsupportedMessageType;
+
+/**
+ * The venue's FIX 4.4 gateway. QuickFIX/J runs the sessions, and each session is one client ID. {@link FixOrderEntry} publishes what comes in, and
+ * {@link FixReports} answers from the engine's results. See docs/fix.md.
+ */
+public final class FixGateway extends ApplicationAdapter {
+    static final String SYMBOL = "KES";
+
+    private static final String CLIENT_SETTING = "KestrelClient";
+    private static final String PASSWORD_SETTING = "LogonPassword";
+
+    private final Kestrel orders;
+    private final Kestrel results;
+    private final Path store;
+    private final Set<Integer> clients = new HashSet<>();
+    private final Map<SessionID, FixOrderEntry> entries = new ConcurrentHashMap<>();
+    private final FixPasswordFilter passwords = new FixPasswordFilter();
+
+    private FixGateway(Venue venue, Path store) {
+        orders = venue.orders().connect("fix");
+        results = venue.results().connect("fix");
+        this.store = store;
+    }
+
+    /** The arguments are the venue's folder and a QuickFIX/J settings file. It runs until its stdin ends. */
+    public static void main(String[] args) {
+        // QuickFIX/J's log of messages would show the passwords.
+        System.setProperty("org.slf4j.simpleLogger.log.quickfixj.msg", "warn");
+        Venue venue = new Venue(Path.of(args[0]));
+        Path store = venue.folder().resolve("fix-store");
+        try (FileChannel lock = FileChannel.open(Files.createDirectories(store).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (lock.tryLock() == null) {
+                throw new KestrelException("Another gateway is using " + store + "; stop that one first.");
+            }
+            SessionSettings settings = new SessionSettings(args[1]);
+            FixGateway gateway = new FixGateway(venue, store);
+            ThreadedSocketAcceptor acceptor = new ThreadedSocketAcceptor(gateway::open, settings);
+            acceptor.setIoFilterChainBuilder(chain -> chain.addLast("passwords", gateway.passwords));
+            acceptor.start();
+            System.out.println("accepts FIX sessions");
+            var _ = IO.readln();
+            acceptor.stop();
+            System.exit(0);
+        } catch (IOException | ConfigError | RuntimeError | KestrelException e) {
+            stop(e);
+        }
+    }
+
+    @Override
+    public void onLogon(SessionID id) {
+        entries.get(id).onLogon();
+    }
+
+    @Override
+    public void onLogout(SessionID id) {
+        try {
+            entries.get(id).onLogout();
+        } catch (KestrelException e) {
+            stop(e);
+        }
+    }
+
+    @Override
+    public void fromApp(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+        try {
+            entries.get(id).onMessage(message);
+        } catch (KestrelException e) {
+            stop(e);
+        }
+    }
+
+    private Session open(SessionID id, SessionSettings settings) throws ConfigError {
+        settings.setString(id, FileStoreFactory.SETTING_FILE_STORE_PATH, store.toString());
+        settings.setBool(id, FileStoreFactory.SETTING_FILE_STORE_SYNC, true);
+        try {
+            int client = settings.getInt(id, CLIENT_SETTING);
+            if (!clients.add(client)) {
+                throw new ConfigError("Two sessions have " + CLIENT_SETTING + "=" + client + "; give each its own.");
+            }
+            passwords.add(id, settings.getString(id, PASSWORD_SETTING));
+            entries.put(id, new FixOrderEntry(orders, client));
+            Session session = new DefaultSessionFactory(this, new FileStoreFactory(settings), new SLF4JLogFactory(settings)).create(id, settings);
+            startReports(client, new FixOutbox(session, store.resolve("client-" + client + ".position")));
+            return session;
+        } catch (IOException | FieldConvertError e) {
+            throw new ConfigError(e);
+        }
+    }
+
+    private void startReports(int client, FixOutbox outbox) {
+        FixReports reports = new FixReports(outbox::send);
+        Subscription outputs = results.subscribe(From.START, Filter.topic(client));
+        Thread.ofPlatform().name("reports-" + client).daemon().uncaughtExceptionHandler((_, e) -> stop(e)).start(() -> {
+            for (Delivery output : outputs) {
+                if (output.client() == Engine.CLIENT) {
+                    reports.onOutput(output);
+                }
+            }
+        });
+    }
+
+    /** Dying is always safe, whereas a session that went on might count a message that was never published. */
+    private static void stop(Throwable failure) {
+        System.err.println("The FIX gateway stops: " + failure.getMessage());
+        Runtime.getRuntime().halt(1);
+    }
+}

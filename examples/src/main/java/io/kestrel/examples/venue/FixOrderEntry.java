@@ -1,0 +1,187 @@
+package io.kestrel.examples.venue;
+
+import io.kestrel.client.Gateway;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.Subscription;
+import io.kestrel.examples.venue.FixRequest.Problem;
+import io.kestrel.log.Filter;
+import io.kestrel.log.From;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import quickfix.FieldMap;
+import quickfix.FieldNotFound;
+import quickfix.IncorrectTagValue;
+import quickfix.Message;
+import quickfix.UnsupportedMessageType;
+import quickfix.field.ClOrdID;
+import quickfix.field.ExecInst;
+import quickfix.field.MaxFloor;
+import quickfix.field.MinQty;
+import quickfix.field.MsgSeqNum;
+import quickfix.field.MsgType;
+import quickfix.field.OrdType;
+import quickfix.field.OrderQty;
+import quickfix.field.OrigClOrdID;
+import quickfix.field.PossDupFlag;
+import quickfix.field.PossResend;
+import quickfix.field.Price;
+import quickfix.field.Symbol;
+import quickfix.field.TimeInForce;
+
+/**
+ * Publishes one FIX session's orders and cancels, each once.
+ *
+ * <p>QuickFIX/J counts a message as received only after it has been sequenced here. If the gateway dies in between, the counterparty sends the message
+ * again, and the next gateway recognises it, having read its own requests back from the stream. A rejected request is published too, without an
+ * order, so that its answer has a fixed place among the others.
+ */
+final class FixOrderEntry {
+    private static final int MAX_TEXT_LENGTH = 64;
+    /** The most for a quantity, and for a price in cents. */
+    private static final int MAX_AMOUNT = 1_000_000;
+
+    private static final int BAD_AMOUNT = 0;
+    private static final Duration PAUSE = Duration.ofMillis(50);
+    private static final Published NO_ORDER = new Published(-1, 0);
+
+    /** The position of the first request with some ClOrdID, and the MsgSeqNum of the latest. */
+    private record Published(long position, int msgSeqNum) {}
+
+    private final Gateway gateway;
+    private final Map<String, Published> byClOrdId = new HashMap<>();
+    private boolean isLoggedOn;
+
+    /** Takes the client ID over, at which the engine cancels what an earlier gateway left in the book. */
+    FixOrderEntry(Kestrel orders, int client) {
+        gateway = orders.gateway(client);
+        long end = gateway.lastSequenced() == 0 ? 0 : orders.messageCount();
+        try (Subscription own = orders.subscribe(From.START, Filter.client(client))) {
+            while (own.lastNumber() < end) {
+                own.next(PAUSE).ifPresent(message -> Receipt.ofRequest(message.bytes())
+                        .ifPresent(receipt -> remember(FixRequest.parse(receipt.note()), message.position())));
+            }
+        }
+    }
+
+    synchronized void onLogon() {
+        isLoggedOn = true;
+    }
+
+    synchronized void onLogout() {
+        isLoggedOn = false;
+        publish(new Order.CancelAll().bytes());
+    }
+
+    /** Returns once the request is in the stream. QuickFIX/J turns each of the checked exceptions into a reject. */
+    synchronized void onMessage(Message message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+        FixRequest request = read(message);
+        Published earlier = byClOrdId.get(request.clOrdId());
+        FieldMap header = message.getHeader();
+        if (earlier != null
+                && (isSet(header, PossResend.FIELD) || (isSet(header, PossDupFlag.FIELD) && earlier.msgSeqNum == request.msgSeqNum()))) {
+            return;
+        }
+        Optional<Order> order = request.problem() == Problem.NONE ? Optional.of(order(request, message)) : Optional.empty();
+        remember(request, publish(new Receipt(order, request.note()).request()));
+        if (!isLoggedOn) {
+            // Another thread noticed the disconnection while this message was on its way here.
+            onLogout();
+        }
+    }
+
+    private FixRequest read(Message message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+        boolean isCancel = switch (message.getHeader().getString(MsgType.FIELD)) {
+            case MsgType.ORDER_SINGLE -> false;
+            case MsgType.ORDER_CANCEL_REQUEST -> true;
+            default -> throw new UnsupportedMessageType();
+        };
+        String clOrdId = text(message, ClOrdID.FIELD);
+        Problem problem = isCancel ? Problem.NONE : problemOf(message);
+        return new FixRequest(
+                message.getHeader().getInt(MsgSeqNum.FIELD),
+                clOrdId,
+                isCancel ? text(message, OrigClOrdID.FIELD) : "",
+                text(message, Symbol.FIELD),
+                message.getChar(quickfix.field.Side.FIELD),
+                byClOrdId.containsKey(clOrdId) ? Problem.DUPLICATE : problem);
+    }
+
+    private Order order(FixRequest request, Message message) {
+        return request.isCancel()
+                ? new Order.Cancel(byClOrdId.getOrDefault(request.origClOrdId(), NO_ORDER).position)
+                : new Order.Limit(request.side() == quickfix.field.Side.BUY ? Side.BUY : Side.SELL, cents(message), quantity(message));
+    }
+
+    private void remember(FixRequest request, long position) {
+        byClOrdId.merge(
+                request.clOrdId(),
+                new Published(position, request.msgSeqNum()),
+                (first, latest) -> new Published(first.position, latest.msgSeqNum));
+    }
+
+    /** Waits out any outage, because an order whose outcome is unknown can be neither confirmed nor rejected. Returns the position. */
+    private long publish(byte[] request) {
+        for (Outcome outcome = gateway.publish(gateway.lastSequenced() + 1, request); ; outcome = gateway.publish(outcome.seq(), request)) {
+            if (outcome instanceof Outcome.Sequenced done) {
+                return done.position();
+            }
+            if (gateway.hasEnded()) {
+                throw new KestrelException("Client " + gateway.client() + " cannot go on after " + outcome + ".");
+            }
+            LockSupport.parkNanos(PAUSE.toNanos());
+        }
+    }
+
+    private static Problem problemOf(Message order) throws FieldNotFound {
+        char side = order.getChar(quickfix.field.Side.FIELD);
+        if (!order.getString(Symbol.FIELD).equals(FixGateway.SYMBOL)) {
+            return Problem.SYMBOL;
+        }
+        if (order.getChar(OrdType.FIELD) != OrdType.LIMIT
+                || (side != quickfix.field.Side.BUY && side != quickfix.field.Side.SELL)
+                || (order.isSetField(TimeInForce.FIELD) && order.getChar(TimeInForce.FIELD) != TimeInForce.DAY)
+                || IntStream.of(ExecInst.FIELD, MinQty.FIELD, MaxFloor.FIELD).anyMatch(order::isSetField)) {
+            return Problem.UNSUPPORTED;
+        }
+        if (quantity(order) == BAD_AMOUNT) {
+            return Problem.QUANTITY;
+        }
+        return cents(order) == BAD_AMOUNT ? Problem.PRICE : Problem.NONE;
+    }
+
+    private static int cents(Message order) {
+        return amount(order, Price.FIELD, 2);
+    }
+
+    private static int quantity(Message order) {
+        return amount(order, OrderQty.FIELD, 0);
+    }
+
+    private static int amount(Message order, int tag, int decimals) {
+        return order.getOptionalString(tag)
+                .filter(text -> text.length() <= MAX_TEXT_LENGTH && text.matches("\\d+\\.?\\d*|\\.\\d+"))
+                .map(text -> new BigDecimal(text).movePointRight(decimals).stripTrailingZeros())
+                .filter(amount -> amount.scale() <= 0 && amount.compareTo(BigDecimal.valueOf(MAX_AMOUNT)) <= 0)
+                .map(BigDecimal::intValue)
+                .orElse(BAD_AMOUNT);
+    }
+
+    private static String text(Message message, int tag) throws FieldNotFound, IncorrectTagValue {
+        String text = message.getString(tag);
+        if (text.isEmpty() || text.length() > MAX_TEXT_LENGTH) {
+            throw new IncorrectTagValue(tag);
+        }
+        return text;
+    }
+
+    private static boolean isSet(FieldMap header, int flag) throws FieldNotFound {
+        return header.isSetField(flag) && header.getBoolean(flag);
+    }
+}
