@@ -3,6 +3,13 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.s3.BucketSnapshots;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscription;
@@ -97,9 +104,65 @@ class ServiceIT {
         }
     }
 
+    @Test
+    void freshHostStartsFromTheNewestSoundSnapshotInABucketWhoseOutageIsAnAlert() throws IOException {
+        List<String> alerts = new CopyOnWriteArrayList<>();
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                S3Proxy server = new S3Proxy(cluster.folder);
+                BucketSnapshots bucket = new BucketSnapshots("s3://archive/snapshots", server.endpoint());
+                Kestrel reader = cluster.connect(Via.UDP);
+                Subscription answers = reader.subscribe(From.START, Filter.topic(1))) {
+            long input = cluster.publish(1, "aa\n");
+            try (ServiceRunner _ = builder(cluster).snapshotStore(bucket).snapshotEvery(Duration.ofMillis(200)).start(() -> new Summing(1))) {
+                assertThat(next(answers)).isEqualTo("2");
+                Set<String> seen = new HashSet<>();
+                Run.until("ten uploads", () -> seen.addAll(bucket.list()) && seen.size() >= 10);
+            }
+            assertThat(bucket.list()).hasSizeBetween(3, 4);
+            String newer = bucket.list().getLast().replaceFirst("-0", "-1");
+            bucket.upload(newer, Files.write(cluster.folder.resolve("damaged"), new byte[200]));
+
+            try (ServiceRunner fresh = builder(cluster, "fresh").snapshotStore(bucket).snapshotEvery(Duration.ofMillis(200)).onAlert(alerts::add).start(() -> new Summing(1))) {
+                assertThat(fresh.startPosition()).isGreaterThan(input);
+                assertThat(alerts).singleElement().asString().contains(newer, "is damaged");
+
+                server.kill();
+                Run.until("an alert", () -> alerts.getLast().contains("cannot keep its snapshots in s3://archive/snapshots"));
+                cluster.publish(1, "bbb\n");
+                assertThat(next(answers)).isEqualTo("5");
+            }
+            try (ServiceRunner again = builder(cluster, "fresh").snapshotStore(bucket).onAlert(alerts::add).start(() -> new Summing(1))) {
+                assertThat(again.startPosition()).isGreaterThan(input);
+                assertThat(alerts).anyMatch(alert -> alert.contains("cannot fetch"));
+            }
+        }
+    }
+
+    @Test
+    void bucketReturnsSnapshotsOfSeveralPartsWhole(@TempDir Path folder) throws IOException {
+        try (S3Proxy server = new S3Proxy(folder);
+                BucketSnapshots bucket = new BucketSnapshots("s3://archive/snapshots", server.endpoint())) {
+            for (int length : List.of(16 << 20, (32 << 20) + 1)) {
+                byte[] bytes = new byte[length];
+                new SplittableRandom(length).nextBytes(bytes);
+                bucket.upload("of-" + length, Files.write(folder.resolve("sent"), bytes));
+
+                bucket.download("of-" + length, folder.resolve("fetched"));
+
+                assertThat(Files.mismatch(folder.resolve("sent"), folder.resolve("fetched"))).isEqualTo(-1);
+                assertThat(bucket.list()).containsExactly("of-" + length);
+                bucket.deleteIf(("of-" + length)::equals);
+            }
+        }
+    }
+
     private static ServiceRunner.Builder builder(ProcessCluster cluster) {
+        return builder(cluster, "snapshots");
+    }
+
+    private static ServiceRunner.Builder builder(ProcessCluster cluster, String snapshots) {
         return ServiceRunner.builder(
-                cluster.file, cluster.folder.resolve(KeyFile.OPERATOR), SERVICE, cluster.folder.resolve("snapshots"));
+                cluster.file, cluster.folder.resolve(KeyFile.OPERATOR), SERVICE, cluster.folder.resolve(snapshots));
     }
 
     private static String next(Subscription answers) {

@@ -1,5 +1,6 @@
 package io.kestrel.service;
 
+import java.util.Optional;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
@@ -51,6 +52,7 @@ public final class ServiceRunner implements AutoCloseable {
         private ServiceCopy.Access outputs;
         private long firstPosition;
         private boolean onlyCompares;
+        private SnapshotStore store;
         private Duration snapshotGap = Duration.ofMinutes(1);
         private Consumer<String> alerts = alert -> LOG.log(System.Logger.Level.WARNING, alert);
 
@@ -82,6 +84,15 @@ public final class ServiceRunner implements AutoCloseable {
         /** The default is a minute. With zero, this runner takes no snapshots and has no second instance, so another must take them. */
         public Builder snapshotEvery(Duration gap) {
             snapshotGap = gap;
+            return this;
+        }
+
+        /**
+         * Also keeps the snapshots there, and starts from the newest that is there, so that the hosts need share no folder. The runner does not close the
+         * store. There is none by default, because only you can name a place; see journal/the-service-library.md.
+         */
+        public Builder snapshotStore(SnapshotStore shared) {
+            store = shared;
             return this;
         }
 
@@ -117,6 +128,7 @@ public final class ServiceRunner implements AutoCloseable {
     private final Duration snapshotGap;
     private final Service service;
     private final int version;
+    private final Optional<SnapshotMirror> mirror;
     private final ServiceCopy copy;
     private final long startPosition;
     /** The last to be opened comes first. */
@@ -133,6 +145,9 @@ public final class ServiceRunner implements AutoCloseable {
         this.snapshotGap = builder.snapshotGap;
         this.service = services.get();
         this.version = service.version();
+        this.mirror = Optional.ofNullable(builder.store)
+                .map(store -> new SnapshotMirror(folder(), store, setup.client(), version, alerts));
+        mirror.ifPresent(SnapshotMirror::fetch);
         this.copy = new ServiceCopy(setup, service, alerts);
         this.startPosition = copy.position();
         run(copy, setup.inputs().cluster().settings().spinNs(), end::completeExceptionally);
@@ -149,7 +164,7 @@ public final class ServiceRunner implements AutoCloseable {
     /**
      * @param keyFile a key that may read everything, and publish as the client ID
      * @param client the service's client ID, which nothing else may use
-     * @param snapshots a folder, best one that all the copies' hosts share
+     * @param snapshots a folder. For a fresh host's sake, share it among the hosts, or add a {@link Builder#snapshotStore}.
      */
     public static Builder builder(Path clusterFile, Path keyFile, int client, Path snapshots) {
         return new Builder(access(clusterFile, keyFile), client, snapshots);
@@ -164,12 +179,11 @@ public final class ServiceRunner implements AutoCloseable {
         copy.promote();
         if (snapshotGap.isPositive()) {
             startSnapshots();
+            long uploadGapNs = Math.ceilDiv(TimeUnit.NANOSECONDS.convert(snapshotGap), 2);
+            mirror.ifPresent(shared -> repeat("snapshot-upload", uploadGapNs, shared::upload));
         }
         long gapNs = Math.min(MAX_AGE_CHECK_GAP_NS, retentionNs() / ALERT_DIVISOR / ALERT_DIVISOR);
-        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("snapshot-age").daemon().factory());
-        var _ = timer.scheduleWithFixedDelay(this::checkSnapshotAge, gapNs, gapNs, TimeUnit.NANOSECONDS);
-        opened.push(timer::shutdown);
+        repeat("snapshot-age", gapNs, this::checkSnapshotAge);
     }
 
     /** The position of the snapshot from which this copy started, or the first position if it had none. */
@@ -235,6 +249,18 @@ public final class ServiceRunner implements AutoCloseable {
         opened.push(WorkerThread.start(worker, spinNs, onFailure));
     }
 
+    private SnapshotFolder folder() {
+        return new SnapshotFolder(setup.snapshots(), setup.client());
+    }
+
+    /** Each task has a thread of its own, so that a slow upload delays no alert. */
+    private void repeat(String threadName, long gapNs, Runnable task) {
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name(threadName).daemon().factory());
+        var _ = timer.scheduleWithFixedDelay(task, gapNs, gapNs, TimeUnit.NANOSECONDS);
+        opened.push(timer::shutdown);
+    }
+
     private long retentionNs() {
         return Math.min(
                 setup.inputs().cluster().settings().retentionNs(),
@@ -243,7 +269,7 @@ public final class ServiceRunner implements AutoCloseable {
 
     private void checkSnapshotAge() {
         try {
-            long neededFromNs = new SnapshotFolder(setup.snapshots(), setup.client())
+            long neededFromNs = folder()
                     .newestMark(version)
                     .map(SnapshotFolder.Mark::timeNs)
                     .orElse(copy.startTimeNs());

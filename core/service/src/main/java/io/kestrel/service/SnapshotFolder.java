@@ -30,7 +30,7 @@ import java.util.zip.CRC32C;
 final class SnapshotFolder {
     private static final int MAGIC = 0x4B53_4E31;
     private static final int MARK_BYTES = 3 * Integer.BYTES + 6 * Long.BYTES;
-    private static final int KEPT_OF_EACH_VERSION = 3;
+    static final int KEPT_OF_EACH_VERSION = 3;
     private static final int BUFFER_BYTES = 64 << 10;
     /** A draft that has not been written to for this long was left by a copy that died. */
     private static final Duration ABANDONED = Duration.ofHours(1);
@@ -46,6 +46,8 @@ final class SnapshotFolder {
      */
     record Mark(int version, Place input, Place output, long outputs, long timeNs) {}
 
+    record Snapshot(Path file, Mark mark) {}
+
     private final Path folder;
     private final int client;
     private final String prefix;
@@ -56,9 +58,14 @@ final class SnapshotFolder {
         this.prefix = "service-" + client + "-";
     }
 
+    /** An empty file that no copy will load. */
+    Path newDraft() throws IOException {
+        return Files.createTempFile(Files.createDirectories(folder), prefix, ".draft");
+    }
+
     /** Writes the state to a file that no copy will load, and returns that. */
     Path writeDraft(InputDispatcher state) throws IOException {
-        Path draft = Files.createTempFile(Files.createDirectories(folder), prefix, ".draft");
+        Path draft = newDraft();
         try (DataOutputStream out =
                 new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(draft), BUFFER_BYTES))) {
             state.save(out);
@@ -71,7 +78,6 @@ final class SnapshotFolder {
 
     /** Makes a snapshot of the draft, and deletes the oldest of the same version. The draft is gone afterwards, even if this fails. */
     void complete(Path draft, Mark mark) throws IOException {
-        String suffix = "-v" + mark.version + ".snapshot";
         try {
             ByteBuffer bytes =
                     ByteBuffer.allocate(MARK_BYTES).putInt(MAGIC).putInt(client).putInt(mark.version);
@@ -82,11 +88,28 @@ final class SnapshotFolder {
                 file.write(ByteBuffer.allocate(Integer.BYTES).putInt(0, checksum(file, file.size())), file.size());
                 file.force(true);
             }
-            String position = String.format(Locale.ROOT, "%019d", mark.input.position);
-            Files.move(draft, folder.resolve(prefix + position + suffix), StandardCopyOption.ATOMIC_MOVE);
+            install(draft, mark);
         } finally {
             Files.deleteIfExists(draft);
         }
+    }
+
+    /** Takes in a draft that is a copy of another folder's snapshot. Returns false, and leaves it, if it is damaged. */
+    boolean adopt(Path draft) throws IOException {
+        try (FileChannel file = FileChannel.open(draft)) {
+            Mark mark = verifiedMark(file);
+            if (mark != null) {
+                file.force(true);
+                install(draft, mark);
+            }
+            return mark != null;
+        }
+    }
+
+    private void install(Path draft, Mark mark) throws IOException {
+        String suffix = "-v" + mark.version + ".snapshot";
+        String position = String.format(Locale.ROOT, "%019d", mark.input.position);
+        Files.move(draft, folder.resolve(prefix + position + suffix), StandardCopyOption.ATOMIC_MOVE);
         // The new name must be on disk before any older snapshot goes.
         try (FileChannel names = FileChannel.open(folder)) {
             names.force(true);
@@ -98,12 +121,11 @@ final class SnapshotFolder {
     Optional<Mark> loadNewest(InputDispatcher state, int version, Consumer<String> alerts) throws IOException {
         for (Path path : newestFirst(".snapshot")) {
             try (FileChannel file = FileChannel.open(path)) {
-                Mark mark = readMark(file);
-                long end = file.size() - Integer.BYTES;
-                if (mark == null || read(file, end, Integer.BYTES).getInt() != checksum(file, end)) {
+                Mark mark = verifiedMark(file);
+                if (mark == null) {
                     alerts.accept("The snapshot " + path + " is damaged, and was passed over; delete it.");
                 } else if (mark.version <= version) {
-                    InputStream saved = new FilePrefixStream(file, end - MARK_BYTES);
+                    InputStream saved = new FilePrefixStream(file, file.size() - Integer.BYTES - MARK_BYTES);
                     state.load(new DataInputStream(new BufferedInputStream(saved, BUFFER_BYTES)), mark.version);
                     return Optional.of(mark);
                 }
@@ -114,11 +136,20 @@ final class SnapshotFolder {
 
     /** Of the newest snapshot that this version can read. Its checksum is not verified. */
     Optional<Mark> newestMark(int version) throws IOException {
+        return newest(version, false).map(Snapshot::mark);
+    }
+
+    /** The snapshot that {@link #loadNewest} would load. */
+    Optional<Snapshot> newestSound(int version) throws IOException {
+        return newest(version, true);
+    }
+
+    private Optional<Snapshot> newest(int version, boolean verifies) throws IOException {
         for (Path path : newestFirst(".snapshot")) {
             try (FileChannel file = FileChannel.open(path)) {
-                Mark mark = readMark(file);
+                Mark mark = verifies ? verifiedMark(file) : readMark(file);
                 if (mark != null && mark.version <= version) {
-                    return Optional.of(mark);
+                    return Optional.of(new Snapshot(path, mark));
                 }
             }
         }
@@ -151,6 +182,13 @@ final class SnapshotFolder {
                     .sorted(Comparator.reverseOrder())
                     .toList();
         }
+    }
+
+    /** Null if the file is damaged. */
+    private Mark verifiedMark(FileChannel file) throws IOException {
+        Mark mark = readMark(file);
+        long end = file.size() - Integer.BYTES;
+        return mark != null && read(file, end, Integer.BYTES).getInt() == checksum(file, end) ? mark : null;
     }
 
     /** Null if the file does not end in a mark of this service. */

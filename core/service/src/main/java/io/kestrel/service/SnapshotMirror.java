@@ -1,0 +1,113 @@
+package io.kestrel.service;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Copies snapshots between a runner's folder and a {@link SnapshotStore}. Each is verified on the way, in both directions. */
+final class SnapshotMirror {
+    private static final Comparator<Upload> NEWEST_FIRST = Comparator.comparing(Upload::name).reversed();
+
+    /** The name holds the position and the time, by which it sorts, and a random part, as two copies may save at one position. */
+    private record Upload(String name, long position, int version) {}
+
+    private final SnapshotFolder folder;
+    private final SnapshotStore store;
+    private final int client;
+    private final int version;
+    private final Consumer<String> alerts;
+    private final Pattern names;
+    private SnapshotFolder.Mark uploaded;
+
+    SnapshotMirror(SnapshotFolder folder, SnapshotStore store, int client, int version, Consumer<String> alerts) {
+        this.folder = folder;
+        this.store = store;
+        this.client = client;
+        this.version = version;
+        this.alerts = alerts;
+        this.names = Pattern.compile("service-" + client + "-(\\d{19})-\\d{19}-v(-?\\d+)-[-0-9a-f]{36}");
+    }
+
+    /** Fetches the newest sound snapshot that this version can read, unless the folder has one as new. A failure is only an alert. */
+    void fetch() {
+        try {
+            long localPosition = folder.newestSound(version).map(local -> local.mark().input().position()).orElse(-1L);
+            for (Upload upload : readable()) {
+                if (upload.position <= localPosition || download(upload)) {
+                    return;
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            alerts.accept("Service " + client + " cannot fetch a snapshot from " + store + " (" + e + "), and starts from what it has; check that store.");
+        }
+    }
+
+    /** Uploads the folder's newest snapshot if that is new, and deletes the oldest of this version. A failure is only an alert. For one thread at a time. */
+    void upload() {
+        try {
+            if (folder.newestMark(version).filter(mark -> !mark.equals(uploaded)).isPresent()) {
+                Optional<SnapshotFolder.Snapshot> newest = folder.newestSound(version);
+                if (newest.isPresent() && !newest.get().mark().equals(uploaded)) {
+                    send(newest.get());
+                    prune();
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            alerts.accept("Service " + client + " cannot keep its snapshots in " + store + " (" + e + "); check that store, as a fresh host depends on it.");
+        }
+    }
+
+    private void send(SnapshotFolder.Snapshot snapshot) throws IOException {
+        SnapshotFolder.Mark mark = snapshot.mark();
+        String name = String.format(Locale.ROOT, "service-%d-%019d-%019d-v%d-%s", client, mark.input().position(), mark.timeNs(), mark.version(), UUID.randomUUID());
+        store.upload(name, snapshot.file());
+        uploaded = mark;
+    }
+
+    private boolean download(Upload upload) throws IOException {
+        Path draft = folder.newDraft();
+        try {
+            store.download(upload.name, draft);
+            boolean isSound = folder.adopt(draft);
+            if (!isSound) {
+                alerts.accept("The snapshot " + upload.name + " in " + store + " is damaged, and was passed over; delete it.");
+            }
+            return isSound;
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    private void prune() throws IOException {
+        Optional<Upload> oldestKept = readable().stream()
+                .filter(upload -> upload.version == version)
+                .skip(SnapshotFolder.KEPT_OF_EACH_VERSION - 1)
+                .findFirst();
+        if (oldestKept.isPresent()) {
+            store.deleteIf(name -> name.compareTo(oldestKept.get().name) < 0
+                    && parse(name).filter(upload -> upload.version == version).isPresent());
+        }
+    }
+
+    private List<Upload> readable() throws IOException {
+        return store.list().stream()
+                .flatMap(name -> parse(name).stream())
+                .filter(upload -> upload.version <= version)
+                .sorted(NEWEST_FIRST)
+                .toList();
+    }
+
+    private Optional<Upload> parse(String name) {
+        return Optional.of(names.matcher(name))
+                .filter(Matcher::matches)
+                .map(parts -> new Upload(name, Long.parseLong(parts.group(1)), Integer.parseInt(parts.group(2))));
+    }
+}
