@@ -16,5 +16,5 @@ Most switches came out of a decision that has its own entry. These had none. Non
 | `Kestrel.trustOwnRelay` | A relay's SoupBinTCP readers go on while no node can vouch for that relay. | Any other program could be [fed a false stream](bugs/access-7-a-relays-key-derived-all-readers.md) by whoever holds a revoked relay key. |
 | `KESTREL_STOP_AT_EOF` | A child does not outlive a parent that is killed. | A service has no stdin, and would stop at once. |
 | `KESTREL_TRACE` | An error shows its stack trace. | The trace buries the sentence that says what to do. |
-| `chaos --doomed` | A chaos run has a publisher in a process that it can kill. | Only the run itself has a use for it. |
+| `chaos --doomed`, `--service-copy` | A chaos run has a publisher, or a copy of a service, in a process that it can kill. | Only the run itself has a use for it. |
 | `--shared-streams` of the Aeron yardstick | Aeron batches packets across sessions. [The history](performance-history.md) has the figures. | Each of Kestrel's gateways has a session of its own. |

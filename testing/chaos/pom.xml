@@ -19,5 +19,10 @@
       <artifactId>kestrel-harness</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-service</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -25,6 +25,8 @@ class ChaosIT {
 
             JsonNode counts = run.json().getLast().get("counts");
             assertThat(counts.get("answers: sequenced").asLong()).isPositive();
+            assertThat(counts.get("service: outputs compared").asLong()).isPositive();
+            assertThat(counts.get("service: timers fired").asLong()).isPositive();
             assertThat(counts.fieldNames()).toIterable().anyMatch(name -> name.startsWith("faults: "));
         }
     }

@@ -1,5 +1,6 @@
 package io.kestrel.cli.trial;
 
+import io.kestrel.chaos.clients.HashingService;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.chaos.Chaos;
@@ -79,6 +80,10 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--doomed", hidden = true)
     boolean doomed;
 
+    /** As {@link #doomed}, for a copy of the run's service, with its folder of snapshots. See journal/switches.md. */
+    @Option(names = "--service-copy", hidden = true)
+    Path serviceSnapshots;
+
     @Mixin
     ClientOptions client;
 
@@ -92,6 +97,8 @@ public final class ChaosCommand implements Callable<Integer> {
         }
         if (doomed) {
             Gateways.runDoomed(new Venue(client.cluster(), client.key(), dir), 0, Termination.intercept());
+        } else if (serviceSnapshots != null) {
+            HashingService.runCopy(client.given, serviceSnapshots, Termination.intercept());
         } else if (check != null) {
             report(List.of(Checker.check(check)), check, "--check " + check);
         } else if (client.given != null) {

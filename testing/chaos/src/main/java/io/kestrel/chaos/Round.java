@@ -26,12 +26,14 @@ final class Round {
     static final String RECORD = "record";
 
     private final Chaos.Plan plan;
+    private final long seed;
     private final SplittableRandom random;
     private final Consumer<String> progress;
     private final Map<String, Long> tallies = new TreeMap<>();
 
     Round(Chaos.Plan plan, long seed, Consumer<String> progress) {
         this.plan = plan;
+        this.seed = seed;
         this.random = new SplittableRandom(seed);
         this.progress = progress;
     }
@@ -44,10 +46,13 @@ final class Round {
             rig.found();
             Trial trial = new Trial(
                     new Venue(rig.cluster, rig.key, record), 0, plan.perSecond(), random.nextLong(), progress);
-            try (trial) {
+            // The copies draw their own random numbers, so that they do not change which node faults a seed gives.
+            ServiceCopies copies = new ServiceCopies(rig, trial, ~seed);
+            try (trial; copies) {
                 trial.note("settings " + settings);
-                play(rig, trial, seconds);
+                play(rig, trial, copies, seconds);
             }
+            tallies.putAll(copies.counts());
             Chaos.tallyRarePaths(trial.watch, tallies::put);
         }
         Verdict verdict = Checker.check(record);
@@ -70,10 +75,11 @@ final class Round {
         return settings;
     }
 
-    private void play(Rig rig, Trial trial, long seconds) throws IOException {
+    private void play(Rig rig, Trial trial, ServiceCopies copies, long seconds) throws IOException {
         try {
             trial.demandService("at the start");
             trial.demandHealth("at the start");
+            copies.demandOutputs("at the start");
             List<Fault> deck = new ArrayList<>();
             long endNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
             while (System.nanoTime() < endNs && rig.casualties().isEmpty()) {
@@ -81,9 +87,9 @@ final class Round {
                     deck.addAll(plan.faults());
                     Collections.shuffle(deck, random);
                 }
-                playEpisode(rig, trial, deck.removeLast());
+                playEpisode(rig, trial, copies, deck.removeLast());
             }
-            long end = trial.finish();
+            long end = trial.finish(copies::finish);
             rig.kill(rig.everyNode());
             recordDisks(rig, trial, end);
         } catch (Trial.Stuck _) {
@@ -94,16 +100,17 @@ final class Round {
         }
     }
 
-    private void playEpisode(Rig rig, Trial trial, Fault fault) {
+    private void playEpisode(Rig rig, Trial trial, ServiceCopies copies, Fault fault) {
         Consumer<String> tally = name -> tallies.merge(name, 1L, Long::sum);
         Scene scene = new Scene(rig, trial, random.split(), trial.leader(), tally);
         trial.note(fault + ", while node " + scene.leader().node() + " leads epoch "
                 + scene.leader().epoch());
         tally.accept("faults: " + fault);
-        fault.script.accept(scene);
+        copies.strikeDuring(() -> fault.script.accept(scene));
         rig.restore();
         trial.demandService("after " + fault);
         trial.demandHealth("after " + fault);
+        copies.demandOutputs("after " + fault);
     }
 
     /** The final replays have read all of these from disk, so any harm to them has been met. */

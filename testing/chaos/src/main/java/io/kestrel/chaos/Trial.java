@@ -113,9 +113,15 @@ final class Trial implements AutoCloseable {
 
     /** Stops the publishers and replays the whole stream from each node. Returns where it ends. */
     long finish() {
+        return finish(() -> {});
+    }
+
+    /** As {@link #finish()}, with a step between the publishers' end and the replays. */
+    long finish(Runnable afterPublishers) {
         demandService("at the end");
         demandHealth("at the end");
         gateways.close();
+        afterPublishers.run();
         long end = leader().commit();
         audience.finishAt(end);
         IntStream.range(0, venue.cluster.size())

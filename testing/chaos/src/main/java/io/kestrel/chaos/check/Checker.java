@@ -42,6 +42,7 @@ public final class Checker {
             case Event.Opening _,
                     Event.Opened _,
                     Event.Offered _,
+                    Event.OutputDue _,
                     Event.Acked _,
                     Event.Failed _,
                     Event.Welcomed _,

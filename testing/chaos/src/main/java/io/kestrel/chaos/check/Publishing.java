@@ -22,6 +22,7 @@ final class Publishing {
     private final Map<Integer, List<Tenure>> byClient = new TreeMap<>();
     private final Map<Name, List<Attempt>> byName = new HashMap<>();
 
+    private final Map<Name, Event.OutputDue> outputs = new HashMap<>();
     private final Map<Integer, Reign> reigns = new HashMap<>();
 
     /** A time all through which one epoch's leader was confirmed. */
@@ -53,6 +54,7 @@ final class Publishing {
                 byName.computeIfAbsent(attempt.name(), _ -> new ArrayList<>(1)).add(attempt);
                 verdict.count("offers", 1);
             }
+            case Event.OutputDue due -> outputs.put(new Name(due.client(), due.seq()), due);
             case Event.Acked ack -> answer(tenures.get(ack.publisher()), ack.seq(), ack);
             case Event.Failed failed -> answer(tenures.get(failed.publisher()), failed.seq(), failed);
             case Event.Welcomed welcome ->
@@ -88,7 +90,10 @@ final class Publishing {
 
     void check(Event.Began run) {
         for (Delivered message : canon.messages()) {
-            if (!run.shared() || byClient.containsKey(message.client())) {
+            Event.OutputDue due = outputs.get(new Name(message.client(), message.seq()));
+            if (due != null) {
+                verdict.require(due.digest() == message.digest(), 3, "a service's output is the one that was due", due, message);
+            } else if (!run.shared() || byClient.containsKey(message.client())) {
                 verdict.require(
                         offersOf(message).anyMatch(attempt -> attempt.offer.atNs() < message.atNs()),
                         2,

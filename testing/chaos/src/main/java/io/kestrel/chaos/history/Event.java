@@ -35,6 +35,9 @@ public sealed interface Event {
     /** An accepted offer. It is in the file before the message can have left the process. */
     record Offered(long atNs, int publisher, long seq, long digest) implements Event {}
 
+    /** The stream's inputs call for this output of a service, whichever copy publishes it. */
+    record OutputDue(long atNs, int client, long seq, long digest) implements Event {}
+
     record Acked(long atNs, int publisher, long seq, long position, boolean duplicate) implements Event {}
 
     record Failed(long atNs, int publisher, long seq, Failure failure) implements Event {}
