@@ -88,6 +88,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [How a publisher ends](ends-of-a-publisher.md)
 - [Events in the stream: gateways that go, and time](events-in-the-stream.md)
 - [The service library](the-service-library.md)
+- [The FIX gateway](fix-gateway.md)
 
 ## Overload and fairness
 

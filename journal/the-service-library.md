@@ -28,3 +28,21 @@ All of these runs were `bench --rate 1000000 --service-copies 2` on tmpfs, on a 
   at that rate. A twin whose offers are once later than that has them looked up in the archive, which makes the next ones later still. The other copy hides this for as long as it lives.
   With `Publisher.confirmThrough`, a twin now drops such offers if it has itself seen them in the stream. `ServiceTest` holds the leader's archive for 10 s: without the call the survivor
   does not answer within 20 ms, and with it, it does. The look-ups were not counted in the real run, so that they caused its 214 ms is inferred.
+
+## A trial from the guide
+
+Someone who had not seen the library wrote a sealed-bid auction from the guides and from `Quotes.java`, which they link. It has a standby, a timer and cancel-on-disconnect in 32 lines.
+Three are plumbing (`main`), five are imports, and seven save and load its own state. It ran at the first attempt on three nodes. One of two copies was killed before the timer was due, and each of five outputs entered once.
+
+The guide alone would not have been enough: it did not name `ServiceRunner`, gave no handler's arguments, and did not say that timers are saved for you. It does now.
+
+## Snapshots on a fresh host
+
+A fresh host needed a shared folder, or an operator with a file. The cold tier's `Store` does not fit directly: it puts an object from one buffer of under 2 GiB, and would make the
+library depend on the archive and zstd. So the library has a small interface on files, `SnapshotStore`, and `BucketSnapshots` implements that with the cold tier's `S3Store`, in parts of 16 MiB.
+On an idle stream, two copies save different bytes at one position, and their parts could mix. So each upload's name has a random part.
+
+## In chaos
+
+Two copies run as processes in every round. During each episode, one or both are killed and restarted, or one is paused. That is no new entry in `Fault`, which would have changed the faults of every seed,
+and would have struck the copies only while the nodes were well. `ServiceAudit` works out the outputs from the stream, with timers of its own. A third copy that only compared would have shared the library's mistakes.

@@ -6,15 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quickfix.field.Side.BUY;
 import static quickfix.field.Side.SELL;
 
-import quickfix.field.SendingTime;
-import quickfix.fix44.Logon;
-import java.nio.charset.StandardCharsets;
-import java.net.InetAddress;
-import java.net.Socket;
 import io.kestrel.examples.venue.Engine;
 import io.kestrel.examples.venue.FixGateway;
 import io.kestrel.examples.venue.FixTrader;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,6 +31,8 @@ import quickfix.FileStoreFactory;
 import quickfix.Message;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
+import quickfix.field.SendingTime;
+import quickfix.fix44.Logon;
 
 /** Real QuickFIX/J initiators trade through the example's gateway, engine and two clusters, which are all processes. */
 class FixGatewayIT {
@@ -84,7 +84,8 @@ class FixGatewayIT {
         addSite(orders, "orders", "--role=publish-subscribe", "--client=5-6", "--topic=5-6");
         addSite(results, "results", "--role=subscribe", "--topic=5-6");
         Files.writeString(
-                venue.resolve("fix.cfg"), Files.readString(Path.of("../examples/fix.cfg")).replace("=9880", "=" + port));
+                venue.resolve("fix.cfg"),
+                Files.readString(Path.of("../examples/fix.cfg")).replace("=9880", "=" + port));
         start(Engine.class, "snapshots");
         gateway = start(FixGateway.class, "fix.cfg");
         alice = new Broker("ALICE", "alice-example").awaitLogon();
@@ -217,27 +218,40 @@ class FixGatewayIT {
                 bob.send(limit("o" + sent, BUY, "100", "2"));
             }
             String early = "o" + (sent - each + 10);
-            Run.until(early, () -> bob.answers.stream().anyMatch(answer -> field(answer, 11).equals(early)));
+            Run.until(
+                    early,
+                    () -> bob.answers.stream()
+                            .anyMatch(answer -> field(answer, 11).equals(early)));
             fault.run();
         }
         for (Broker broker : List.of(alice, bob)) {
             broker.send(cancel("last", "none", BUY));
-            Run.until("the last answer", () -> broker.answers.stream().anyMatch(answer -> field(answer, 11).equals("last")));
+            Run.until(
+                    "the last answer",
+                    () -> broker.answers.stream()
+                            .anyMatch(answer -> field(answer, 11).equals("last")));
         }
         restartGateway();
 
         int total = sent;
         for (Broker broker : List.of(alice, bob)) {
-            Run.until("every order has ended", () -> reports(broker).filter(it -> number(it, 151) == 0).count() >= total);
+            Run.until(
+                    "every order has ended",
+                    () -> reports(broker).filter(it -> number(it, 151) == 0).count() >= total);
             assertThat(reports(broker).map(report -> field(report, 17))).doesNotHaveDuplicates();
-            Map<String, List<Message>> byOrder = reports(broker).collect(Collectors.groupingBy(report -> field(report, 11)));
+            Map<String, List<Message>> byOrder =
+                    reports(broker).collect(Collectors.groupingBy(report -> field(report, 11)));
             assertThat(byOrder).hasSize(total).allSatisfy((_, life) -> {
-                assertThat(life.stream().map(report -> field(report, 39)).collect(Collectors.joining())).matches("01*[24]");
+                assertThat(life.stream().map(report -> field(report, 39)).collect(Collectors.joining()))
+                        .matches("01*[24]");
                 assertThat(traded(life.stream())).isEqualTo(number(life.getLast(), 14));
             });
         }
         assertThat(traded(reports(alice))).isPositive().isEqualTo(traded(reports(bob)));
-        assertThat(orders.run("sub", "--from=start", "--to-end").succeeds().stdout().lines())
+        assertThat(orders.run("sub", "--from=start", "--to-end")
+                        .succeeds()
+                        .stdout()
+                        .lines())
                 .filteredOn(line -> line.contains("BUY") || line.contains("SELL"))
                 .hasSize(2 * total);
     }
@@ -287,8 +301,10 @@ class FixGatewayIT {
     private void addSite(ProcessCluster cluster, String name, String... gatewayRights) throws IOException {
         Path site = Files.createDirectory(venue.resolve(name));
         Files.copy(cluster.file, site.resolve("cluster.toml"));
-        cluster.run("key", "add", "--role=publish-subscribe", "--client=900", "--out", site.resolve("engine.key")).succeeds();
-        cluster.run("key", "add", gatewayRights, "--out", site.resolve("fix.key")).succeeds();
+        cluster.run("key", "add", "--role=publish-subscribe", "--client=900", "--out", site.resolve("engine.key"))
+                .succeeds();
+        cluster.run("key", "add", gatewayRights, "--out", site.resolve("fix.key"))
+                .succeeds();
     }
 
     private Run start(Class<?> main, String file) {

@@ -98,7 +98,8 @@ class ReleaseIT {
                     .content()
                     .contains("org.agrona:agrona", "zstd-jni", "org.quickfixj:quickfixj-core", "mina-core")
                     .doesNotContain("junit");
-            assertThat(folder.resolve("notices/org.apache.mina.mina-core/META-INF/NOTICE")).isNotEmptyFile();
+            assertThat(folder.resolve("notices/org.apache.mina.mina-core/META-INF/NOTICE"))
+                    .isNotEmptyFile();
             assertThat(folder.resolve("notices/org.slf4j.slf4j-api/META-INF/LICENSE.txt"))
                     .isNotEmptyFile();
 
@@ -123,7 +124,9 @@ class ReleaseIT {
                 Run.until("the first kill", () -> demo.stdout().contains("Killed") || !demo.process.isAlive());
                 assertThat(demo.succeeds().stdout()).contains("|35=8|", "|150=4|");
             }
-            assertThat(Pattern.compile("lib/[^:]+").matcher(Run.read(folder.resolve("examples/fix.args"))).results())
+            assertThat(Pattern.compile("lib/[^:]+")
+                            .matcher(Run.read(folder.resolve("examples/fix.args")))
+                            .results())
                     .hasSize(4)
                     .allSatisfy(jar -> assertThat(folder.resolve(jar.group())).isNotEmptyFile());
         } finally {

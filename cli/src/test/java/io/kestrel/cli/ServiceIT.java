@@ -3,13 +3,6 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.s3.BucketSnapshots;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscription;
@@ -17,6 +10,7 @@ import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
+import io.kestrel.s3.BucketSnapshots;
 import io.kestrel.service.Context;
 import io.kestrel.service.DivergenceException;
 import io.kestrel.service.Service;
@@ -25,10 +19,16 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A service's runners against a cluster of real processes. */
 class ServiceIT {
@@ -113,7 +113,10 @@ class ServiceIT {
                 Kestrel reader = cluster.connect(Via.UDP);
                 Subscription answers = reader.subscribe(From.START, Filter.topic(1))) {
             long input = cluster.publish(1, "aa\n");
-            try (ServiceRunner _ = builder(cluster).snapshotStore(bucket).snapshotEvery(Duration.ofMillis(200)).start(() -> new Summing(1))) {
+            try (ServiceRunner _ = builder(cluster)
+                    .snapshotStore(bucket)
+                    .snapshotEvery(Duration.ofMillis(200))
+                    .start(() -> new Summing(1))) {
                 assertThat(next(answers)).isEqualTo("2");
                 Set<String> seen = new HashSet<>();
                 Run.until("ten uploads", () -> seen.addAll(bucket.list()) && seen.size() >= 10);
@@ -122,16 +125,25 @@ class ServiceIT {
             String newer = bucket.list().getLast().replaceFirst("-0", "-1");
             bucket.upload(newer, Files.write(cluster.folder.resolve("damaged"), new byte[200]));
 
-            try (ServiceRunner fresh = builder(cluster, "fresh").snapshotStore(bucket).snapshotEvery(Duration.ofMillis(200)).onAlert(alerts::add).start(() -> new Summing(1))) {
+            try (ServiceRunner fresh = builder(cluster, "fresh")
+                    .snapshotStore(bucket)
+                    .snapshotEvery(Duration.ofMillis(200))
+                    .onAlert(alerts::add)
+                    .start(() -> new Summing(1))) {
                 assertThat(fresh.startPosition()).isGreaterThan(input);
                 assertThat(alerts).singleElement().asString().contains(newer, "is damaged");
 
                 server.kill();
-                Run.until("an alert", () -> alerts.getLast().contains("cannot keep its snapshots in s3://archive/snapshots"));
+                Run.until(
+                        "an alert",
+                        () -> alerts.getLast().contains("cannot keep its snapshots in s3://archive/snapshots"));
                 cluster.publish(1, "bbb\n");
                 assertThat(next(answers)).isEqualTo("5");
             }
-            try (ServiceRunner again = builder(cluster, "fresh").snapshotStore(bucket).onAlert(alerts::add).start(() -> new Summing(1))) {
+            try (ServiceRunner again = builder(cluster, "fresh")
+                    .snapshotStore(bucket)
+                    .onAlert(alerts::add)
+                    .start(() -> new Summing(1))) {
                 assertThat(again.startPosition()).isGreaterThan(input);
                 assertThat(alerts).anyMatch(alert -> alert.contains("cannot fetch"));
             }
@@ -149,7 +161,8 @@ class ServiceIT {
 
                 bucket.download("of-" + length, folder.resolve("fetched"));
 
-                assertThat(Files.mismatch(folder.resolve("sent"), folder.resolve("fetched"))).isEqualTo(-1);
+                assertThat(Files.mismatch(folder.resolve("sent"), folder.resolve("fetched")))
+                        .isEqualTo(-1);
                 assertThat(bucket.list()).containsExactly("of-" + length);
                 bucket.deleteIf(("of-" + length)::equals);
             }

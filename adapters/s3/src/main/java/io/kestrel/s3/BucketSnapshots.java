@@ -28,14 +28,18 @@ public final class BucketSnapshots implements SnapshotStore, AutoCloseable {
      */
     public BucketSnapshots(String location, String endpoint) {
         if (!location.matches("s3://[^/].*")) {
-            throw new IllegalArgumentException("Give the snapshots' location as s3://BUCKET/PREFIX, not as " + location + ".");
+            throw new IllegalArgumentException(
+                    "Give the snapshots' location as s3://BUCKET/PREFIX, not as " + location + ".");
         }
         store = new S3Store(location, endpoint);
     }
 
     @Override
     public List<String> list() {
-        return store.list(MAX_OBJECTS).stream().filter(part -> part.endsWith(FIRST_PART)).map(BucketSnapshots::snapshotOf).toList();
+        return store.list(MAX_OBJECTS).stream()
+                .filter(part -> part.endsWith(FIRST_PART))
+                .map(BucketSnapshots::snapshotOf)
+                .toList();
     }
 
     @Override
@@ -64,7 +68,9 @@ public final class BucketSnapshots implements SnapshotStore, AutoCloseable {
 
     @Override
     public void deleteIf(Predicate<String> isObsolete) {
-        store.list(MAX_OBJECTS).stream().filter(part -> isObsolete.test(snapshotOf(part))).forEach(store::delete);
+        store.list(MAX_OBJECTS).stream()
+                .filter(part -> isObsolete.test(snapshotOf(part)))
+                .forEach(store::delete);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.kestrel.cli.trial;
 
-import io.kestrel.chaos.clients.HashingService;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.chaos.Chaos;
@@ -8,6 +7,7 @@ import io.kestrel.chaos.Fault;
 import io.kestrel.chaos.check.Checker;
 import io.kestrel.chaos.check.Verdict;
 import io.kestrel.chaos.clients.Gateways;
+import io.kestrel.chaos.clients.HashingService;
 import io.kestrel.chaos.clients.Venue;
 import io.kestrel.cli.cluster.ClientOptions;
 import io.kestrel.cli.process.Errors;

@@ -1,6 +1,5 @@
 package io.kestrel.service;
 
-import java.util.Optional;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -269,8 +269,7 @@ public final class ServiceRunner implements AutoCloseable {
 
     private void checkSnapshotAge() {
         try {
-            long neededFromNs = folder()
-                    .newestMark(version)
+            long neededFromNs = folder().newestMark(version)
                     .map(SnapshotFolder.Mark::timeNs)
                     .orElse(copy.startTimeNs());
             long ageNs = setup.inputs().host().wallClock().nanoTime() - neededFromNs;

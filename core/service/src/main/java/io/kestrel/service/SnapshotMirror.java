@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
 
 /** Copies snapshots between a runner's folder and a {@link SnapshotStore}. Each is verified on the way, in both directions. */
 final class SnapshotMirror {
-    private static final Comparator<Upload> NEWEST_FIRST = Comparator.comparing(Upload::name).reversed();
+    private static final Comparator<Upload> NEWEST_FIRST =
+            Comparator.comparing(Upload::name).reversed();
 
     /** The name holds the position and the time, by which it sorts, and a random part, as two copies may save at one position. */
     private record Upload(String name, long position, int version) {}
@@ -39,21 +40,26 @@ final class SnapshotMirror {
     /** Fetches the newest sound snapshot that this version can read, unless the folder has one as new. A failure is only an alert. */
     void fetch() {
         try {
-            long localPosition = folder.newestSound(version).map(local -> local.mark().input().position()).orElse(-1L);
+            long localPosition = folder.newestSound(version)
+                    .map(local -> local.mark().input().position())
+                    .orElse(-1L);
             for (Upload upload : readable()) {
                 if (upload.position <= localPosition || download(upload)) {
                     return;
                 }
             }
         } catch (IOException | RuntimeException e) {
-            alerts.accept("Service " + client + " cannot fetch a snapshot from " + store + " (" + e + "), and starts from what it has; check that store.");
+            alerts.accept("Service " + client + " cannot fetch a snapshot from " + store + " (" + e
+                    + "), and starts from what it has; check that store.");
         }
     }
 
     /** Uploads the folder's newest snapshot if that is new, and deletes the oldest of this version. A failure is only an alert. For one thread at a time. */
     void upload() {
         try {
-            if (folder.newestMark(version).filter(mark -> !mark.equals(uploaded)).isPresent()) {
+            if (folder.newestMark(version)
+                    .filter(mark -> !mark.equals(uploaded))
+                    .isPresent()) {
                 Optional<SnapshotFolder.Snapshot> newest = folder.newestSound(version);
                 if (newest.isPresent() && !newest.get().mark().equals(uploaded)) {
                     send(newest.get());
@@ -61,13 +67,21 @@ final class SnapshotMirror {
                 }
             }
         } catch (IOException | RuntimeException e) {
-            alerts.accept("Service " + client + " cannot keep its snapshots in " + store + " (" + e + "); check that store, as a fresh host depends on it.");
+            alerts.accept("Service " + client + " cannot keep its snapshots in " + store + " (" + e
+                    + "); check that store, as a fresh host depends on it.");
         }
     }
 
     private void send(SnapshotFolder.Snapshot snapshot) throws IOException {
         SnapshotFolder.Mark mark = snapshot.mark();
-        String name = String.format(Locale.ROOT, "service-%d-%019d-%019d-v%d-%s", client, mark.input().position(), mark.timeNs(), mark.version(), UUID.randomUUID());
+        String name = String.format(
+                Locale.ROOT,
+                "service-%d-%019d-%019d-v%d-%s",
+                client,
+                mark.input().position(),
+                mark.timeNs(),
+                mark.version(),
+                UUID.randomUUID());
         store.upload(name, snapshot.file());
         uploaded = mark;
     }
@@ -78,7 +92,8 @@ final class SnapshotMirror {
             store.download(upload.name, draft);
             boolean isSound = folder.adopt(draft);
             if (!isSound) {
-                alerts.accept("The snapshot " + upload.name + " in " + store + " is damaged, and was passed over; delete it.");
+                alerts.accept("The snapshot " + upload.name + " in " + store
+                        + " is damaged, and was passed over; delete it.");
             }
             return isSound;
         } finally {

@@ -93,7 +93,8 @@ public final class Demo {
                     + Engine.CLIENT + ".");
             long resumedAt = breakThings();
             tryFaultyVersion();
-            try (ServiceRunner next = venue.engine(processes.snapshots()).compareOnly().start(Engine::new)) {
+            try (ServiceRunner next =
+                    venue.engine(processes.snapshots()).compareOnly().start(Engine::new)) {
                 upgradeTo(next);
                 disconnectBroker();
                 Trader operator = new Trader(gateways.gateway(OPERATOR), orders);
@@ -134,10 +135,12 @@ public final class Demo {
     }
 
     private void tryFaultyVersion() {
-        try (ServiceRunner faulty = venue.engine(processes.snapshots()).compareOnly().start(FaultyEngine::new)) {
+        try (ServiceRunner faulty =
+                venue.engine(processes.snapshots()).compareOnly().start(FaultyEngine::new)) {
             CompletableFuture<Void> stopped = CompletableFuture.runAsync(faulty::join);
             watchUntil("the faulty engine to stop", stopped::isDone);
-            screen.tell("Tried a new version that ignores cancels. It only compared, and stopped: " + stopped.exceptionNow().getMessage());
+            screen.tell("Tried a new version that ignores cancels. It only compared, and stopped: "
+                    + stopped.exceptionNow().getMessage());
         }
     }
 
@@ -146,12 +149,14 @@ public final class Demo {
         watchUntil("the new engine to agree", () -> next.matchedOutputs() > before);
         next.promote();
         processes.killEngine("A");
-        screen.tell("A mended version agreed on " + (next.matchedOutputs() - before) + " results. Promoted it, and killed engine A.");
+        screen.tell("A mended version agreed on " + (next.matchedOutputs() - before)
+                + " results. Promoted it, and killed engine A.");
     }
 
     private void tradeOverFix(int port) throws IOException {
         List<String> reports = processes.tradeOverFix(port);
-        screen.tell("A QuickFIX/J trader sent two orders and a cancel through the FIX gateway, and got " + reports.size() + " reports. The last: " + reports.getLast());
+        screen.tell("A QuickFIX/J trader sent two orders and a cancel through the FIX gateway, and got "
+                + reports.size() + " reports. The last: " + reports.getLast());
     }
 
     private void disconnectBroker() {

@@ -66,7 +66,8 @@ public final class Engine implements Service {
                 .map(Book.Entry::client)
                 .filter(client -> client != Book.NOBODY)
                 .distinct()
-                .forEach(client -> context.emit(client, changes.getLast().result().bytes()));
+                .forEach(client ->
+                        context.emit(client, changes.getLast().result().bytes()));
     }
 
     @Override

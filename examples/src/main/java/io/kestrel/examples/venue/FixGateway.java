@@ -1,8 +1,5 @@
 package io.kestrel.examples.venue;
 
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import io.kestrel.client.Delivery;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
@@ -10,7 +7,10 @@ import io.kestrel.client.Subscription;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -60,7 +60,8 @@ public final class FixGateway extends ApplicationAdapter {
         System.setProperty("org.slf4j.simpleLogger.log.quickfixj.msg", "warn");
         Venue venue = new Venue(Path.of(args[0]));
         Path store = venue.folder().resolve("fix-store");
-        try (FileChannel lock = FileChannel.open(Files.createDirectories(store).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        try (FileChannel lock = FileChannel.open(
+                Files.createDirectories(store).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             if (lock.tryLock() == null) {
                 throw new KestrelException("Another gateway is using " + store + "; stop that one first.");
             }
@@ -111,7 +112,9 @@ public final class FixGateway extends ApplicationAdapter {
             }
             passwords.add(id, settings.getString(id, PASSWORD_SETTING));
             entries.put(id, new FixOrderEntry(orders, client));
-            Session session = new DefaultSessionFactory(this, new FileStoreFactory(settings), new SLF4JLogFactory(settings)).create(id, settings);
+            Session session = new DefaultSessionFactory(
+                            this, new FileStoreFactory(settings), new SLF4JLogFactory(settings))
+                    .create(id, settings);
             startReports(client, new FixOutbox(session, store.resolve("client-" + client + ".position")));
             return session;
         } catch (IOException | FieldConvertError e) {
@@ -122,13 +125,17 @@ public final class FixGateway extends ApplicationAdapter {
     private void startReports(int client, FixOutbox outbox) {
         FixReports reports = new FixReports(outbox::send);
         Subscription outputs = results.subscribe(From.START, Filter.topic(client));
-        Thread.ofPlatform().name("reports-" + client).daemon().uncaughtExceptionHandler((_, e) -> stop(e)).start(() -> {
-            for (Delivery output : outputs) {
-                if (output.client() == Engine.CLIENT) {
-                    reports.onOutput(output);
-                }
-            }
-        });
+        Thread.ofPlatform()
+                .name("reports-" + client)
+                .daemon()
+                .uncaughtExceptionHandler((_, e) -> stop(e))
+                .start(() -> {
+                    for (Delivery output : outputs) {
+                        if (output.client() == Engine.CLIENT) {
+                            reports.onOutput(output);
+                        }
+                    }
+                });
     }
 
     /** Dying is always safe, whereas a session that went on might count a message that was never published. */

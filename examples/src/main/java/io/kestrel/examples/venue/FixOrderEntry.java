@@ -64,8 +64,9 @@ final class FixOrderEntry {
         long end = gateway.lastSequenced() == 0 ? 0 : orders.messageCount();
         try (Subscription own = orders.subscribe(From.START, Filter.client(client))) {
             while (own.lastNumber() < end) {
-                own.next(PAUSE).ifPresent(message -> Receipt.ofRequest(message.bytes())
-                        .ifPresent(receipt -> remember(FixRequest.parse(receipt.note()), message.position())));
+                own.next(PAUSE)
+                        .ifPresent(message -> Receipt.ofRequest(message.bytes())
+                                .ifPresent(receipt -> remember(FixRequest.parse(receipt.note()), message.position())));
             }
         }
     }
@@ -85,10 +86,12 @@ final class FixOrderEntry {
         Published earlier = byClOrdId.get(request.clOrdId());
         FieldMap header = message.getHeader();
         if (earlier != null
-                && (isSet(header, PossResend.FIELD) || (isSet(header, PossDupFlag.FIELD) && earlier.msgSeqNum == request.msgSeqNum()))) {
+                && (isSet(header, PossResend.FIELD)
+                        || (isSet(header, PossDupFlag.FIELD) && earlier.msgSeqNum == request.msgSeqNum()))) {
             return;
         }
-        Optional<Order> order = request.problem() == Problem.NONE ? Optional.of(order(request, message)) : Optional.empty();
+        Optional<Order> order =
+                request.problem() == Problem.NONE ? Optional.of(order(request, message)) : Optional.empty();
         remember(request, publish(new Receipt(order, request.note()).request()));
         if (!isLoggedOn) {
             // Another thread noticed the disconnection while this message was on its way here.
@@ -116,7 +119,10 @@ final class FixOrderEntry {
     private Order order(FixRequest request, Message message) {
         return request.isCancel()
                 ? new Order.Cancel(byClOrdId.getOrDefault(request.origClOrdId(), NO_ORDER).position)
-                : new Order.Limit(request.side() == quickfix.field.Side.BUY ? Side.BUY : Side.SELL, cents(message), quantity(message));
+                : new Order.Limit(
+                        request.side() == quickfix.field.Side.BUY ? Side.BUY : Side.SELL,
+                        cents(message),
+                        quantity(message));
     }
 
     private void remember(FixRequest request, long position) {
@@ -128,7 +134,9 @@ final class FixOrderEntry {
 
     /** Waits out any outage, because an order whose outcome is unknown can be neither confirmed nor rejected. Returns the position. */
     private long publish(byte[] request) {
-        for (Outcome outcome = gateway.publish(gateway.lastSequenced() + 1, request); ; outcome = gateway.publish(outcome.seq(), request)) {
+        for (Outcome outcome = gateway.publish(gateway.lastSequenced() + 1, request);
+                ;
+                outcome = gateway.publish(outcome.seq(), request)) {
             if (outcome instanceof Outcome.Sequenced done) {
                 return done.position();
             }

@@ -33,7 +33,8 @@ final class FixOutbox {
         this.session = session;
         this.positionFile = positionFile;
         byte[] saved = Files.exists(positionFile) ? Files.readAllBytes(positionFile) : new byte[0];
-        advanceTo(Math.max(saved.length == Long.BYTES ? ByteBuffer.wrap(saved).getLong() : -1, newestIn(session.getStore())));
+        advanceTo(Math.max(
+                saved.length == Long.BYTES ? ByteBuffer.wrap(saved).getLong() : -1, newestIn(session.getStore())));
     }
 
     /** While the counterparty is away the report is only stored, and its next logon fetches it. */
@@ -42,11 +43,13 @@ final class FixOutbox {
             return;
         }
         // An OrderCancelReject has no ExecID.
-        report.setString(report instanceof ExecutionReport ? ExecID.FIELD : SecondaryOrderID.FIELD, Long.toString(position));
+        report.setString(
+                report instanceof ExecutionReport ? ExecID.FIELD : SecondaryOrderID.FIELD, Long.toString(position));
         try {
             // The result is false both for a counterparty that is away and for a store that has failed.
             if (!session.send(report) && !isStored(report)) {
-                throw new IOException("The store of " + session.getSessionID() + " did not take a report; check its disk.");
+                throw new IOException(
+                        "The store of " + session.getSessionID() + " did not take a report; check its disk.");
             }
             advanceTo(position);
         } catch (IOException e) {
@@ -55,7 +58,8 @@ final class FixOutbox {
     }
 
     private boolean isStored(Message report) {
-        return report.getHeader().getOptionalString(MsgSeqNum.FIELD)
+        return report.getHeader()
+                .getOptionalString(MsgSeqNum.FIELD)
                 .filter(number -> Integer.parseInt(number) < session.getExpectedSenderNum())
                 .isPresent();
     }

@@ -30,13 +30,15 @@ final class FixPasswordFilter extends IoFilterAdapter {
             connection.setAttribute(this, true);
             next.messageReceived(connection, message);
         } else {
-            System.err.println("Refused a logon from " + connection.getRemoteAddress() + ", whose IDs or password is wrong.");
+            System.err.println(
+                    "Refused a logon from " + connection.getRemoteAddress() + ", whose IDs or password is wrong.");
             connection.closeNow();
         }
     }
 
     private boolean hasPassword(String logon) {
         String given = MessageUtils.getStringField(logon, Password.FIELD);
-        return given != null && MessageDigest.isEqual(given.getBytes(UTF_8), passwords.get(MessageUtils.getReverseSessionID(logon)));
+        return given != null
+                && MessageDigest.isEqual(given.getBytes(UTF_8), passwords.get(MessageUtils.getReverseSessionID(logon)));
     }
 }

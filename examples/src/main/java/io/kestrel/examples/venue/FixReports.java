@@ -145,7 +145,8 @@ final class FixReports {
     }
 
     private void send(Message report, Delivery output) {
-        report.setField(new TransactTime(LocalDateTime.ofInstant(Instant.EPOCH.plusNanos(output.timeNs()), ZoneOffset.UTC)));
+        report.setField(
+                new TransactTime(LocalDateTime.ofInstant(Instant.EPOCH.plusNanos(output.timeNs()), ZoneOffset.UTC)));
         outbox.accept(report, output.position());
     }
 
@@ -161,7 +162,8 @@ final class FixReports {
         report.setInt(CumQty.FIELD, order.filled);
         report.setInt(LeavesQty.FIELD, order.status == OrdStatus.CANCELED ? 0 : order.quantity - order.filled);
         report.setDecimal(
-                AvgPx.FIELD, price(order.filledCents).divide(BigDecimal.valueOf(Math.max(1, order.filled)), MathContext.DECIMAL64));
+                AvgPx.FIELD,
+                price(order.filledCents).divide(BigDecimal.valueOf(Math.max(1, order.filled)), MathContext.DECIMAL64));
         return report;
     }
 
@@ -173,7 +175,9 @@ final class FixReports {
         reject.setString(OrigClOrdID.FIELD, request.origClOrdId());
         reject.setChar(OrdStatus.FIELD, order.status);
         reject.setChar(CxlRejResponseTo.FIELD, CxlRejResponseTo.ORDER_CANCEL_REQUEST);
-        reject.setInt(CxlRejReason.FIELD, request.problem() == Problem.DUPLICATE ? CxlRejReason.DUPLICATE_CLORDID_RECEIVED : reason);
+        reject.setInt(
+                CxlRejReason.FIELD,
+                request.problem() == Problem.DUPLICATE ? CxlRejReason.DUPLICATE_CLORDID_RECEIVED : reason);
         return reject;
     }
 

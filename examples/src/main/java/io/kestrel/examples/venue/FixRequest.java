@@ -20,7 +20,9 @@ record FixRequest(int msgSeqNum, String clOrdId, String origClOrdId, String symb
         NONE(OrdRejReason.OTHER, ""),
         DUPLICATE(OrdRejReason.DUPLICATE_ORDER, "This ClOrdID has been used; choose a new one."),
         SYMBOL(OrdRejReason.UNKNOWN_SYMBOL, "This venue trades only " + FixGateway.SYMBOL + "."),
-        UNSUPPORTED(OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC, "Send a plain limit order for the day, to buy or to sell."),
+        UNSUPPORTED(
+                OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC,
+                "Send a plain limit order for the day, to buy or to sell."),
         QUANTITY(OrdRejReason.INCORRECT_QUANTITY, "OrderQty must be a whole number from 1 to 1000000."),
         PRICE(OrdRejReason.OTHER, "Price must be in whole cents, from 0.01 to 10000.00.");
 
@@ -34,13 +36,26 @@ record FixRequest(int msgSeqNum, String clOrdId, String origClOrdId, String symb
     }
 
     static FixRequest parse(String note) {
-        List<String> words = Stream.of(note.split(" ")).map(word -> URLDecoder.decode(word, ISO_8859_1)).toList();
+        List<String> words = Stream.of(note.split(" "))
+                .map(word -> URLDecoder.decode(word, ISO_8859_1))
+                .toList();
         return new FixRequest(
-                Integer.parseInt(words.get(0)), words.get(1), words.get(2), words.get(3), words.get(4).charAt(0), Problem.valueOf(words.get(5)));
+                Integer.parseInt(words.get(0)),
+                words.get(1),
+                words.get(2),
+                words.get(3),
+                words.get(4).charAt(0),
+                Problem.valueOf(words.get(5)));
     }
 
     String note() {
-        return Stream.of(Integer.toString(msgSeqNum), clOrdId, origClOrdId, symbol, Character.toString(side), problem.name())
+        return Stream.of(
+                        Integer.toString(msgSeqNum),
+                        clOrdId,
+                        origClOrdId,
+                        symbol,
+                        Character.toString(side),
+                        problem.name())
                 .map(word -> URLEncoder.encode(word, ISO_8859_1))
                 .collect(Collectors.joining(" "));
     }

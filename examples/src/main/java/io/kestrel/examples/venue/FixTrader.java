@@ -1,6 +1,5 @@
 package io.kestrel.examples.venue;
 
-import quickfix.fix44.Logon;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +24,7 @@ import quickfix.field.Price;
 import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.Symbol;
 import quickfix.field.TransactTime;
+import quickfix.fix44.Logon;
 import quickfix.fix44.NewOrderSingle;
 import quickfix.fix44.OrderCancelRequest;
 import quickfix.fix44.Reject;
@@ -77,7 +77,12 @@ public final class FixTrader implements AutoCloseable {
                 answers.accept(message);
             }
         };
-        initiator = new SocketInitiator(application, new MemoryStoreFactory(), settings, new SLF4JLogFactory(settings), new DefaultMessageFactory());
+        initiator = new SocketInitiator(
+                application,
+                new MemoryStoreFactory(),
+                settings,
+                new SLF4JLogFactory(settings),
+                new DefaultMessageFactory());
         initiator.start();
         session = Session.lookupSession(id);
     }
@@ -106,7 +111,8 @@ public final class FixTrader implements AutoCloseable {
     }
 
     public static Message limit(String clOrdId, char side, String price, String quantity) {
-        Message order = new NewOrderSingle(new ClOrdID(clOrdId), new quickfix.field.Side(side), new TransactTime(), new OrdType(OrdType.LIMIT));
+        Message order = new NewOrderSingle(
+                new ClOrdID(clOrdId), new quickfix.field.Side(side), new TransactTime(), new OrdType(OrdType.LIMIT));
         order.setString(Symbol.FIELD, FixGateway.SYMBOL);
         order.setString(Price.FIELD, price);
         order.setString(OrderQty.FIELD, quantity);
@@ -114,7 +120,8 @@ public final class FixTrader implements AutoCloseable {
     }
 
     public static Message cancel(String clOrdId, String origClOrdId, char side) {
-        Message cancel = new OrderCancelRequest(new OrigClOrdID(origClOrdId), new ClOrdID(clOrdId), new quickfix.field.Side(side), new TransactTime());
+        Message cancel = new OrderCancelRequest(
+                new OrigClOrdID(origClOrdId), new ClOrdID(clOrdId), new quickfix.field.Side(side), new TransactTime());
         cancel.setString(Symbol.FIELD, FixGateway.SYMBOL);
         return cancel;
     }

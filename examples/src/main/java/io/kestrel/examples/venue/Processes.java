@@ -1,6 +1,5 @@
 package io.kestrel.examples.venue;
 
-import java.util.UUID;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.client.KestrelException;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -41,7 +41,12 @@ final class Processes implements AutoCloseable {
                 addKey(venue.orders(), "gateways", "--role=publish", "--client=1-" + clients),
                 addKey(venue.orders(), "engine", "--role=publish-subscribe", "--client=" + Engine.CLIENT),
                 addKey(venue.results(), "engine", "--role=publish-subscribe", "--client=" + Engine.CLIENT),
-                addKey(venue.orders(), "fix", "--role=publish-subscribe", "--client=" + FIX_CLIENT, "--topic=" + FIX_CLIENT),
+                addKey(
+                        venue.orders(),
+                        "fix",
+                        "--role=publish-subscribe",
+                        "--client=" + FIX_CLIENT,
+                        "--topic=" + FIX_CLIENT),
                 addKey(venue.results(), "fix", "--role=subscribe", "--topic=" + FIX_CLIENT),
                 addKey(venue.results(), "market", "--role=subscribe", "--topic=" + Engine.MARKET_TOPIC),
                 addKey(venue.results(), "drop-copy", "--role=subscribe", "--topic=" + broker))) {
@@ -138,7 +143,8 @@ final class Processes implements AutoCloseable {
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                 "--add-opens=java.base/java.util.zip=ALL-UNNAMED",
                 "--enable-native-access=ALL-UNNAMED",
-                "--class-path=" + System.getProperty("java.class.path") + ":" + launcher.resolveSibling("lib/fix/*") + ":" + launcher.resolveSibling("examples/target/fix/*"));
+                "--class-path=" + System.getProperty("java.class.path") + ":" + launcher.resolveSibling("lib/fix/*")
+                        + ":" + launcher.resolveSibling("examples/target/fix/*"));
         return start(Stream.concat(jvm, Stream.of(arguments)));
     }
 

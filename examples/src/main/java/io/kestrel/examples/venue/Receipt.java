@@ -29,11 +29,14 @@ record Receipt(Optional<Order> order, String note) {
     /** Empty if the output is a {@link Result}. */
     static Optional<Receipt> ofOutput(byte[] output) {
         String text = new String(output, US_ASCII);
-        return text.startsWith(PREFIX) ? ofRequest(text.substring(PREFIX.length()).getBytes(US_ASCII)) : Optional.empty();
+        return text.startsWith(PREFIX)
+                ? ofRequest(text.substring(PREFIX.length()).getBytes(US_ASCII))
+                : Optional.empty();
     }
 
     /** The request for which the engine gives this receipt. */
     byte[] request() {
-        return (order.map(it -> new String(it.bytes(), US_ASCII)).orElse("NOTHING") + BEFORE_NOTE + note).getBytes(US_ASCII);
+        return (order.map(it -> new String(it.bytes(), US_ASCII)).orElse("NOTHING") + BEFORE_NOTE + note)
+                .getBytes(US_ASCII);
     }
 }

@@ -48,7 +48,8 @@ final class Round {
                     new Venue(rig.cluster, rig.key, record), 0, plan.perSecond(), random.nextLong(), progress);
             // The copies draw their own random numbers, so that they do not change which node faults a seed gives.
             ServiceCopies copies = new ServiceCopies(rig, trial, ~seed);
-            try (trial; copies) {
+            try (trial;
+                    copies) {
                 trial.note("settings " + settings);
                 play(rig, trial, copies, seconds);
             }

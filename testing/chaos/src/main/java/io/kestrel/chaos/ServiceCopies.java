@@ -31,7 +31,8 @@ final class ServiceCopies implements AutoCloseable {
 
     /** Runs an episode, and strikes the copies soon after its start. A killed copy restarts at once, into whatever the episode has done. */
     void strikeDuring(Runnable episode) {
-        CompletableFuture<String> strike = CompletableFuture.supplyAsync(this::strike, Thread.ofPlatform().daemon()::start);
+        CompletableFuture<String> strike =
+                CompletableFuture.supplyAsync(this::strike, Thread.ofPlatform().daemon()::start);
         try {
             episode.run();
         } finally {
@@ -45,7 +46,8 @@ final class ServiceCopies implements AutoCloseable {
     void demandOutputs(String circumstances) {
         long commit = trial.leader().commit();
         if (!Venue.await(Trial.PATIENCE_NS, () -> audit.answeredPosition() >= commit)) {
-            throw trial.stuck(5, "the service has not answered position " + audit.answeredPosition() + " " + circumstances);
+            throw trial.stuck(
+                    5, "the service has not answered position " + audit.answeredPosition() + " " + circumstances);
         }
         restore();
     }

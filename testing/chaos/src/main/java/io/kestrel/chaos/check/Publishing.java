@@ -92,7 +92,12 @@ final class Publishing {
         for (Delivered message : canon.messages()) {
             Event.OutputDue due = outputs.get(new Name(message.client(), message.seq()));
             if (due != null) {
-                verdict.require(due.digest() == message.digest(), 3, "a service's output is the one that was due", due, message);
+                verdict.require(
+                        due.digest() == message.digest(),
+                        3,
+                        "a service's output is the one that was due",
+                        due,
+                        message);
             } else if (!run.shared() || byClient.containsKey(message.client())) {
                 verdict.require(
                         offersOf(message).anyMatch(attempt -> attempt.offer.atNs() < message.atNs()),

@@ -36,7 +36,8 @@ public final class HashingService implements Service {
 
     /** Runs one copy until it is told to stop. It may start during an outage, which it waits out. */
     public static void runCopy(Path clusterFile, Path snapshots, CompletableFuture<?> stop) {
-        ServiceRunner.Builder builder = ServiceRunner.builder(clusterFile, clusterFile.resolveSibling(KeyFile.OPERATOR), CLIENT, snapshots)
+        ServiceRunner.Builder builder = ServiceRunner.builder(
+                        clusterFile, clusterFile.resolveSibling(KeyFile.OPERATOR), CLIENT, snapshots)
                 .snapshotEvery(SNAPSHOT_GAP);
         while (!stop.isDone()) {
             ServiceRunner runner;
@@ -95,6 +96,8 @@ public final class HashingService implements Service {
     }
 
     private void emit(long topicSeed, Context context) {
-        context.emit(Math.floorMod(topicSeed, OUTPUT_TOPICS), ByteBuffer.allocate(Long.BYTES).putLong(hash).array());
+        context.emit(
+                Math.floorMod(topicSeed, OUTPUT_TOPICS),
+                ByteBuffer.allocate(Long.BYTES).putLong(hash).array());
     }
 }

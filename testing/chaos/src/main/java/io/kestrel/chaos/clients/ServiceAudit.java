@@ -129,7 +129,8 @@ public final class ServiceAudit implements Subscriber.Handler, Context, AutoClos
     private void run(Venue venue, Network network, Diary file) {
         diary = file;
         Subscriber.Options options = Subscriber.Options.DEFAULTS.with(Filter.ALL.withEvents());
-        try (Subscriber stream = new Subscriber(venue.host, network, venue.cluster, venue.key, From.position(0), options)) {
+        try (Subscriber stream =
+                new Subscriber(venue.host, network, venue.cluster, venue.key, From.position(0), options)) {
             while (!isClosed) {
                 if (stream.poll(this) == 0) {
                     network.await(NAP_NS);
@@ -177,7 +178,10 @@ public final class ServiceAudit implements Subscriber.Handler, Context, AutoClos
     private void compare(Message output) {
         Expected expected = missing.poll();
         if (expected == null || expected.topic != output.topic() || !Arrays.equals(expected.bytes, output.bytes())) {
-            diary.write(new Breach(System.nanoTime(), 3, "the service's output at position " + output.position() + " is not the one that was due"));
+            diary.write(new Breach(
+                    System.nanoTime(),
+                    3,
+                    "the service's output at position " + output.position() + " is not the one that was due"));
         }
         count("outputs compared");
     }

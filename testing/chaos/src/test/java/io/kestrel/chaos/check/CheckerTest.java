@@ -199,7 +199,8 @@ class CheckerTest {
 
     @Test
     void serviceOutputMustBeTheOneThatWasDue() throws IOException {
-        String record = HONEST.replace("replay Left 316 600 600", "replay Delivered 316 6 600 700 900 1 6000 55\nreplay Left 317 700 700");
+        String record = HONEST.replace(
+                "replay Left 316 600 600", "replay Delivered 316 6 600 700 900 1 6000 55\nreplay Left 317 700 700");
 
         assertThat(check(record + "audit OutputDue 320 900 1 56\n").violations())
                 .extracting(Verdict.Violation::rule)

@@ -1,0 +1,23 @@
+# The FIX gateway
+
+## The problem
+
+FIX has its own sequence numbers and store, and so has Kestrel. A gateway can die between writing one and writing the other, in either direction.
+Nothing may then be lost or doubled. The gateway is an example and on no critical path, so it was not timed.
+
+## Choices
+
+| question | chosen | the other way, which was not built |
+|---|---|---|
+| How is an order entered once? | The gateway returns to QuickFIX/J only after the commit. After a restart it reads its own requests back, and drops a resend whose ClOrdID and MsgSeqNum it finds. | MsgSeqNum cannot be Kestrel's sequence number: heartbeats leave gaps in it, and a logon may reset it. Publishing without waiting would lose orders that QuickFIX/J had already counted. |
+| Where is an order's state? | In the results. The engine repeats each request that has a note, so the reports are a function of one topic. | Merging the two streams gives no fixed order, and a cancel that comes too late has no result to wait for. |
+| Who sends a reject? | It takes the same way through the engine. | A direct answer is quicker, but overtakes earlier answers and is sent twice after a crash. |
+| How is a report sent once? | It carries its position, and a restart skips up to the newest in QuickFIX/J's store. Version 2.3.1 stores before it sends. | A separate file alone is not atomic with the store. The store alone is emptied by a reset. So the greater of the two counts. |
+| Where is QuickFIX/J? | In `lib/fix`, as a provided dependency. | In `kestrel.jar` it would add 5.8 MB that no node uses. |
+
+## What went wrong
+
+- **A logon with a wrong password destroyed waiting reports.** The password was first checked in `fromAdmin`, the usual place. QuickFIX/J obeys ResetSeqNumFlag before that call,
+  so the refused logon emptied the store, and the real counterparty never learned that its order had been cancelled. `FixGatewayIT` failed on that.
+  `FixPasswordFilter` now checks before the session sees anything.
+- **A client could not learn an auction's price.** The engine gave it only on the market's topic, which a broker's key cannot read. It now also goes to each client that traded.
