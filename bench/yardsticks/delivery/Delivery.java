@@ -60,7 +60,8 @@ void main(String[] args) throws IOException {
         }
         Arrays.sort(roundsNs);
         System.out.printf(
-                "%d bytes, %d to a batch: %.1f ns a message%n", payloadBytes, messagesPerBatch, roundsNs[ROUNDS / 2]);
+                "%d bytes, %d to a batch: %.1f ns a message, and %.1f in the best hundredth of the rounds%n",
+                payloadBytes, messagesPerBatch, roundsNs[ROUNDS / 2], roundsNs[ROUNDS / 100]);
     } finally {
         Files.deleteIfExists(Hosts.sharedMemoryFolder(cluster));
     }

@@ -1,7 +1,13 @@
 package io.kestrel.bench;
 
-/** What one subscriber was given of the run's messages: their order as it goes, and hashes for the {@link Verdict}. */
+/**
+ * What one subscriber was given of the run's messages: their order as it goes, and hashes for the {@link Verdict}. The first few
+ * subscribers also keep a record for each client. The others must have the same running hash as one of those. Thousands of such
+ * tables would not fit the caches, and would cost more than the deliveries that are being measured.
+ */
 final class Audit {
+    static final int ITEMIZING_SUBSCRIBERS = 16;
+
     private static final int WORDS = 3;
     private static final int LAST_SEQ = 0;
     private static final int COUNT = 1;
@@ -10,6 +16,7 @@ final class Audit {
     final int subscriber;
     private final int firstClient;
     private final int clients;
+    /** Null unless it {@link #isItemized}. */
     private final long[] byClient;
     private final Findings violations;
 
@@ -22,7 +29,7 @@ final class Audit {
         this.subscriber = subscriber;
         this.firstClient = firstClient;
         this.clients = clients;
-        this.byClient = new long[clients * WORDS];
+        this.byClient = subscriber < ITEMIZING_SUBSCRIBERS ? new long[clients * WORDS] : null;
         this.violations = violations;
     }
 
@@ -31,6 +38,21 @@ final class Audit {
     }
 
     void onDelivered(int client, long seq, long position, long digest) {
+        long fingerprint = Payloads.fingerprint(seq, position, digest);
+        if (isItemized()) {
+            itemize(client, seq, position, fingerprint);
+        }
+        runningHash = runningHash * 31 + (fingerprint ^ client);
+        lastPosition = position;
+        count++;
+    }
+
+    /** Whether it checks the order, and knows each client's {@link #count(int)} and {@link #sum}. */
+    boolean isItemized() {
+        return byClient != null;
+    }
+
+    private void itemize(int client, long seq, long position, long fingerprint) {
         int at = (client - firstClient) * WORDS;
         long lastSeq = byClient[at + LAST_SEQ];
         // On a cluster with a past, a client's first number may be anything. The verdict notices if it was missed.
@@ -39,13 +61,10 @@ final class Audit {
             violations.add("subscriber " + subscriber + " got message " + seq + " of client " + client + " at "
                     + position + ", after its message " + lastSeq + " and position " + lastPosition);
         }
-        long fingerprint = Payloads.fingerprint(seq, position, digest);
         byClient[at + LAST_SEQ] = seq;
         byClient[at + COUNT]++;
         byClient[at + SUM] += fingerprint;
-        runningHash = runningHash * 31 + fingerprint;
-        lastPosition = position;
-        count++;
+        
     }
 
     boolean wasInOrder() {

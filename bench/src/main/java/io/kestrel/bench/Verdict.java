@@ -1,5 +1,7 @@
 package io.kestrel.bench;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,26 +10,35 @@ import java.util.Map;
 final class Verdict {
     private Verdict() {}
 
-    /** Returns how many subscribers got everything, and got it right. One that is only late breaks no promise. */
+    /**
+     * Returns how many subscribers got everything, and got it right. One that is only late breaks no promise.
+     *
+     * @param audits the itemized ones first
+     */
     static int completeSubscribers(List<Ledger> ledgers, List<Audit> audits, Findings violations) {
         Map<Long, Audit> byLastPosition = new HashMap<>();
-        int complete = 0;
+        Set<Audit> complete = new HashSet<>();
         for (Audit audit : audits) {
             Audit peer = byLastPosition.computeIfAbsent(audit.lastPosition(), _ -> audit);
-            boolean sound = peer.runningHash() == audit.runningHash();
-            if (!sound) {
+            boolean isAlike = peer.runningHash() == audit.runningHash();
+            if (!isAlike) {
                 violations.add("subscribers " + peer.subscriber + " and " + audit.subscriber
                         + " saw different streams up to position " + audit.lastPosition());
             }
-            boolean reachedEnd = true;
-            for (Ledger ledger : ledgers) {
-                boolean passed = audit.lastPosition() >= ledger.lastPosition();
-                reachedEnd &= passed;
-                sound &= !passed || agrees(ledger, audit, violations);
+            boolean hasAll = audit.isItemized() ? hasAll(ledgers, audit, violations) : complete.contains(peer);
+            if (isAlike && hasAll) {
+                complete.add(audit);
             }
-            complete += sound && reachedEnd && audit.wasInOrder() ? 1 : 0;
         }
-        return complete;
+        return complete.size();
+    }
+
+    private static boolean hasAll(List<Ledger> ledgers, Audit audit, Findings violations) {
+        boolean hasAll = audit.wasInOrder();
+        for (Ledger ledger : ledgers) {
+            hasAll &= audit.lastPosition() >= ledger.lastPosition() && agrees(ledger, audit, violations);
+        }
+        return hasAll;
     }
 
     /** A message whose outcome is unknown may be delivered too, at a position that its publisher cannot vouch for. */

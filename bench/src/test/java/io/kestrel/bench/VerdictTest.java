@@ -1,5 +1,6 @@
 package io.kestrel.bench;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Failure;
@@ -72,6 +73,24 @@ class VerdictTest {
     }
 
     @Test
+    void subscriberThatKeepsOnlyAHashIsCompleteOnlyIfThatEqualsAnItemizedOne() {
+        acknowledge(stream);
+        Sent third = stream.get(2);
+        List<List<Sent>> spoilt = Stream.<List<Sent>>generate(() -> new ArrayList<>(stream)).limit(5).toList();
+        spoilt.get(0).remove(2);
+        spoilt.get(1).add(2, third);
+        Collections.swap(spoilt.get(2), 2, 3);
+        spoilt.get(3).set(2, new Sent(1 - third.client, third.seq, third.position, third.payload));
+        spoilt.get(4).set(2, new Sent(third.client, third.seq, third.position, stream.get(0).payload));
+
+        assertThat(completeBesideAnHonestOne(stream)).isEqualTo(2);
+        assertThat(completeBesideAnHonestOne(stream.subList(0, MESSAGES - 1))).isEqualTo(1);
+        assertThat(violations.count()).isZero();
+        spoilt.forEach(delivered -> assertThat(completeBesideAnHonestOne(delivered)).isEqualTo(1));
+        assertThat(violations.count()).isEqualTo(spoilt.size());
+    }
+
+    @Test
     void repeatedDeliveryIsAViolation() {
         acknowledge(stream);
         stream.add(stream.getLast());
@@ -141,8 +160,17 @@ class VerdictTest {
         return Verdict.completeSubscribers(ledgers, List.of(audit(one), audit(other)), violations);
     }
 
+    private int completeBesideAnHonestOne(List<Sent> delivered) {
+        return Verdict.completeSubscribers(
+                ledgers, List.of(audit(stream), audit(Audit.ITEMIZING_SUBSCRIBERS, delivered)), violations);
+    }
+
     private Audit audit(List<Sent> delivered) {
-        Audit audit = new Audit(0, 0, ledgers.size(), violations);
+        return audit(0, delivered);
+    }
+
+    private Audit audit(int subscriber, List<Sent> delivered) {
+        Audit audit = new Audit(subscriber, 0, ledgers.size(), violations);
         delivered.forEach(sent -> audit.onDelivered(sent.client, sent.seq, sent.position, sent.digest()));
         return audit;
     }

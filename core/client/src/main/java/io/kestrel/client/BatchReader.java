@@ -12,7 +12,7 @@ import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
-import org.agrona.concurrent.UnsafeBuffer;
+
 
 /**
  * Takes a {@link Subscriber}'s next batches from its present source, verifies that each continues the {@link Chain}, and gives
@@ -165,7 +165,7 @@ final class BatchReader {
             }
             isUnjoined = false;
             hasBegun = true;
-            cursor.beginBatch(handler);
+            deliverFromRing(at, handler);
             work++;
         }
         if (!cursor.isClosed() && upstream.isCurrent() && !upstream.cameFromArchive(chain.position() - 1)) {
@@ -209,7 +209,7 @@ final class BatchReader {
         hasBegun = true;
         cursor.setCountAt(extracts.wholeEnd(), extracts.messagesBeforeWholeEnd());
         if (next == at) {
-            cursor.beginBatch(handler);
+            deliverFromRing(at, handler);
         }
     }
 
@@ -221,20 +221,20 @@ final class BatchReader {
 
     /** Returns false if the next batch could not be copied whole and sound. */
     private boolean copyAndDeliver(Handler handler, long commit) {
-        long start = chain.position();
-        long soundEnd = local.copyNext(chain, commit);
-        if (soundEnd < 0) {
+        int bytes = local.copyNext(chain, commit);
+        if (bytes == 0) {
             return false;
         }
         isUnjoined = false;
         hasBegun = true;
-        cursor.beginBatch(handler);
-        UnsafeBuffer copy = local.copy;
-        while (!cursor.isClosed() && chain.position() < soundEnd) {
-            chain.passVerified(copy, (int) (chain.position() - start));
-            cursor.beginBatch(handler);
-        }
+        cursor.beginBatches(local.copy, 0, bytes, handler);
         return true;
+    }
+
+    /** Delivers what the chain has passed of the ring since that position. */
+    private void deliverFromRing(long start, Handler handler) {
+        Ring ring = sources.ring;
+        cursor.beginBatches(ring.buffer(), ring.offset(start), (int) (chain.position() - start), handler);
     }
 
     private boolean isServedAnotherStream(Upstream upstream, long nowNs) {

@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import org.agrona.DirectBuffer;
+import io.kestrel.log.BatchRun;
 import io.kestrel.client.Subscriber.Handler;
 import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.client.subscribe.StalenessTracker;
@@ -17,10 +19,12 @@ import org.agrona.concurrent.NanoClock;
  * after the state has moved on, because the handler may throw or close the subscriber.
  */
 final class Cursor {
-    private final Batch batch;
+    private final BatchRun frames = new BatchRun();
     private final From from;
+    private final long earliestNs;
     private final Filter filter;
-    private final Message message;
+    private final boolean isFiltered;
+    private final Message message = new Message(frames);
     private final StalenessTracker backlog;
     private final NanoClock clock;
 
@@ -32,6 +36,10 @@ final class Cursor {
     private long countedNumber;
     private MemberDirectory directory;
     private boolean inBatch;
+    /** The present batch is older than the time at which the subscriber starts. */
+    private boolean tooEarly;
+    /** A loss was accepted before the end of the present run of batches. */
+    private boolean isShifted;
     /** The batch's current frame is a message that has been counted, and waits while the handler is told it is late. */
     private boolean heldBack;
 
@@ -43,14 +51,14 @@ final class Cursor {
     /** Set at a mandatory record of a later release. Every later poll throws it again, so that none goes on past that record. */
     private KestrelException unreadable;
 
-    /** {@code batch} is the view that the subscriber's chain moves to each batch that it has verified. */
-    Cursor(Batch batch, From from, Filter filter, StalenessTracker backlog, NanoClock clock) {
+    Cursor( From from, Filter filter, StalenessTracker backlog, NanoClock clock) {
         this.clock = clock;
         this.backlog = backlog;
-        this.batch = batch;
+        
         this.from = from;
+        this.earliestNs = from.kind() == From.Kind.TIME ? from.value() : Long.MIN_VALUE;
         this.filter = filter;
-        this.message = new Message(batch);
+        this.isFiltered = !filter.passesAllMessages();
     }
 
     void startAt(long start) {
@@ -98,7 +106,7 @@ final class Cursor {
         countedNumber = messages + history.shiftAt(offset - 1);
     }
 
-    /** Whether the handler broke off a batch, whose rest {@link #deliver} must hand over before the chain moves. */
+    /** Whether the handler broke off a run of batches, whose rest {@link #deliver} must hand over before the chain moves. */
     boolean isInBatch() {
         return inBatch;
     }
@@ -125,10 +133,10 @@ final class Cursor {
         closed = true;
     }
 
-    void beginBatch(Handler handler) {
-        message.shift = history.shiftAt(batch.position());
-        message.number = batch.messagesBefore() + message.shift;
-        message.isTimeUncertain = false;
+    /** Delivers the verified batches that fill that part of the buffer, which must stay as it is while {@link #isInBatch}. */
+    void beginBatches(DirectBuffer buffer, int offset, int length, Handler handler) {
+        frames.wrap(buffer, offset, length);
+        isShifted = history.shiftAt(frames.batchPosition() + length) != 0;
         inBatch = true;
         deliver(handler);
     }
@@ -137,43 +145,74 @@ final class Cursor {
         if (unreadable != null) {
             throw unreadable;
         }
-        Batch frames = batch;
-        boolean tooEarly = from.kind() == From.Kind.TIME && frames.timeNs() < from.value();
-        while (!closed && (heldBack || frames.nextFrame())) {
-            if (frames.isMessage()) {
-                message.number += heldBack ? 0 : 1;
-                if (frames.framePosition() >= position
-                        && !tooEarly
-                        && (filter.passesAllMessages() || filter.passes(frames.client(), frames.topic()))) {
-                    heldBack = live && backlog.isStale(frames.position());
-                    if (heldBack) {
-                        fallBehind(handler);
-                        continue;
-                    }
-                    position = frames.frameEnd();
-                    handler.onMessage(message);
+        if (heldBack) {
+            handOverHeldBack(handler);
+        }
+        BatchRun run = frames;
+        while (!closed) {
+            if (run.nextFrame()) {
+                if (Frame.isMessage(run.type())) {
+                    onMessage(run, handler);
+                } else {
+                    onRecord(run.asBatch(), handler);
                 }
-            } else if (frames.type() == Frame.SKIPPED) {
-                message.number += frames.client();
-                message.isTimeUncertain |= frames.seq() != 0;
-            } else {
-                requireReadable(frames);
-                if (frames.type() == Frame.MEMBERS) {
-                    directory.learn(MemberList.read(frames.buffer(), frames.payloadOffset(), frames.payloadBytes()));
-                }
-                message.isTimeUncertain |= frames.type() == Frame.UNCERTAIN_TIMESTAMP;
-                if (filter.passesEvents()
-                        && Frame.isEvent(frames.type())
-                        && frames.framePosition() >= position
-                        && !tooEarly) {
-                    position = frames.frameEnd();
-                    handler.onEvent(Event.of(frames, message.shift));
-                }
+            } else if (!nextBatch(run)) {
+                inBatch = false;
+                return;
             }
         }
+    }
+
+    private boolean nextBatch(BatchRun run) {
+        position = Math.max(position, run.batchEnd());
+        if (!run.nextBatch()) {
+            return false;
+        }
+        message.shift = isShifted ? history.shiftAt(run.batchPosition()) : 0;
+        message.number = run.messagesBefore() + message.shift;
+        message.isTimeUncertain = false;
+        tooEarly = run.timeNs() < earliestNs;
+        return true;
+    }
+
+    private void onMessage(BatchRun run, Handler handler) {
+        Message next = message;
+        next.number++;
+        if (run.framePosition() < position || tooEarly || (isFiltered && !filter.passes(run.client(), run.topic()))) {
+            return;
+        }
+        if (live && backlog.isStale(run.batchPosition())) {
+            heldBack = true;
+            fallBehind(handler);
+            handOverHeldBack(handler);
+        } else {
+            position = run.frameEnd();
+            handler.onMessage(next);
+        }
+    }
+
+    private void handOverHeldBack(Handler handler) {
         if (!closed) {
-            inBatch = false;
-            position = Math.max(position, frames.end());
+            heldBack = false;
+            position = frames.frameEnd();
+            handler.onMessage(message);
+        }
+    }
+
+    private void onRecord(Batch record, Handler handler) {
+        if (record.type() == Frame.SKIPPED) {
+            message.number += record.client();
+            message.isTimeUncertain |= record.seq() != 0;
+            return;
+        }
+        requireReadable(record);
+        if (record.type() == Frame.MEMBERS) {
+            directory.learn(MemberList.read(record.buffer(), record.payloadOffset(), record.payloadBytes()));
+        }
+        message.isTimeUncertain |= record.type() == Frame.UNCERTAIN_TIMESTAMP;
+        if (filter.passesEvents() && Frame.isEvent(record.type()) && record.framePosition() >= position && !tooEarly) {
+            position = record.frameEnd();
+            handler.onEvent(Event.of(record, message.shift));
         }
     }
 

@@ -1,28 +1,28 @@
 package io.kestrel.client;
 
-import io.kestrel.log.Batch;
+import io.kestrel.log.BatchRun;
 import org.agrona.DirectBuffer;
 
 /** A view of one delivered message. It and its bytes are valid only during the handler's call. */
 public final class Message {
-    private final Batch batch;
+    private final BatchRun frames;
     /** From the log's offsets and counts to the positions and numbers that clients see. */
     long shift;
 
     long number;
     boolean isTimeUncertain;
 
-    Message(Batch batch) {
-        this.batch = batch;
+    Message(BatchRun frames) {
+        this.frames = frames;
     }
 
     public long position() {
-        return batch.framePosition() + shift;
+        return frames.framePosition() + shift;
     }
 
     /** Where a subscriber that has handled this message resumes. */
     public long nextPosition() {
-        return batch.frameEnd() + shift;
+        return frames.frameEnd() + shift;
     }
 
     /** Its place among the stream's messages, counted from 1. Like positions, it jumps where a loss was accepted. */
@@ -31,21 +31,21 @@ public final class Message {
     }
 
     public int client() {
-        return batch.client();
+        return frames.client();
     }
 
     public long seq() {
-        return batch.seq();
+        return frames.seq();
     }
 
     /** The topic that its publisher gave it, or {@link io.kestrel.log.Topic#NONE}. */
     public long topic() {
-        return batch.topic();
+        return frames.topic();
     }
 
     /** When the leader sequenced it, in nanoseconds since 1970. It never goes back along the stream. */
     public long timeNs() {
-        return batch.timeNs();
+        return frames.timeNs();
     }
 
     /** Whether {@link #timeNs} may be wrong by any amount, because no majority of the nodes' clocks was within two seconds of it. */
@@ -54,15 +54,15 @@ public final class Message {
     }
 
     public DirectBuffer buffer() {
-        return batch.buffer();
+        return frames.buffer();
     }
 
     public int offset() {
-        return batch.payloadOffset() + batch.topicBytes();
+        return frames.payloadOffset() + frames.topicBytes();
     }
 
     public int length() {
-        return batch.payloadBytes() - batch.topicBytes();
+        return frames.payloadBytes() - frames.topicBytes();
     }
 
     /** A copy of the payload. */

@@ -29,9 +29,9 @@ class CursorTest {
         appender.flush();
         List<Long> delivered = new ArrayList<>();
         Subscriber.Handler handler = message -> delivered.add(message.seq());
-        Cursor cursor = new Cursor(chain.batch(), From.START, Filter.ALL, null, () -> 0);
+        Cursor cursor = new Cursor(From.START, Filter.ALL, null, () -> 0);
 
-        assertThatThrownBy(() -> cursor.beginBatch(handler))
+        assertThatThrownBy(() -> cursor.beginBatches(chain.batch().buffer(), geometry.strideBytes(), chain.batch().length(), handler))
                 .isInstanceOf(KestrelException.class)
                 .hasMessageContaining("type 19 (the cluster's version)");
         assertThat(cursor.isInBatch()).isTrue();

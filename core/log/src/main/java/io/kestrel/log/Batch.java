@@ -85,6 +85,12 @@ public final class Batch {
         return true;
     }
 
+    Batch moveToFrame(int frameOffset) {
+        nextFrame = frameOffset;
+        nextFrame();
+        return this;
+    }
+
     /** Moves to the next frame that is a message, and returns whether there is one. */
     public boolean skipToMessage() {
         while (nextFrame()) {

@@ -1,5 +1,7 @@
 package io.kestrel.log;
 
+import org.agrona.UnsafeApi;
+import java.util.Objects;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
@@ -78,41 +80,50 @@ public final class Chain {
     }
 
     /**
-     * Of a private copy of what another chain has passed: how many bytes from that offset are whole batches that follow
-     * this chain's last. It is 0 if any fails its checksum. The caller then moves past each with {@link #passVerified}.
+     * Moves past as many whole batches as follow this chain's last, in a private copy of what another chain has passed. The copy
+     * must be on the heap. Returns their length; or 0, without moving, if any fails its checksum.
      *
      * <p>Starting a checksum costs more than a small batch's bytes do, so one runs through them all. Meanwhile each
      * batch's own is replaced by the word that restarts the sum if, and only if, all before it was sound.
      */
-    public int verifyCopies(MutableDirectBuffer copy, int offset, int availableBytes) {
+    public int extendWithCopies(MutableDirectBuffer copy, int offset, int availableBytes) {
+        Objects.checkFromIndexSize(offset, availableBytes, copy.capacity());
+        byte[] array = Objects.requireNonNull(copy.byteArray());
+        long start = copy.addressOffset() + offset;
         int bytes = 0;
+        int lastBytes = 0;
         int lastCrc = crc;
-        while (availableBytes - bytes >= Batch.HEADER_BYTES) {
-            int at = offset + bytes;
-            int length = copy.getInt(at + Batch.LENGTH);
+        while (anchored && availableBytes - bytes >= Batch.HEADER_BYTES) {
+            long at = start + bytes;
+            int length = UnsafeApi.getInt(array, at + Batch.LENGTH);
             if (length > availableBytes - bytes
-                    || !fits(copy, at, position + bytes, length)
-                    || copy.getInt(at + Batch.PREVIOUS_CRC) != lastCrc) {
+                    || !fits(UnsafeApi.getLong(array, at + Batch.POSITION), position + bytes, length)
+                    || UnsafeApi.getInt(array, at + Batch.PREVIOUS_CRC) != lastCrc) {
                 break;
             }
-            int ownCrc = copy.getInt(at + Batch.CRC);
-            copy.putInt(at + Batch.CRC, lastCrc ^ RESTART);
+            int ownCrc = UnsafeApi.getInt(array, at + Batch.CRC);
+            UnsafeApi.putInt(array, at + Batch.CRC, lastCrc ^ RESTART);
             lastCrc = ownCrc;
+            lastBytes = length;
             bytes += length;
         }
         boolean sound = bytes > 0 && checksum(copy, offset, bytes) == lastCrc;
-        for (int at = offset, next; at < offset + bytes; at = next) {
-            next = at + copy.getInt(at + Batch.LENGTH);
-            copy.putInt(at + Batch.CRC, next < offset + bytes ? copy.getInt(next + Batch.PREVIOUS_CRC) : lastCrc);
+        for (long at = start, end = start + bytes, next; at < end; at = next) {
+            next = at + UnsafeApi.getInt(array, at + Batch.LENGTH);
+            UnsafeApi.putInt(array, at + Batch.CRC, next < end ? UnsafeApi.getInt(array, next + Batch.PREVIOUS_CRC) : lastCrc);
         }
-        return sound ? bytes : 0;
+        if (!sound) {
+            return 0;
+        }
+        pass(copy, offset + bytes - lastBytes, 0);
+        return bytes;
     }
 
     /** Like {@link #extend}, for a filtered copy of a batch. That has no checksums, as its source has verified it, so only its form is checked. */
     public Link extendWithExtract(DirectBuffer buffer, int offset, long availableBytes) {
         int length = buffer.getInt(offset + Batch.LENGTH);
         int count =
-                length <= availableBytes && fits(buffer, offset, position, length) ? countMessages(buffer, offset) : -1;
+                length <= availableBytes && fits(buffer.getLong(offset + Batch.POSITION), position, length) ? countMessages(buffer, offset) : -1;
         if (count < 0) {
             return Link.BROKEN;
         }
@@ -120,10 +131,7 @@ public final class Chain {
         return Link.JOINED;
     }
 
-    /** Moves past a batch that {@link #verifyCopies} has counted. It is then in {@link #batch}. */
-    public void passVerified(DirectBuffer copy, int offset) {
-        pass(copy, offset, 0);
-    }
+    
 
     /** Completes the header of a batch that this process has just filled, and moves past it. */
     void seal(MutableDirectBuffer buffer, int offset, int length, int epoch, long nowNs, int count) {
@@ -161,7 +169,7 @@ public final class Chain {
             return Link.INCOMPLETE;
         }
         int length = buffer.getInt(offset + Batch.LENGTH);
-        if (!fits(buffer, offset, position, length)
+        if (!fits(buffer.getLong(offset + Batch.POSITION), position, length)
                 || (anchored && buffer.getInt(offset + Batch.PREVIOUS_CRC) != crc)) {
             return Link.BROKEN;
         }
@@ -171,13 +179,13 @@ public final class Chain {
         return checksum(buffer, offset, length) == buffer.getInt(offset + Batch.CRC) ? Link.JOINED : Link.BROKEN;
     }
 
-    /** Whether the header is that of a batch that could start there. */
-    private boolean fits(DirectBuffer buffer, int offset, long start, int length) {
+    /** Whether a batch whose header has that position and length could be at {@code start}. */
+    private boolean fits(long ownPosition, long start, int length) {
         long left = geometry.strideEnd(start) - start - length;
         return length >= Batch.HEADER_BYTES
                 && length % Frame.ALIGNMENT == 0
                 && (left == 0 || left >= Batch.HEADER_BYTES)
-                && buffer.getLong(offset + Batch.POSITION) == start;
+                && ownPosition == start;
     }
 
     private void pass(DirectBuffer buffer, int offset, int count) {

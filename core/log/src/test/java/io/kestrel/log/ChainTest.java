@@ -64,7 +64,7 @@ class ChainTest {
         int second = (int) starts[1];
         for (int end = second; end <= copy.capacity(); end++) {
             long whole = end == starts[3] ? starts[3] : end >= starts[2] ? starts[2] : second;
-            assertThat(afterFirstBatch().verifyCopies(copy, second, end - second))
+            assertThat(afterFirstBatch().extendWithCopies(copy, second, end - second))
                     .isEqualTo(whole - second);
             assertThat(copy.byteArray()).isEqualTo(copyOfStream().byteArray());
         }
@@ -79,7 +79,7 @@ class ChainTest {
             UnsafeBuffer copy = copyOfStream();
             copy.putByte(at, (byte) (copy.getByte(at) ^ 1 << bit % 8));
             long damaged = at >= starts[3] ? starts[3] : at >= starts[2] ? starts[2] : second;
-            assertThat(afterFirstBatch().verifyCopies(copy, second, copy.capacity() - second))
+            assertThat(afterFirstBatch().extendWithCopies(copy, second, copy.capacity() - second))
                     .as("bit %d", bit)
                     .isLessThanOrEqualTo((int) damaged - second);
         }
@@ -96,7 +96,7 @@ class ChainTest {
         stream.appender = stream.appender(2);
         stream.addBatch(2, 8);
 
-        assertThat(afterFirstBatch().verifyCopies(stream.appender.buffer(), (int) second, end - (int) second))
+        assertThat(afterFirstBatch().extendWithCopies(stream.appender.buffer(), (int) second, end - (int) second))
                 .isEqualTo(third - second);
     }
 

@@ -120,28 +120,27 @@ public final class LocalStream implements AutoCloseable {
     }
 
     /**
-     * Copies from the chain's position, and moves the chain past the first batch. Returns the end of the sound batches
-     * in {@link #copy}, or -1 if the first could not be copied whole and sound.
+     * Copies from the chain's position, and moves the chain past the sound batches that {@link #copy} then starts with.
+     * Returns their length, which is 0 if the first could not be copied whole and sound.
      */
-    public long copyNext(Chain chain, long commit) {
+    public int copyNext(Chain chain, long commit) {
         long start = chain.position();
         long available = Math.min(commit, geometry.strideEnd(start)) - start;
-        int copied = 0;
-        Chain.Link link = Chain.Link.INCOMPLETE;
-        while (link == Chain.Link.INCOMPLETE && copied < available) {
+        for (int copied = 0; copied < available; ) {
             int bytes = (int) Math.min(available - copied, Math.max(COPY_BYTES, copied));
             if (copied + bytes > copy.capacity()) {
                 copy.wrap(Arrays.copyOf(copy.byteArray(), 2 * copied));
             }
-            boolean intact = terms.copy(start + copied, copy, copied, bytes);
+            boolean intact = terms.copy(start + copied, copy, copied, bytes) && isOfOwnHistory();
             copied += bytes;
-            link = intact && isOfOwnHistory() ? chain.extendWithCopy(copy, 0, copied) : Chain.Link.BROKEN;
+            // If the batches fail together, the first may still be sound.
+            if (!intact
+                    || chain.extendWithCopies(copy, 0, copied) > 0
+                    || chain.extendWithCopy(copy, 0, copied) != Chain.Link.INCOMPLETE) {
+                break;
+            }
         }
-        if (link != Chain.Link.JOINED) {
-            return -1;
-        }
-        int first = chain.batch().length();
-        return chain.position() + chain.verifyCopies(copy, first, copied - first);
+        return (int) (chain.position() - start);
     }
 
     /** Lets the operator see that the reader has handled all before that position. */

@@ -93,6 +93,10 @@ public final class StalenessTracker {
      */
     public boolean isStale(long position) {
         long presentTick = tick.nanoTime();
+        return (presentTick != checkedTick || maySamplesHaveChanged) && isStaleAtTick(position, presentTick);
+    }
+
+    private boolean isStaleAtTick(long position, long presentTick) {
         boolean hasOtherSamples =
                 maySamplesHaveChanged && (times != lookedUpIn || times.generation() != lookedUpGeneration);
         maySamplesHaveChanged = false;
