@@ -18,6 +18,7 @@ final class Audit {
     private final int clients;
     /** Null unless it {@link #isItemized}. */
     private final long[] byClient;
+
     private final Findings violations;
 
     private long lastPosition = -1;
@@ -64,7 +65,6 @@ final class Audit {
         byClient[at + LAST_SEQ] = seq;
         byClient[at + COUNT]++;
         byClient[at + SUM] += fingerprint;
-        
     }
 
     boolean wasInOrder() {

@@ -53,10 +53,10 @@ final class LocalCluster implements AutoCloseable {
         createdParent = Files.exists(parent) ? null : Files.createDirectories(parent);
         folder = Files.createTempDirectory(parent, "kestrel-bench-");
         Path logs = wanted.logs() == null ? folder : Files.createDirectories(wanted.logs());
-        site = new Site(folder, logs, nodes.length, wanted.relays(), settings(withIsolationSwitch));
+        site = new Site(folder, logs, nodes.length, wanted.relays().count(), settings(withIsolationSwitch));
         site.format(this::data);
         IntStream.range(0, nodes.length).forEach(this::restart);
-        IntStream.range(0, wanted.relays()).forEach(relay -> relays.add(launchRelay(relay)));
+        IntStream.range(0, wanted.relays().count()).forEach(relay -> relays.add(launchRelay(relay)));
         return site.key();
     }
 
@@ -153,13 +153,18 @@ final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** The tree is filled row by row. */
+    /** The relays share this host with each other, and with the nodes and all the clients. */
+    private int threadsOf(int relay) {
+        Plan.Relays tree = wanted.relays();
+        int peers = relay < tree.inner() ? tree.inner() : tree.count();
+        return tree.threads() > 0 ? tree.threads() : Math.clamp(Rig.CORES / 4 / peers, 1, 8);
+    }
+
     private Program launchRelay(int relay) {
         List<Long> addresses = cluster().relays();
         List<String> flags = new ArrayList<>(List.of("--listen", Address.toString(addresses.get(relay))));
-        // The relays share this host with each other, and with the nodes and all the clients.
-        flags.addAll(List.of("--threads", Integer.toString(Math.clamp(Rig.CORES / 4 / addresses.size(), 1, 8))));
-        int parent = relay / wanted.relayFanOut() - 1;
+        flags.addAll(List.of("--threads", Integer.toString(threadsOf(relay))));
+        int parent = wanted.relays().parentOf(relay);
         if (parent >= 0) {
             flags.addAll(List.of("--upstream", Address.toString(addresses.get(parent))));
         }

@@ -26,6 +26,25 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
      */
     public record Services(int copies, Duration snapshotGap) {}
 
+    /**
+     * The relays of a run's own cluster. They form a tree, which is filled row by row.
+     *
+     * @param roots how many read from the nodes
+     * @param fanOut how many read from each relay
+     * @param threads how many sending threads each has; 0 for a share of this host's cores
+     */
+    public record Relays(int count, int roots, int fanOut, int threads) {
+        /** Negative if that relay reads from the nodes. */
+        int parentOf(int relay) {
+            return Math.floorDiv(relay - roots, fanOut);
+        }
+
+        /** How many feed other relays. They are the first. */
+        int inner() {
+            return Math.max(0, parentOf(count - 1) + 1);
+        }
+    }
+
     /** The cluster under test. */
     public sealed interface Target {}
 
@@ -33,18 +52,10 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
      * A cluster that is started on this host and removed afterwards.
      *
      * @param parent where its folder goes; null for a temporary folder on disk
-     * @param relayFanOut how many relays read from the nodes, and from each relay: they form a tree
      * @param freshParent where a wiped node's new folder goes; null for where its old one was
      * @param logs where to keep the processes' logs; null to remove them too
      */
-    public record Own(
-            int nodes,
-            int relays,
-            int relayFanOut,
-            Path parent,
-            Path freshParent,
-            Map<String, String> settings,
-            Path logs)
+    public record Own(int nodes, Relays relays, Path parent, Path freshParent, Map<String, String> settings, Path logs)
             implements Target {}
 
     /** A cluster that is running already. */
@@ -69,7 +80,9 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
         ANY,
         LEADER,
         FOLLOWER,
-        RELAY
+        RELAY,
+        /** Each subscriber names one of the relays that feed no other, as if that were its host's. */
+        LEAVES
     }
 
     /** @throws KestrelException if the parts do not fit together */
@@ -81,7 +94,7 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
                 require(target instanceof Own, fault + " needs nodes that bench has started; leave out --cluster.");
             } else if (fault.kind() == Fault.Kind.KILL_RELAY) {
                 require(
-                        target instanceof Own own && own.relays() > 0,
+                        target instanceof Own own && own.relays().count() > 0,
                         fault + " needs a relay that bench has started; add --relays 1.");
             } else if (fault.kind() == Fault.Kind.KILL_SERVICE) {
                 require(services.copies() > 0, fault + " needs a service; add --service-copies 2.");
@@ -99,10 +112,12 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
                 services.copies() > 0 || services.snapshotGap() == null,
                 "--snapshot-every needs a service; add --service-copies 2.");
         int relays = switch (target) {
-            case Own own -> own.relays();
+            case Own own -> own.relays().count();
             case Existing existing -> existing.cluster().relays().size();
         };
-        require(audience.sources() != Sources.RELAY || relays > 0, "There is no relay to read from; add --relays 1.");
+        require(
+                (audience.sources() != Sources.RELAY && audience.sources() != Sources.LEAVES) || relays > 0,
+                "There is no relay to read from; add --relays 1.");
     }
 
     boolean has(Fault.Kind kind) {

@@ -44,9 +44,9 @@ final class Subscribers implements AutoCloseable {
         }
         Host real = rig.host();
         Host host = real.with(new SharedMappings(real.memory(), real.clock()));
-        Subscriber.Options options = new Subscriber.Options(
-                plan.audience().via(), feeds(plan.audience().sources()));
         for (int i = 0; i < count; i++) {
+            Subscriber.Options options = new Subscriber.Options(
+                    plan.audience().via(), feeds(plan.audience().sources(), i));
             Reader reader = readers.get(i < alone ? 0 : alone + i % shared);
             audits.add(new Audit(i, plan.load().firstClient(), plan.load().clients(), rig.violations()));
             reader.add(
@@ -78,7 +78,7 @@ final class Subscribers implements AutoCloseable {
     long busiestFeed() {
         Plan.Sources sources = rig.plan().audience().sources();
         Plan.Sources usual = rig.cluster().relays().isEmpty() ? Plan.Sources.FOLLOWER : Plan.Sources.RELAY;
-        return feeds(sources == Plan.Sources.ANY ? usual : sources).getFirst();
+        return feeds(sources == Plan.Sources.ANY ? usual : sources, 0).getFirst();
     }
 
     /** Once closed. */
@@ -128,13 +128,20 @@ final class Subscribers implements AutoCloseable {
                 Math.clamp((long) Math.ceil(wanted), 1, Math.max(1, udp ? Rig.CORES / 2 : Rig.CORES * 2 / 3)));
     }
 
-    private List<Long> feeds(Plan.Sources sources) {
+    private List<Long> feeds(Plan.Sources sources, int subscriber) {
         Cluster cluster = rig.cluster();
         return switch (sources) {
             case ANY -> List.of();
             case LEADER -> List.of(cluster.feedAddress(leader));
             case FOLLOWER -> List.of(cluster.feedAddress((leader + 1) % cluster.size()));
             case RELAY -> List.of(cluster.relays().getFirst());
+            case LEAVES -> {
+                int inner = rig.plan().target() instanceof Plan.Own own
+                        ? own.relays().inner()
+                        : 0;
+                yield List.of(cluster.relays()
+                        .get(inner + subscriber % (cluster.relays().size() - inner)));
+            }
         };
     }
 }

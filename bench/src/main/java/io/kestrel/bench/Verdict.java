@@ -1,10 +1,10 @@
 package io.kestrel.bench;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Compares what the subscribers were given with what the publishers were told, and with each other. */
 final class Verdict {

@@ -13,7 +13,7 @@ class MeasuresTest {
     private static final long MS = 1_000_000;
 
     private final Latencies latencies = new Latencies(new Plan(
-            new Plan.Own(3, 0, 1, null, null, Map.of(), null),
+            new Plan.Own(3, new Plan.Relays(0, 1, 1, 0), null, null, Map.of(), null),
             new Plan.Load(new PoissonTraffic(1000, 1, 120, 1000 * MS, 5000 * MS), 1, Via.UDP, 1, false),
             new Plan.Audience(0, Via.SHM, Plan.Sources.ANY),
             List.of(Fault.parse("2s:kill-leader"))));

@@ -21,7 +21,7 @@ class PlanTest {
 
     private static Plan withoutSubscribers(String fault) {
         return new Plan(
-                new Plan.Own(3, 0, 1, null, null, Map.of(), null),
+                new Plan.Own(3, new Plan.Relays(0, 1, 1, 0), null, null, Map.of(), null),
                 new Plan.Load(new PoissonTraffic(1000, 1, 120, 0, 2_000_000_000), 1, Via.UDP, 1, false),
                 new Plan.Audience(0, Via.SHM, Plan.Sources.ANY),
                 List.of(Fault.parse(fault)));

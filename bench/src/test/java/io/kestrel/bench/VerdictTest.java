@@ -1,12 +1,12 @@
 package io.kestrel.bench;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Failure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -76,7 +76,9 @@ class VerdictTest {
     void subscriberThatKeepsOnlyAHashIsCompleteOnlyIfThatEqualsAnItemizedOne() {
         acknowledge(stream);
         Sent third = stream.get(2);
-        List<List<Sent>> spoilt = Stream.<List<Sent>>generate(() -> new ArrayList<>(stream)).limit(5).toList();
+        List<List<Sent>> spoilt = Stream.<List<Sent>>generate(() -> new ArrayList<>(stream))
+                .limit(5)
+                .toList();
         spoilt.get(0).remove(2);
         spoilt.get(1).add(2, third);
         Collections.swap(spoilt.get(2), 2, 3);
@@ -86,7 +88,8 @@ class VerdictTest {
         assertThat(completeBesideAnHonestOne(stream)).isEqualTo(2);
         assertThat(completeBesideAnHonestOne(stream.subList(0, MESSAGES - 1))).isEqualTo(1);
         assertThat(violations.count()).isZero();
-        spoilt.forEach(delivered -> assertThat(completeBesideAnHonestOne(delivered)).isEqualTo(1));
+        spoilt.forEach(
+                delivered -> assertThat(completeBesideAnHonestOne(delivered)).isEqualTo(1));
         assertThat(violations.count()).isEqualTo(spoilt.size());
     }
 

@@ -95,6 +95,18 @@ public final class BenchCommand implements Callable<Integer> {
                     "Make them a tree, in which N read from the nodes and from each relay. Ignored with --cluster.")
     Integer relayFanOut;
 
+    @Option(
+            names = "--relay-roots",
+            paramLabel = "N",
+            description = "Let only N of them read from the nodes, and the rest from relays. Ignored with --cluster.")
+    Integer relayRoots;
+
+    @Option(
+            names = "--relay-threads",
+            paramLabel = "N",
+            description = "Each relay's sending threads. Default: a share of the cores. Ignored with --cluster.")
+    Integer relayThreads;
+
     /**
      * Spreads the readers of one run over several hosts. Off, because another process must then publish. Turn it on
      * when one host cannot hold all the readers. See journal/capacity-history.md.
@@ -109,7 +121,8 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--subscriber-sources",
             paramLabel = "WHICH",
             defaultValue = "any",
-            description = "any (the default), or all on one leader, follower or relay.")
+            description =
+                    "any (the default); all on one leader, follower or relay; or leaves, spread over the relays that feed no other.")
     Plan.Sources sources;
 
     @Option(
@@ -234,9 +247,7 @@ public final class BenchCommand implements Callable<Integer> {
     private Plan.Own ownCluster() {
         int count = Objects.requireNonNullElse(nodes, 3);
         require(count == 3 || count == 5, "Give --nodes 3 or 5.");
-        require(relays >= 0 && relays <= 100, "Give --relays from 0 to 100.");
-        int fanOut = Objects.requireNonNullElse(relayFanOut, Integer.MAX_VALUE);
-        require(fanOut >= 1, "Give --relay-fan-out 1 or more.");
+
         require(freshDir == null || Files.isDirectory(freshDir), "The folder for --fresh-dir is missing; create it.");
         Map<String, String> all = new HashMap<>(settings);
         if (loss != null) {
@@ -245,7 +256,17 @@ public final class BenchCommand implements Callable<Integer> {
         if (delay != null) {
             all.put("delay", Quantities.formatDuration(delay.toNanos()));
         }
-        return new Plan.Own(count, relays, fanOut, dir, freshDir, all, logs);
+        return new Plan.Own(count, relayTree(), dir, freshDir, all, logs);
+    }
+
+    private Plan.Relays relayTree() {
+        require(relays >= 0 && relays <= 200, "Give --relays from 0 to 200.");
+        int fanOut = Objects.requireNonNullElse(relayFanOut, Integer.MAX_VALUE);
+        require(fanOut >= 1, "Give --relay-fan-out 1 or more.");
+        int roots = Objects.requireNonNullElse(relayRoots, fanOut);
+        require(roots >= 1, "Give --relay-roots 1 or more.");
+        require(relayThreads == null || relayThreads >= 1, "Give --relay-threads 1 or more.");
+        return new Plan.Relays(relays, roots, fanOut, Objects.requireNonNullElse(relayThreads, 0));
     }
 
     private Plan.Existing existingCluster() {
@@ -254,6 +275,8 @@ public final class BenchCommand implements Callable<Integer> {
                 "With --cluster, its file decides the nodes, relays and settings; leave those flags out.");
         warnIfGiven(logs, "--logs", "the nodes of --cluster keep their own logs");
         warnIfGiven(freshDir, "--fresh-dir", "no node of --cluster is wiped");
+        warnIfGiven(relayRoots, "--relay-roots", "no relay is started for --cluster");
+        warnIfGiven(relayThreads, "--relay-threads", "no relay is started for --cluster");
         warnIfGiven(relayFanOut, "--relay-fan-out", "no relay is started for --cluster");
         ClusterOption option = new ClusterOption();
         option.given = clusterFile;

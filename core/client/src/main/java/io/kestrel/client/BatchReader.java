@@ -13,7 +13,6 @@ import io.kestrel.log.TermBuffers;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 
-
 /**
  * Takes a {@link Subscriber}'s next batches from its present source, verifies that each continues the {@link Chain}, and gives
  * them to the {@link Cursor}. It leaves a source that cannot supply them, and throws if no source ever will.

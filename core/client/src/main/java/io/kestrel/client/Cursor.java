@@ -1,17 +1,17 @@
 package io.kestrel.client;
 
-import org.agrona.DirectBuffer;
-import io.kestrel.log.BatchRun;
 import io.kestrel.client.Subscriber.Handler;
 import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.client.subscribe.StalenessTracker;
 import io.kestrel.log.Batch;
+import io.kestrel.log.BatchRun;
 import io.kestrel.log.Filter;
 import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.log.History;
 import io.kestrel.log.MemberList;
 import io.kestrel.log.UnknownFormatException;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -51,10 +51,10 @@ final class Cursor {
     /** Set at a mandatory record of a later release. Every later poll throws it again, so that none goes on past that record. */
     private KestrelException unreadable;
 
-    Cursor( From from, Filter filter, StalenessTracker backlog, NanoClock clock) {
+    Cursor(From from, Filter filter, StalenessTracker backlog, NanoClock clock) {
         this.clock = clock;
         this.backlog = backlog;
-        
+
         this.from = from;
         this.earliestNs = from.kind() == From.Kind.TIME ? from.value() : Long.MIN_VALUE;
         this.filter = filter;

@@ -153,7 +153,7 @@ public final class Subscriber implements AutoCloseable {
         this.chain = new Chain(cluster.settings().geometry());
         this.backlog =
                 new StalenessTracker(host.bootClock(), tick, cluster.settings().behindAfterNs());
-        this.cursor = new Cursor( from, options.filter(), backlog, clock);
+        this.cursor = new Cursor(from, options.filter(), backlog, clock);
         this.sources = new SubscriberSources(host, network, cluster, key, options, chain, cursor, backlog);
         this.local = sources.local;
         this.locator = new StartLocator(from, () -> new StatusClient(host, network, sources.directory.cluster(), key));

@@ -31,7 +31,11 @@ class CursorTest {
         Subscriber.Handler handler = message -> delivered.add(message.seq());
         Cursor cursor = new Cursor(From.START, Filter.ALL, null, () -> 0);
 
-        assertThatThrownBy(() -> cursor.beginBatches(chain.batch().buffer(), geometry.strideBytes(), chain.batch().length(), handler))
+        assertThatThrownBy(() -> cursor.beginBatches(
+                        chain.batch().buffer(),
+                        geometry.strideBytes(),
+                        chain.batch().length(),
+                        handler))
                 .isInstanceOf(KestrelException.class)
                 .hasMessageContaining("type 19 (the cluster's version)");
         assertThat(cursor.isInBatch()).isTrue();

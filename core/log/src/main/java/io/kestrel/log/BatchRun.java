@@ -47,7 +47,8 @@ public final class BatchRun {
         }
         int length = intAt(start + Batch.LENGTH);
         if (length < Batch.HEADER_BYTES || length > runEnd - start) {
-            throw new IllegalStateException("A batch changed after it was verified; do not write to a message's buffer.");
+            throw new IllegalStateException(
+                    "A batch changed after it was verified; do not write to a message's buffer.");
         }
         batch = start;
         batchEnd = start + length;

@@ -1,11 +1,11 @@
 package io.kestrel.log;
 
-import org.agrona.UnsafeApi;
-import java.util.Objects;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.UnsafeApi;
 
 /** The end of a run of verified batches, and the only way to extend it. It belongs to one thread. */
 public final class Chain {
@@ -110,7 +110,8 @@ public final class Chain {
         boolean sound = bytes > 0 && checksum(copy, offset, bytes) == lastCrc;
         for (long at = start, end = start + bytes, next; at < end; at = next) {
             next = at + UnsafeApi.getInt(array, at + Batch.LENGTH);
-            UnsafeApi.putInt(array, at + Batch.CRC, next < end ? UnsafeApi.getInt(array, next + Batch.PREVIOUS_CRC) : lastCrc);
+            UnsafeApi.putInt(
+                    array, at + Batch.CRC, next < end ? UnsafeApi.getInt(array, next + Batch.PREVIOUS_CRC) : lastCrc);
         }
         if (!sound) {
             return 0;
@@ -122,16 +123,15 @@ public final class Chain {
     /** Like {@link #extend}, for a filtered copy of a batch. That has no checksums, as its source has verified it, so only its form is checked. */
     public Link extendWithExtract(DirectBuffer buffer, int offset, long availableBytes) {
         int length = buffer.getInt(offset + Batch.LENGTH);
-        int count =
-                length <= availableBytes && fits(buffer.getLong(offset + Batch.POSITION), position, length) ? countMessages(buffer, offset) : -1;
+        int count = length <= availableBytes && fits(buffer.getLong(offset + Batch.POSITION), position, length)
+                ? countMessages(buffer, offset)
+                : -1;
         if (count < 0) {
             return Link.BROKEN;
         }
         startAt(batch.wrap(buffer, offset).end());
         return Link.JOINED;
     }
-
-    
 
     /** Completes the header of a batch that this process has just filled, and moves past it. */
     void seal(MutableDirectBuffer buffer, int offset, int length, int epoch, long nowNs, int count) {
