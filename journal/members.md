@@ -70,3 +70,9 @@ but the operator had been free to retire the removed one.
 
 **A standby had the latest log.** One voter held an uncommitted promotion. A later leader's marker reached only the standby's disk before the power failed. The voter needed the standby's vote, the standby refused
 because its log was ahead, and no standby can lead. Such a log proves that the promotion was never committed, so the standby now grants, without standing. The old list's voters must still all grant, and the model holds with that rule.
+
+A sweep of 1,000 seeds that all change members then failed three more.
+
+- In 6300610 a new node began to copy before it had heard the present list, and kept the founders as its sources after the last had gone. A copy now takes new sources whenever the list changes.
+- In 6300928 a reader got no more turns, which had nothing to do with members. A feed's round started after the last reader that had sent. Once readers had left, that start lay beyond the list, and the round could end early for good.
+- In 6300446 a reader that was tied to one node was told that the stream's start was missing there. That was true, as a slow standby still kept more, so it had not expired. The checker allows only "expired"; we left it as strict.

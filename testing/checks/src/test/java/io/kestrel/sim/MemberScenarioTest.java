@@ -113,6 +113,24 @@ class MemberScenarioTest {
         stage.finish();
     }
 
+    @Test
+    void newMemberThatBeginsToCopyBeforeItHasHeardThatTheFoundersAreGoneCatchesUp() {
+        for (Member founder : List.copyOf(stage.venue.members)) {
+            founder.kill();
+            make(MemberChange.promote(addStandby().id));
+            make(MemberChange.remove(founder.id));
+        }
+        stage.awaitSegments(2 * stage.venue.cluster.settings().terms());
+        // While the store is down nothing is recycled, so the copy is not overtaken and begun again.
+        stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 20 * World.SECOND);
+
+        Member standby = addStandby();
+
+        assertThat(standby.count(Counter.CATCH_UPS)).isPositive();
+        stage.faults.heal();
+        stage.finish();
+    }
+
     private Member addStandby() {
         make(changes.addition());
         Member standby = stage.venue.members.getLast();

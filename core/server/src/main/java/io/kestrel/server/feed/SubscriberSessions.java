@@ -125,9 +125,9 @@ final class SubscriberSessions implements Acceptor.Sessions {
         int bytes = 0;
         boolean wantsMore = false;
         int first = lastTurns[index] + 1;
-        for (int turns = 0, turn = firstDue(first, commit, horizonNs(allowedBytes, nowNs));
+        for (int turns = 0, turn = schedule.firstOfRound(first, commit, horizonNs(allowedBytes, nowNs));
                 turn != TurnSchedule.NONE && turns < TURNS_PER_CYCLE;
-                turn = nextDue(turn, first, commit, horizonNs(allowedBytes - bytes, nowNs))) {
+                turn = schedule.nextOfRound(turn, first, commit, horizonNs(allowedBytes - bytes, nowNs))) {
             SubscriberSession subscriberSession = inTurn.get(turn);
             if (subscriberSession.trafficClass() != traffic) {
                 noteClassOf(subscriberSession);
@@ -161,19 +161,6 @@ final class SubscriberSessions implements Acceptor.Sessions {
     /** Once the link's allowance is spent, readers that are still gathering count too, as the link must hear that they want more. */
     private long horizonNs(int allowedBytes, long nowNs) {
         return allowedBytes >= feed.supplyBytes ? nowNs : TurnSchedule.ANY_TIME;
-    }
-
-    /** The first due reader of a round that starts at that index, and wraps around. */
-    private int firstDue(int first, long commit, long nowNs) {
-        int due = schedule.nextDue(first, commit, nowNs);
-        return due != TurnSchedule.NONE ? due : schedule.nextDue(0, commit, nowNs);
-    }
-
-    /** The due reader that follows {@code turn} in the round that started at {@code first}. */
-    private int nextDue(int turn, int first, long commit, long nowNs) {
-        int due = firstDue(turn + 1, commit, nowNs);
-        boolean isLater = Math.floorMod(due - first, inTurn.size()) > Math.floorMod(turn - first, inTurn.size());
-        return isLater ? due : TurnSchedule.NONE;
     }
 
     /** That reader has said what it wants, which may have given it work. */

@@ -76,6 +76,18 @@ final class TurnSchedule {
         return node - leaves;
     }
 
+    /** The first due reader of a round that starts at that number, and wraps around. The number may lie beyond the last reader's. */
+    int firstOfRound(int start, long commit, long nowNs) {
+        int due = nextDue(start, commit, nowNs);
+        return due != NONE ? due : nextDue(0, commit, nowNs);
+    }
+
+    /** The due reader that follows {@code reader} in the round that began at {@code start}. */
+    int nextOfRound(int reader, int start, long commit, long nowNs) {
+        int due = firstOfRound(reader + 1, commit, nowNs);
+        return Integer.compareUnsigned(due - start, reader - start) > 0 ? due : NONE;
+    }
+
     private boolean isDue(int node, long commit, long nowNs) {
         return dueCommits[node] <= commit || dueTimesNs[node] <= nowNs;
     }

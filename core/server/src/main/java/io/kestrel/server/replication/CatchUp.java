@@ -40,6 +40,9 @@ final class CatchUp {
     private final Network network;
 
     private Upstream upstream;
+    /** Of the list from which the upstream has its sources. */
+    private long membersVersion;
+
     private long leadersStream;
     private long startedNs;
     private long startedAt;
@@ -91,10 +94,7 @@ final class CatchUp {
     void start(long nowNs) {
         LOG.info("Node {} catches up from position {}", node.id(), replica.end());
         node.counters().increment(Counter.CATCH_UPS);
-        upstream = node.peerUpstream(network);
-        upstream.keepTo(replica.history().id());
-        upstream.keepToStream(leadersStream);
-        upstream.follow(replica.terms.ring(), replica.end(), nowNs);
+        connect(nowNs);
         startedNs = nowNs;
         progressNs = nowNs;
         startedAt = replica.end();
@@ -103,8 +103,20 @@ final class CatchUp {
         judgedBehindBytes = 0;
     }
 
+    private void connect(long nowNs) {
+        membersVersion = node.cluster().memberList().version();
+        upstream = node.peerUpstream(network);
+        upstream.keepTo(replica.history().id());
+        upstream.keepToStream(leadersStream);
+        upstream.follow(replica.terms.ring(), replica.end(), nowNs);
+    }
+
     /** Returns false if what came does not join the log. */
     boolean poll(long limit, long behindBytes, long nowNs) {
+        if (membersVersion != node.cluster().memberList().version()) {
+            upstream.close();
+            connect(nowNs);
+        }
         long before = replica.end();
         replica.terms.reserve(limit);
         upstream.poll(limit, nowNs);

@@ -45,4 +45,20 @@ class TurnScheduleTest {
                             .orElse(TurnSchedule.NONE));
         }
     }
+
+    @Test
+    void roundVisitsEveryDueReaderOnceThoughItsStartHasLeft() {
+        TurnSchedule ofThree = new TurnSchedule();
+        ofThree.reset(3);
+        for (int start = 0; start < 10; start++) {
+            List<Integer> visited = new ArrayList<>();
+            for (int reader = ofThree.firstOfRound(start, 0, 0);
+                    reader != TurnSchedule.NONE;
+                    reader = ofThree.nextOfRound(reader, start, 0, 0)) {
+                visited.add(reader);
+            }
+
+            assertThat(visited).containsExactlyInAnyOrder(0, 1, 2);
+        }
+    }
 }
