@@ -148,6 +148,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 ## Measurements
 
 - [Measuring the work on headroom and fail-over as a whole](measuring-headroom.md)
+- [Raising the rate, thread by thread](raising-the-rate.md)
 - [Performance, build by build](performance-history.md)
 - [Timing a sample of messages at each stage](stage-timing.md)
 - [Capacity of the read side, build by build](capacity-history.md)

@@ -46,3 +46,33 @@ medians are the same, and the pairs differ by −7%, +1% and +11%, which is the 
 by then is not inlined ("low call site frequency"), not even Agrona's accessors of 9 or 10 bytes. `-XX:MinInlineFrequencyRatio=0` did not help. Raising
 `-XX:MaxTrivialSize` did, and the launcher now sets it to 12. A value of 35 made no difference to a whole cluster's median (440 against 401 µs, one run each),
 and neither did the compiler's usual flags (411).
+
+## PMAC was fast only with AVX-512
+
+**Problem.** A quiet machine held only 4.9M messages a second from 8 sockets, and its profile was unlike that of the machine on which PMAC had been chosen. `PacketMac` took
+101 of the 198 ns that a follower's consensus thread spent on a message, and half of a replicator's time. That processor was an older EPYC. The JDK runs ECB through wide AES units only with AVX-512,
+and otherwise calls a stub for each block. `-XX:UseAVX=2` shows the same on any processor.
+
+**Options** for the hash of a full datagram, in ns on one core of an EPYC with AVX-512; the best of 1,500 rounds.
+
+| | 64 B | 208 B | 496 B | 1,456 B | 1,456 B, AVX2 |
+|---|--:|--:|--:|--:|--:|
+| **NH on 64-bit words, two passes in one loop** | 12 | 27 | 71 | 161 | 168 |
+| the same in two loops | 18 | 37 | 93 | 190 | 205 |
+| NH on 32-bit words, four loops, which the compiler vectorises | 29 | 40 | 81 | 99 | 124 |
+| the same in one loop, which it does not | 20 | 52 | 143 | 313 | 323 |
+
+One pass would halve the cost, but a forgery would then succeed once in 2<sup>63</sup> tries, which is weaker than before.
+
+**Choice.** The first row, followed by two blocks of AES. The third is faster only for full datagrams, and only if the compiler unrolls it, which depends on the sizes that a node happens to see first.
+Whole tags, in ns, the better of two runs:
+
+| | 60 B | 200 B | 500 B | 1,456 B |
+|---|--:|--:|--:|--:|
+| PMAC, AVX-512 | 89 | 67 | 120 | 171 |
+| PMAC, AVX2 | 61 | 94 | 191 | 463 |
+| NH and AES, AVX-512 | 66 | 76 | 121 | 256 |
+| NH and AES, AVX2 | 61 | 76 | 124 | 259 |
+
+So a full datagram costs 85 ns more with AVX-512, and 200 less without. [The entry on the rate](raising-the-rate.md) has the effect on a cluster.
+There are no published vectors for this combination, so the test compares it with the manual's definition in exact arithmetic.

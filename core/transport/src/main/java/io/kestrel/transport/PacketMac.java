@@ -13,37 +13,34 @@ import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 
 /**
- * A key that puts a 128-bit tag on datagrams: PMAC (Black and Rogaway) over the JDK's AES. It needs no nonce, and its
- * blocks are independent, so one call of the cipher pipelines them all. It belongs to one thread.
+ * A key that puts a 128-bit tag on datagrams, by hash-then-PRF as in UMAC (Black, Halevi, Krawczyk, Krovetz and Rogaway, 1999). Two passes
+ * of the universal hash NH shrink each chunk of a datagram to 32 bytes, and a CBC-MAC over the JDK's AES hides those sums. It needs
+ * no nonce. docs/security.md defines the tag, and journal/datagram-tags.md has the alternatives. A key belongs to one thread.
  */
 public final class PacketMac {
     public static final int TAG_BYTES = 16;
-
     private static final int BLOCK = 16;
-    private static final int LEVELS = 13;
-    /** A seal keeps the masks for this much, which covers the usual MTU. There is a seal for each session, so longer ones are shared. */
-    private static final int OWN_MASK_BYTES = 1536;
 
-    /** Many seals only ever see a handshake, or the renewal of a ticket. */
-    private static final int SHORT_MASK_BYTES = 128;
+    /** One chunk covers the usual MTU. There is a key for each session, so longer datagrams use the same hash key again. */
+    private static final int CHUNK_BYTES = 1536;
 
+    /** Many keys only ever see a handshake, or the renewal of a ticket, and need no more of the hash key than this. */
+    private static final int SHORT_CHUNK_BYTES = 128;
+
+    // The top two bits of each block that is encrypted say what it is for, so that no two uses of the cipher ever meet.
+    private static final long USE_BITS = 3L << 62;
+    private static final long INNER_BLOCK = 0;
+    private static final long LAST_BLOCK = 1L << 62;
+    private static final long HASH_KEY_BLOCK = 2L << 62;
+
+    private static final byte[] NO_HASH_KEY = {};
     private static final long ARRAY = BufferUtil.ARRAY_BASE_OFFSET;
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    /** Working space that a thread's seals share. The JDK would copy if a cipher's input and output overlapped. */
+    /** Working space that a thread's keys share. The JDK would copy if a cipher's input and output overlapped. */
     static final class Scratch {
-        private final byte[] in;
-        private final byte[] out;
-        /** The masks of the last seal that had a long datagram, and how many bytes of them are made. */
-        private byte[] masks;
-
-        private PacketMac masked;
-        private int maskedBytes;
-
-        Scratch(int maxBytes) {
-            this.in = new byte[maxBytes + BLOCK];
-            this.out = new byte[maxBytes + BLOCK];
-        }
+        private final byte[] in = new byte[BLOCK];
+        private final byte[] out = new byte[BLOCK];
 
         /** The first or second half of the last tag. */
         long tagWord(int half) {
@@ -52,12 +49,9 @@ public final class PacketMac {
     }
 
     private final Cipher aes;
-    /** L times each power of x in GF(2^128), two words each, where L is the encryption of zero. */
-    private final long[] levels = new long[2 * LEVELS];
-    /** L divided by x, which marks a full last block. */
-    private final long[] full = new long[2];
-    /** Each block's mask; null until the first datagram. */
-    private byte[] masks;
+
+    /** The key of NH, made when it is first needed. The second pass starts one block further in: the Toeplitz construction. */
+    private byte[] hashKey;
 
     public PacketMac(Secret secret) {
         this(aesKeyOf(secret));
@@ -72,15 +66,13 @@ public final class PacketMac {
         setKey(aesKey);
     }
 
-    /** Takes another key without making another cipher. {@code scratch} is the only one with which this may have been used. */
-    void rekey(Secret secret, Scratch scratch) {
+    /** Takes another key without making another cipher. */
+    void rekey(Secret secret) {
         setKey(aesKeyOf(secret));
-        masks = null;
-        scratch.masked = scratch.masked == this ? null : scratch.masked;
     }
 
     private static byte[] aesKeyOf(Secret secret) {
-        return Arrays.copyOf(secret.derive("seal").bytes(), BLOCK);
+        return Arrays.copyOf(secret.derive("tag").bytes(), BLOCK);
     }
 
     private void setKey(byte[] aesKey) {
@@ -89,117 +81,88 @@ public final class PacketMac {
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
-        Scratch zero = new Scratch(0);
-        encrypt(zero, BLOCK);
-        long high = Long.reverseBytes(zero.tagWord(0));
-        long low = Long.reverseBytes(zero.tagWord(1));
-        long odd = -(low & 1);
-        full[0] = Long.reverseBytes(high >>> 1 ^ (odd & Long.MIN_VALUE));
-        full[1] = Long.reverseBytes((low >>> 1 | high << 63) ^ (odd & 0x43));
-        for (int i = 0; i < LEVELS; i++) {
-            levels[2 * i] = Long.reverseBytes(high);
-            levels[2 * i + 1] = Long.reverseBytes(low);
-            long carry = high >> 63;
-            high = high << 1 | low >>> 63;
-            low = low << 1 ^ (carry & 0x87);
-        }
+        hashKey = NO_HASH_KEY;
     }
 
-    /**
-     * Leaves the tag in the scratch. The bounds are checked once, here: with the launcher's flags the compiler would
-     * check them on every word, which triples the cost.
-     */
+    /** Leaves the tag in the scratch. */
     void tag(DirectBuffer buffer, int offset, int length, Scratch scratch) {
-        int body = Math.max(0, length - 1) & -BLOCK;
-        byte[] in = scratch.in;
-        byte[] out = scratch.out;
         Objects.checkFromIndexSize(offset, length, buffer.capacity());
-        Objects.checkFromIndexSize(body, BLOCK, in.length);
-        UnsafeApi.copyMemory(buffer.byteArray(), buffer.addressOffset() + offset, in, ARRAY, body);
-        mask(in, masksFor(body, scratch), body);
-        encrypt(scratch, body);
-
-        int rest = length - body;
-        long last0 = lastWord(buffer, offset + body, rest) ^ (rest == BLOCK ? full[0] : 0);
-        long last1 = lastWord(buffer, offset + body + 8, rest - 8) ^ (rest == BLOCK ? full[1] : 0);
-        sum(out, body, last0, last1, in);
-        encrypt(scratch, BLOCK);
+        int keyBytes = (length <= SHORT_CHUNK_BYTES ? SHORT_CHUNK_BYTES : CHUNK_BYTES) + BLOCK;
+        if (hashKey.length < keyBytes) {
+            makeHashKey(keyBytes, scratch);
+        }
+        WORD.set(scratch.out, 0, 0L);
+        WORD.set(scratch.out, Long.BYTES, 0L);
+        int done = 0;
+        do {
+            int bytes = Math.min(CHUNK_BYTES, length - done);
+            absorb(buffer, offset + done, bytes, done + bytes == length ? LAST_BLOCK : INNER_BLOCK, scratch);
+            done += bytes;
+        } while (done < length);
     }
 
     /**
-     * With the launcher's flags, the compiler unrolls this loop and the next only because the check shows that no array is null, and
-     * the shift that the counter cannot overflow. See journal/datagram-tags.md.
+     * Hashes one chunk, and chains its two sums onto the scratch's. The caller has checked the bounds: with the launcher's flags the
+     * compiler would check them on every word, which triples the cost.
      */
-    private static void mask(byte[] blocks, byte[] masks, int bytes) {
-        if (blocks.length < bytes || masks.length < bytes) {
-            throw new IndexOutOfBoundsException(bytes);
+    private void absorb(DirectBuffer buffer, int offset, int bytes, long use, Scratch scratch) {
+        byte[] array = buffer.byteArray();
+        long start = buffer.addressOffset() + offset;
+        byte[] key = hashKey;
+        int body = Math.max(0, bytes - 1) & -BLOCK;
+        Objects.checkIndex(body + 2 * BLOCK - 1, key.length);
+
+        // The last block may be short, so it is taken apart from the loop.
+        long first = paddedWord(buffer, offset + body, bytes - body);
+        long second = paddedWord(buffer, offset + body + Long.BYTES, bytes - body - Long.BYTES);
+        long left = first + (long) WORD.get(key, body);
+        long right = second + (long) WORD.get(key, body + Long.BYTES);
+        long low1 = bytes + left * right;
+        long high1 = Math.unsignedMultiplyHigh(left, right);
+        left = first + (long) WORD.get(key, body + BLOCK);
+        right = second + (long) WORD.get(key, body + BLOCK + Long.BYTES);
+        long low2 = bytes + left * right;
+        long high2 = Math.unsignedMultiplyHigh(left, right);
+        for (long at = 0; at < body; at += BLOCK) {
+            first = UnsafeApi.getLong(array, start + at);
+            second = UnsafeApi.getLong(array, start + at + Long.BYTES);
+            left = first + UnsafeApi.getLong(key, ARRAY + at);
+            right = second + UnsafeApi.getLong(key, ARRAY + at + Long.BYTES);
+            low1 += left * right;
+            high1 += Math.unsignedMultiplyHigh(left, right);
+            left = first + UnsafeApi.getLong(key, ARRAY + at + BLOCK);
+            right = second + UnsafeApi.getLong(key, ARRAY + at + BLOCK + Long.BYTES);
+            low2 += left * right;
+            high2 += Math.unsignedMultiplyHigh(left, right);
         }
-        for (int word = 0; word < bytes >> 3; word++) {
-            long at = ARRAY + (long) Long.BYTES * word;
-            UnsafeApi.putLong(blocks, at, UnsafeApi.getLong(blocks, at) ^ UnsafeApi.getLong(masks, at));
-        }
+        encrypt(scratch.tagWord(0) ^ low1, scratch.tagWord(1) ^ high1, INNER_BLOCK, scratch);
+        encrypt(scratch.tagWord(0) ^ low2, scratch.tagWord(1) ^ high2, use, scratch);
     }
 
-    /** Adds the blocks to the last one, whose halves are given, and puts the sum at the start of {@code into}. */
-    private static void sum(byte[] blocks, int bytes, long last0, long last1, byte[] into) {
-        if (blocks.length < bytes || into.length < BLOCK) {
-            throw new IndexOutOfBoundsException(bytes);
-        }
-        long sum0 = last0;
-        long sum1 = last1;
-        for (int block = 0; block < bytes >> 4; block++) {
-            long at = ARRAY + (long) BLOCK * block;
-            sum0 ^= UnsafeApi.getLong(blocks, at);
-            sum1 ^= UnsafeApi.getLong(blocks, at + Long.BYTES);
-        }
-        UnsafeApi.putLong(into, ARRAY, sum0);
-        UnsafeApi.putLong(into, ARRAY + Long.BYTES, sum1);
-    }
-
-    /** Half of the last block, which is padded with a one bit and then zeros. */
-    private static long lastWord(DirectBuffer buffer, int offset, int bytesLeft) {
+    private static long paddedWord(DirectBuffer buffer, int offset, int bytesLeft) {
         if (bytesLeft >= Long.BYTES) {
             return buffer.getLong(offset);
         }
-        long word = bytesLeft < 0 ? 0 : 0x80;
+        long word = 0;
         for (int i = bytesLeft - 1; i >= 0; i--) {
             word = word << Byte.SIZE | (buffer.getByte(offset + i) & 0xFF);
         }
         return word;
     }
 
-    private byte[] masksFor(int bytes, Scratch scratch) {
-        if (bytes <= OWN_MASK_BYTES) {
-            if (masks == null || masks.length < bytes) {
-                masks = new byte[bytes <= SHORT_MASK_BYTES ? SHORT_MASK_BYTES : OWN_MASK_BYTES];
-                makeMasks(masks, masks.length);
-            }
-            return masks;
-        }
-        if (scratch.masked != this || scratch.maskedBytes < bytes) {
-            scratch.masks = scratch.masks == null ? new byte[scratch.in.length] : scratch.masks;
-            scratch.masked = this;
-            scratch.maskedBytes = bytes;
-            makeMasks(scratch.masks, bytes);
-        }
-        return scratch.masks;
-    }
-
-    private void makeMasks(byte[] into, int bytes) {
-        long mask0 = 0;
-        long mask1 = 0;
+    private void makeHashKey(int bytes, Scratch scratch) {
+        hashKey = new byte[bytes];
         for (int at = 0; at < bytes; at += BLOCK) {
-            int level = 2 * Integer.numberOfTrailingZeros(at / BLOCK + 1);
-            mask0 ^= levels[level];
-            mask1 ^= levels[level + 1];
-            WORD.set(into, at, mask0);
-            WORD.set(into, at + Long.BYTES, mask1);
+            encrypt(at / BLOCK, 0, HASH_KEY_BLOCK, scratch);
+            System.arraycopy(scratch.out, 0, hashKey, at, BLOCK);
         }
     }
 
-    private void encrypt(Scratch scratch, int length) {
+    private void encrypt(long low, long high, long use, Scratch scratch) {
+        WORD.set(scratch.in, 0, low);
+        WORD.set(scratch.in, Long.BYTES, (high & ~USE_BITS) | use);
         try {
-            int _ = aes.update(scratch.in, 0, length, scratch.out, 0);
+            int _ = aes.update(scratch.in, 0, BLOCK, scratch.out, 0);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }

@@ -53,7 +53,7 @@ public final class Wire {
         this.datagramBytes = datagramBytes;
         this.out = new UnsafeBuffer(new byte[datagramBytes]);
         this.maxReceivedBytes = Math.max(datagramBytes, USUAL_DATAGRAM_BYTES);
-        this.scratch = new PacketMac.Scratch(maxReceivedBytes);
+        this.scratch = new PacketMac.Scratch();
     }
 
     public static byte flag(boolean value) {
@@ -211,7 +211,7 @@ public final class Wire {
 
     /** Gives another key to a MAC that is used only with this wire. */
     void rekey(PacketMac mac, Secret secret) {
-        mac.rekey(secret, scratch);
+        mac.rekey(secret);
     }
 
     public boolean bears(PacketMac mac) {

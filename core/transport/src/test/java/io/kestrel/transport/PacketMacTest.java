@@ -4,60 +4,71 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.util.HexFormat;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class PacketMacTest {
-    /** The published PMAC-AES-128 vectors: the key and the message count up from zero, but the longest is all zeros. */
-    @ParameterizedTest
-    @CsvSource({
-        "0, 4399572cd6ea5341b8d35876a7098af7",
-        "3, 256ba5193c1b991b4df0c51f388a9e27",
-        "16, ebbd822fa458daf6dfdad7c27da76338",
-        "20, 0412ca150bbf79058d8c75a58c993f55",
-        "32, e97ac04e9e5e3399ce5355cd7407bc75",
-        "34, 5cba7d5eb24f7c86ccc54604e53d5512",
-        "1000, c2c9fa1d9985f6f0d2aff915a0e8d910"
-    })
-    void tagsMatchThePublishedVectorsWhateverTheScratchHeld(int length, String expected) {
-        PacketMac mac = new PacketMac(counting(16));
-        PacketMac.Scratch scratch = new PacketMac.Scratch(1472);
-        mac.tag(new UnsafeBuffer(counting(1400)), 0, 1400, scratch);
+    private static final BigInteger WORD = BigInteger.ONE.shiftLeft(64);
 
-        mac.tag(new UnsafeBuffer(length == 1000 ? new byte[length] : counting(length)), 0, length, scratch);
+    @Test
+    void tagsOfEveryLengthMatchTheDefinitionInTheManualWhicheverKeyUsedTheScratchLast() throws Exception {
+        SplittableRandom random = new SplittableRandom(1);
+        byte[][] keys = {counting(16), new byte[16]};
+        PacketMac[] macs = {new PacketMac(keys[0]), new PacketMac(keys[1])};
+        PacketMac.Scratch scratch = new PacketMac.Scratch();
+        UnsafeBuffer[] buffers = {
+            new UnsafeBuffer(new byte[65_000]), new UnsafeBuffer(ByteBuffer.allocateDirect(65_000))
+        };
+        for (int i = 0; i < 3130; i++) {
+            byte[] datagram = new byte[i < 3100 ? i : random.nextInt(64_973)];
+            random.nextBytes(datagram);
+            int key = random.nextInt(2);
+            int offset = random.nextInt(16);
+            UnsafeBuffer buffer = buffers[random.nextInt(2)];
+            buffer.putBytes(offset, datagram);
 
-        HexFormat hex = HexFormat.of();
-        assertThat(hex.toHexDigits(Long.reverseBytes(scratch.tagWord(0)))
-                        + hex.toHexDigits(Long.reverseBytes(scratch.tagWord(1))))
-                .isEqualTo(expected);
+            macs[key].tag(buffer, offset, datagram.length, scratch);
+
+            assertThat(tagIn(scratch)).as("%d bytes", datagram.length).isEqualTo(definedTag(keys[key], datagram));
+        }
     }
 
-    /** The expected checksum is of the tags that were made while each seal kept all its masks. */
     @Test
-    void longDatagramsOfSealsThatShareAScratchGetTheirOwnTags() {
-        PacketMac[] macs = {new PacketMac(counting(16)), new PacketMac(new byte[16])};
-        PacketMac.Scratch scratch = new PacketMac.Scratch(64_972);
-        UnsafeBuffer bytes = new UnsafeBuffer(counting(64_972));
-        SplittableRandom random = new SplittableRandom(1);
-        long checksum = 0;
-        for (int i = 0; i < 500; i++) {
-            macs[random.nextInt(2)].tag(bytes, 0, i < 100 ? 1500 + i : random.nextInt(64_973), scratch);
-            checksum = 31 * checksum + scratch.tagWord(0);
+    void everyChangedBitAndEveryAppendedZeroChangesTheTag() {
+        PacketMac mac = new PacketMac(counting(16));
+        PacketMac.Scratch scratch = new PacketMac.Scratch();
+        UnsafeBuffer zeros = new UnsafeBuffer(new byte[3100]);
+        Set<List<Long>> tags = new HashSet<>();
+        for (int length = 0; length <= zeros.capacity(); length++) {
+            mac.tag(zeros, 0, length, scratch);
+            tags.add(tagIn(scratch));
+        }
+        for (int bit = 0; bit < 8 * zeros.capacity(); bit++) {
+            zeros.putByte(bit / 8, (byte) (1 << bit % 8));
+            mac.tag(zeros, 0, zeros.capacity(), scratch);
+            tags.add(tagIn(scratch));
+            zeros.putByte(bit / 8, (byte) 0);
         }
 
-        assertThat(checksum).isEqualTo(4958954464578777396L);
+        assertThat(tags).hasSize(9 * zeros.capacity() + 1);
     }
 
     @Test
     void aSealsMemoryDoesNotGrowWithTheMtu() {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        PacketMac.Scratch scratch = new PacketMac.Scratch(64_972);
+        PacketMac.Scratch scratch = new PacketMac.Scratch();
         UnsafeBuffer bytes = new UnsafeBuffer(new byte[64_972]);
         List<PacketMac> macs =
                 Stream.generate(() -> new PacketMac(counting(16))).limit(100).toList();
@@ -69,6 +80,48 @@ class PacketMacTest {
         }
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(macs.size() * 8192L);
+    }
+
+    private static List<Long> tagIn(PacketMac.Scratch scratch) {
+        return List.of(scratch.tagWord(0), scratch.tagWord(1));
+    }
+
+    /** The steps of docs/security.md, in exact arithmetic and with no thought of speed. */
+    private static List<Long> definedTag(byte[] key, byte[] datagram) throws GeneralSecurityException {
+        Cipher aes = Cipher.getInstance("AES/ECB/NoPadding");
+        aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"));
+        List<Long> state = List.of(0L, 0L);
+        for (int start = 0; start == 0 || start < datagram.length; start += 1536) {
+            int bytes = Math.min(1536, datagram.length - start);
+            ByteBuffer chunk = littleEndian(Arrays.copyOfRange(datagram, start, start + 1536));
+            for (int pass = 0; pass < 2; pass++) {
+                long low = bytes;
+                long high = 0;
+                for (int block = 0; block == 0 || 16 * block < bytes; block++) {
+                    List<Long> hashKey = encrypt(aes, block + pass, 0, 2);
+                    BigInteger product = BigInteger.valueOf(chunk.getLong(16 * block) + hashKey.get(0))
+                            .mod(WORD)
+                            .multiply(BigInteger.valueOf(chunk.getLong(16 * block + 8) + hashKey.get(1))
+                                    .mod(WORD));
+                    low += product.mod(WORD).longValue();
+                    high += product.divide(WORD).longValue();
+                }
+                boolean isLast = pass == 1 && start + bytes == datagram.length;
+                state = encrypt(aes, state.get(0) ^ low, state.get(1) ^ high, isLast ? 1 : 0);
+            }
+        }
+        return state;
+    }
+
+    private static List<Long> encrypt(Cipher aes, long low, long high, long topBits) throws GeneralSecurityException {
+        byte[] in = new byte[16];
+        littleEndian(in).putLong(low).putLong((high << 2 >>> 2) | topBits << 62);
+        ByteBuffer out = littleEndian(aes.doFinal(in));
+        return List.of(out.getLong(), out.getLong());
+    }
+
+    private static ByteBuffer littleEndian(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     private static byte[] counting(int length) {
