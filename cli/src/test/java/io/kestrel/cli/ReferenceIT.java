@@ -65,7 +65,7 @@ class ReferenceIT {
                 # Metrics
 
                 Every node and relay serves these at `/metrics`, over TCP at its own address, for Prometheus. Counters start from 0 at each restart.
-                A metric that does not apply to a process stays at 0. [The runbook](runbook.md#monitoring) has the alerts and the dashboard.
+                A metric that does not apply to a process stays at 0. [monitoring.md](monitoring.md) has the alerts and the dashboard.
 
                 | metric | type | only on | meaning |
                 |---|---|---|---|

@@ -25,7 +25,9 @@ record Checkup(Settings settings, Path folder) {
     private static final Duration SYNC_PATIENCE = Duration.ofSeconds(3);
     private static final long SLOW_SYNC_US = 1000;
     /** What each socket asks for. */
-    private static final long SOCKET_BUFFER_BYTES = 4 << 20;
+    static final Path PROC = Path.of("/proc");
+
+    static final long SOCKET_BUFFER_BYTES = 4 << 20;
     /** Besides the lanes: the core, the disk writer, the feed, and a sender for each of two followers. */
     private static final int OTHER_BUSY_THREADS = 5;
     /** What retention keeps whatever the settings, and the one being written. */
@@ -62,7 +64,7 @@ record Checkup(Settings settings, Path folder) {
         String check = "socket buffers";
         String remedy = "sysctl -w net.core.rmem_max=%d net.core.wmem_max=%<d".formatted(SOCKET_BUFFER_BYTES);
         try {
-            long limitBytes = Math.min(sysctl("rmem_max"), sysctl("wmem_max"));
+            long limitBytes = Math.min(sysctl(PROC, "core/rmem_max"), sysctl(PROC, "core/wmem_max"));
             String seen = "limited to " + Quantities.roughBytes(limitBytes);
             return limitBytes >= SOCKET_BUFFER_BYTES
                     ? Diagnosis.ok(check, seen)
@@ -173,8 +175,8 @@ record Checkup(Settings settings, Path folder) {
         }
     }
 
-    private static long sysctl(String name) throws IOException {
+    static long sysctl(Path proc, String name) throws IOException {
         return Long.parseLong(
-                Files.readAllLines(Path.of("/proc/sys/net/core", name)).getFirst());
+                Files.readAllLines(proc.resolve("sys/net").resolve(name)).getFirst());
     }
 }

@@ -58,6 +58,7 @@ public final class DoctorCommand implements Runnable {
         List<Diagnosis> diagnoses = new ArrayList<>(List.of(
                 checkup.sync(),
                 checkup.socketBuffers(),
+                new NeighbourCheck(Checkup.PROC).diagnosis(),
                 checkup.cores(),
                 checkup.sharedMemory(cluster.map(Hosts::sharedMemoryFolder)
                         .map(DoctorCommand::fileBytes)

@@ -89,7 +89,7 @@ public final class NodeCommand implements Runnable {
 
     /**
      * Gives a node its vote back when too few disks are trusted for an election. Off, because only the operator can
-     * know that the folder is no older copy. Turn it on for one start, where the runbook says so. See
+     * know that the folder is no older copy. Turn it on for one start, where docs/recovery.md says so. See
      * journal/bugs/loss-22-a-vouched-vote-skipped-the-store.md.
      */
     @Option(

@@ -42,6 +42,16 @@ class DocumentsTest {
         assertThat(links.stream().filter(link -> !resolves(link))).isEmpty();
     }
 
+    @Test
+    void everyAlertNamesAProcedureThatExists() {
+        Path rules = ROOT.resolve("ops/alerts.yml");
+
+        assertThat(matches(Pattern.compile("runbook: \"(.+)\""), rules))
+                .hasSameSizeAs(
+                        matches(Pattern.compile("- alert: (\\w+)"), rules).toList())
+                .allMatch(link -> resolves(new Mention(ROOT.resolve("README.md"), link)));
+    }
+
     /** The journal is history, so it may name tests that are gone. */
     @Test
     void everyTestThatIsNamedOutsideTheJournalExists() {
