@@ -121,12 +121,15 @@ class MemberScenarioTest {
             make(MemberChange.remove(founder.id));
         }
         stage.awaitSegments(2 * stage.venue.cluster.settings().terms());
+        make(changes.addition());
+        Member standby = stage.venue.members.getLast();
+        stage.await("it has begun to copy", () -> standby.count(Counter.CATCH_UPS) > 0);
+
         // While the store is down nothing is recycled, so the copy is not overtaken and begun again.
         stage.faults.troubleStore(stage.venue.fabric.machines(), 1, 0, 20 * World.SECOND);
 
-        Member standby = addStandby();
-
-        assertThat(standby.count(Counter.CATCH_UPS)).isPositive();
+        stage.await("the standby is in good standing", standby::hasStanding);
+        assertThat(standby.count(Counter.CATCH_UPS)).isOne();
         stage.faults.heal();
         stage.finish();
     }
