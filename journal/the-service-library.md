@@ -46,3 +46,10 @@ On an idle stream, two copies save different bytes at one position, and their pa
 
 Two copies run as processes in every round. During each episode, one or both are killed and restarted, or one is paused. That is no new entry in `Fault`, which would have changed the faults of every seed,
 and would have struck the copies only while the nodes were well. `ServiceAudit` works out the outputs from the stream, with timers of its own. A third copy that only compared would have shared the library's mistakes.
+
+Three runs (seeds 7, 1, and 7 with only the heaviest faults) had 22 episodes. They compared 50,585 outputs and fired 10,777 timers, and broke no promise. Two bugs were then planted in the library, one at a time:
+
+| planted bug | caught by |
+|---|---|
+| A snapshot forgets its timers. | The restarted copies themselves, which stopped and named the input. The run reported their deaths. |
+| Some timers fire twice, in every copy alike. | The audit and the checker, at output 85. Copies that agree cannot see this. |

@@ -257,6 +257,21 @@ class FixGatewayIT {
     }
 
     @Test
+    void orderWaitsOutTheLossOfAMajorityAndIsThenEnteredOnce() {
+        int leader = orders.leader();
+        List<Integer> followers =
+                orders.ids().stream().filter(id -> id != leader).toList();
+        orders.kill(followers);
+        alice.send(limit("a1", SELL, "100", "10"));
+        // Once this later message has timed out, so has the gateway's.
+        assertThat(orders.pub("late\n", "--client", 7).exitCode()).isOne();
+
+        followers.forEach(orders::start);
+
+        alice.send(cancel("a2", "a1", SELL)).expect("11=a1 150=0", "11=a2 150=4");
+    }
+
+    @Test
     void secondGatewayOnTheSameFolderStopsAndLeavesTheFirstAlone() {
         alice.send(limit("a1", SELL, "100", "10")).expect("150=0");
 

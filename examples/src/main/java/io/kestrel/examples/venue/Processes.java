@@ -61,7 +61,7 @@ final class Processes implements AutoCloseable {
         return firstLine(engine);
     }
 
-    /** Starts the FIX gateway, and returns the reports that a trader got from it. Their classes cannot be loaded here, without QuickFIX/J. */
+    /** Starts the FIX gateway, and returns the reports that a trader got from it. Both are named by text, because this process lacks QuickFIX/J. */
     List<String> tradeOverFix(int port) throws IOException {
         String password = UUID.randomUUID().toString();
         Path settings = Files.writeString(venue.folder().resolve("fix.cfg"), """
