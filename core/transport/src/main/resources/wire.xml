@@ -169,6 +169,7 @@
         <field name="membersVersion" id="70" type="int64" description="Of the latest committed list of members that the sender knows"/>
         <field name="isStandby" id="71" type="int8" description="The sender is a node without a vote, so its copy takes nothing from the log's writes"/>
     <field name="relayAddress" id="84" type="int64" description="Where the sender listens, if it is a relay"/>
+    <field name="leastRoundTripUs" id="72" type="int32" description="From a standby or a relay, which is paced if that is long; otherwise 0"/>
   </sbe:message>
   <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its path, if it is a relay, and its history">
     <field name="session" id="1" type="int64"/>

@@ -1,5 +1,6 @@
 package io.kestrel.transport;
 
+import java.util.Arrays;
 import io.kestrel.log.Ring;
 import org.agrona.DirectBuffer;
 
@@ -18,7 +19,7 @@ public final class ReceiveWindow {
     private static final long NEVER = Long.MAX_VALUE;
 
     /** The first {@link #gapCount}, in order of position. The rest are spares, or null: most sessions never see a gap. */
-    private final Gap[] gaps = new Gap[MAX_GAPS];
+    private Gap[] gaps = new Gap[MAX_GAPS];
 
     private int gapCount;
     private long highest;
@@ -26,6 +27,11 @@ public final class ReceiveWindow {
     private long nakDelayNs;
     private long leastRetryNs;
     private long repairTimeNs = MIN_RETRY_NS;
+
+    /** On a long path repairs are paced, and come lowest first. While they keep coming, later gaps are not asked for again. */
+    private long repairedEnd;
+
+    private long repairsFlowUntilNs = Long.MIN_VALUE;
 
     private static final class Gap {
         long from;
@@ -49,6 +55,9 @@ public final class ReceiveWindow {
     /** On a long path, asking again before an answer can have come would have each gap sent several times, which the sender takes for heavy loss. */
     public void setRoundTrip(long roundTripNs) {
         leastRetryNs = roundTripNs + roundTripNs / 4;
+        if (LongPath.isLong(roundTripNs) && gaps.length < LongPath.MAX_GAPS) {
+            gaps = Arrays.copyOf(gaps, LongPath.MAX_GAPS);
+        }
     }
 
     public boolean hasGaps() {
@@ -94,7 +103,7 @@ public final class ReceiveWindow {
     /** The sender says how far it has sent, which reveals a loss with nothing behind it. */
     public boolean onSent(long position, long nowNs) {
         if (position > highest) {
-            if (gapCount == MAX_GAPS) {
+            if (gapCount == gaps.length) {
                 return false;
             }
             Gap gap = spareGap();
@@ -123,6 +132,9 @@ public final class ReceiveWindow {
         nakDueNs = NEVER;
         for (int i = 0; i < gapCount; i++) {
             Gap gap = gaps[i];
+            if (gap.asks > 0 && gap.to > repairedEnd) {
+                gap.dueNs = Math.max(gap.dueNs, repairsFlowUntilNs);
+            }
             if (gap.dueNs <= nowNs && written < MAX_GAPS_PER_NAK) {
                 int at = wire.extend(GAP_BYTES);
                 wire.out().putLong(at, gap.from);
@@ -138,6 +150,10 @@ public final class ReceiveWindow {
     }
 
     private void fill(long from, long to, long nowNs) {
+        if (LongPath.isLong(leastRetryNs)) {
+            repairedEnd = to;
+            repairsFlowUntilNs = nowNs + leastRetryNs / 4;
+        }
         for (int i = gapCount - 1; i >= 0; i--) {
             Gap gap = gaps[i];
             if (to <= gap.from || from >= gap.to) {
@@ -158,7 +174,7 @@ public final class ReceiveWindow {
                 gap.from = to;
             } else if (to >= gap.to) {
                 gap.to = from;
-            } else if (gapCount < MAX_GAPS) {
+            } else if (gapCount < gaps.length) {
                 split(i, from, to);
             }
         }

@@ -1,5 +1,6 @@
 package io.kestrel.transport;
 
+import java.util.Arrays;
 /**
  * The sending end of a stream of byte ranges, for one receiver: what may be sent, and what must be sent again.
  *
@@ -8,11 +9,6 @@ package io.kestrel.transport;
  * loss, and backing off for it would only starve the flow. Cuts that do not lessen the loss are undone: see {@link PathLoss}.
  */
 public final class SendWindow {
-    /** The most that may be on its way to another site: 800 MB/s at a round trip of 80 ms. */
-    public static final int DISTANT_WINDOW_BYTES = 64 << 20;
-
-    private static final long DISTANT_BYTES_PER_SECOND = 600_000_000;
-    private static final int DISTANT_BURST_BYTES = 1 << 20;
     private static final int MIN_WINDOW_BYTES = 8 << 10;
     private static final int FIRST_WINDOW_BYTES = 256 << 10;
     private static final int MAX_WINDOW_BYTES = 4 << 20;
@@ -43,14 +39,17 @@ public final class SendWindow {
         int send(long position, int maxBytes);
     }
 
-    private final long[] repairFrom = new long[MAX_REPAIRS];
-    private final long[] repairTo = new long[MAX_REPAIRS];
 
     private final PathMtu pathMtu = new PathMtu();
     private final PathLoss pathLoss;
 
     private int leastRepairBytes = MIN_REPAIR_BYTES;
-    private int maxWindowBytes = MAX_WINDOW_BYTES;
+    private long[] repairFrom = new long[MAX_REPAIRS];
+    private long[] repairTo = new long[MAX_REPAIRS];
+
+    /** Null unless the receiver is far away, and keeps a copy of the stream. */
+    private LongPath longPath;
+
     private int repairCount;
     /** How often the gap at {@code acknowledged} has been asked for. */
     private int firstGapAsks;
@@ -83,6 +82,9 @@ public final class SendWindow {
 
     public void restartAt(long position) {
         pathMtu.cancelProbe();
+        if (longPath != null) {
+            longPath.restartAt(position);
+        }
         repairCount = 0;
         firstGapAsks = 0;
         acknowledged = position;
@@ -104,20 +106,20 @@ public final class SendWindow {
         pathMtu.setFullBytes(bytes);
     }
 
-    /** For a receiver that may be at another site. Each doubling costs a long round trip there, so the window starts where others end. */
-    public void setDistant(boolean isDistant) {
-        maxWindowBytes = isDistant ? DISTANT_WINDOW_BYTES : MAX_WINDOW_BYTES;
-        windowBytes = isDistant && !sawCongestion
-                ? Math.max(windowBytes, MAX_WINDOW_BYTES)
-                : Math.min(windowBytes, maxWindowBytes);
-    }
-
-    /**
-     * The pace for a distant receiver: about twice the peak. Its window is many times its socket's buffer, so the window alone would let
-     * a backlog out faster than it can be taken.
-     */
-    public static TokenBucket distantPace(long nowNs) {
-        return new TokenBucket(DISTANT_BYTES_PER_SECOND, DISTANT_BURST_BYTES, nowNs);
+    /** For a receiver that may be at another site, before each turn. If the least round trip is long, {@link LongPath} adds to the window. */
+    public void pace(long leastRoundTripNs, long nowNs) {
+        if (!LongPath.isLong(leastRoundTripNs)) {
+            longPath = null;
+            return;
+        }
+        if (longPath == null) {
+            longPath = new LongPath(nowNs);
+        }
+        if (repairFrom.length < LongPath.MAX_GAPS) {
+            repairFrom = Arrays.copyOf(repairFrom, LongPath.MAX_GAPS);
+            repairTo = Arrays.copyOf(repairTo, LongPath.MAX_GAPS);
+        }
+        longPath.update(leastRoundTripNs, nowNs);
     }
 
     public long sent() {
@@ -165,29 +167,34 @@ public final class SendWindow {
         int total = 0;
         while (repairCount > 0 && total < budgetBytes) {
             long from = Math.max(repairFrom[0], acknowledged);
-            long to = Math.min(repairTo[0], acknowledged + windowBytes);
+            long to = Math.min(repairTo[0], congestionLimit());
             if (from >= to) {
                 repairCount--;
                 System.arraycopy(repairFrom, 1, repairFrom, 0, repairCount);
                 System.arraycopy(repairTo, 1, repairTo, 0, repairCount);
                 continue;
             }
-            int bytes = pathMtu.repair(source, from, (int) Math.min(to - from, budgetBytes));
+            int wanted = (int) Math.min(to - from, budgetBytes);
+            int bytes = total > 0 || isDue(from + wanted, budgetBytes) ? pathMtu.repair(source, from, wanted) : 0;
             if (bytes == 0) {
                 break;
+            }
+            if (sent - acknowledged > MAX_WINDOW_BYTES && longPath != null && total == 0 && bytes == repairTo[0] - from) {
+                // A lone lost datagram is sent twice, as losing its repair would hold the window up for another round trip.
+                countSent(pathMtu.repair(source, from, bytes));
             }
             repairFrom[0] = from + bytes;
             total += bytes;
         }
         roundRepairBytes += total;
+        countSent(total);
         return total;
     }
 
     /** How much of the stream before {@code available} the windows let out now. */
     public int sendable(long available) {
-        long congestionLimit = acknowledged + windowBytes;
-        windowWasFull |= congestionLimit < available;
-        return (int) Math.max(0, Math.min(Math.min(available, limit), congestionLimit) - sent);
+        windowWasFull |= acknowledged + windowBytes < available;
+        return (int) Math.max(0, Math.min(Math.min(available, limit), congestionLimit()) - sent);
     }
 
     /**
@@ -195,7 +202,7 @@ public final class SendWindow {
      * window full. It is {@link Long#MAX_VALUE} if only a status can change either.
      */
     public long dueAt(long available) {
-        long congestionLimit = acknowledged + windowBytes;
+        long congestionLimit = congestionLimit();
         if (available > congestionLimit) {
             return sent < Math.min(limit, congestionLimit) ? sent + 1 : Long.MAX_VALUE;
         }
@@ -216,16 +223,12 @@ public final class SendWindow {
         }
     }
 
-    /** As the other {@link #advance}, but it sends nothing until that pace allows the whole budget. */
-    public int advance(long available, int budgetBytes, TokenBucket pace, long nowNs, Source source) {
-        int bytes = pace.available(nowNs) < budgetBytes ? 0 : advance(available, budgetBytes, source);
-        pace.spend(bytes);
-        return bytes;
-    }
-
     /** Sends up to {@code budgetBytes} of new data, and returns how many bytes went. */
     public int advance(long available, int budgetBytes, Source source) {
         int wanted = Math.min(sendable(available), budgetBytes);
+        if (wanted == 0 || !isDue(sent + wanted, wanted)) {
+            return 0;
+        }
         int total = 0;
         while (total < wanted) {
             int bytes = pathMtu.send(source, sent, wanted - total);
@@ -235,7 +238,23 @@ public final class SendWindow {
             sent += bytes;
             total += bytes;
         }
+        countSent(total);
         return total;
+    }
+
+    private long congestionLimit() {
+        return acknowledged + (longPath == null ? windowBytes : Math.max(windowBytes, longPath.windowBytes()));
+    }
+
+    /** Whether a burst that ends there may leave now. Beyond the congestion window it waits for the pace. */
+    private boolean isDue(long end, int burstBytes) {
+        return longPath == null || end <= acknowledged + windowBytes || longPath.allows(burstBytes, end);
+    }
+
+    private void countSent(int bytes) {
+        if (longPath != null) {
+            longPath.onSent(bytes);
+        }
     }
 
     void onGap(long gapFrom, long gapTo) {
@@ -245,6 +264,9 @@ public final class SendWindow {
             return;
         }
         pathMtu.onGap(from, to);
+        if (longPath != null) {
+            longPath.onGap(from, to, sent);
+        }
         // A short queue drops a long burst whole, however often it is sent. So back off, as TCP does after a timeout.
         if (from == acknowledged && ++firstGapAsks > WHOLE_REPAIRS) {
             pathMtu.onFirstGap(firstGapAsks, to - from);
@@ -263,8 +285,8 @@ public final class SendWindow {
         while (at < repairCount && repairFrom[at] < from) {
             at++;
         }
-        if (at < MAX_REPAIRS) {
-            repairCount = Math.min(MAX_REPAIRS, repairCount + 1);
+        if (at < repairFrom.length) {
+            repairCount = Math.min(repairFrom.length, repairCount + 1);
             System.arraycopy(repairFrom, at, repairFrom, at + 1, repairCount - at - 1);
             System.arraycopy(repairTo, at, repairTo, at + 1, repairCount - at - 1);
             repairFrom[at] = from;
@@ -284,7 +306,7 @@ public final class SendWindow {
             sawCongestion = true;
             backOff(loss, loss > randomLoss + SEVERE_LOSS);
         } else if (windowWasFull) {
-            windowBytes = Math.min(maxWindowBytes, windowBytes + (sawCongestion ? windowBytes / 8 : windowBytes));
+            windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + (sawCongestion ? windowBytes / 8 : windowBytes));
         }
         followsCut = windowBytes < earlierWindowBytes;
         windowWasFull = false;

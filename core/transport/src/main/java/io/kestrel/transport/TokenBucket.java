@@ -2,8 +2,8 @@ package io.kestrel.transport;
 
 /** A token bucket of bytes. It may be overdrawn, so that a caller need not know a size in advance. */
 public final class TokenBucket {
-    private final double bytesPerNs;
     private final long burstBytes;
+    private double bytesPerNs;
 
     private double bytes;
     private long refilledNs;
@@ -19,6 +19,11 @@ public final class TokenBucket {
         bytes = Math.min((double) burstBytes, bytes + (nowNs - refilledNs) * bytesPerNs);
         refilledNs = nowNs;
         return (int) Math.max(0, bytes);
+    }
+
+    void setRate(long bytesPerSecond, long nowNs) {
+        int _ = available(nowNs);
+        bytesPerNs = bytesPerSecond / 1e9;
     }
 
     public void spend(long spentBytes) {

@@ -57,21 +57,25 @@ class SendWindowTest {
     }
 
     @Test
-    void distantReceiverGetsAWindowForEightyMillisecondsOfThePeakButNoFasterThanThePace() {
+    void distantReceiverGetsTwiceThePeakAtEightyMillisecondsButNoBurstBeyondThePace() {
+        long roundTripNs = 80_000_000;
         SendWindow sendWindow = new SendWindow();
-        sendWindow.setDistant(true);
         sendWindow.restartAt(0);
-        for (int round = 0; round < 4; round++) {
-            sendWindow.onStatus(sendWindow.sent(), SendWindow.DISTANT_WINDOW_BYTES);
-            sendWindow.advance(Long.MAX_VALUE, Integer.MAX_VALUE, (_, bytes) -> bytes);
+        List<Long> sentByTick = new ArrayList<>();
+        for (int tick = 0; tick < 20_000; tick++) {
+            sendWindow.pace(roundTripNs, tick * 50_000L);
+            sendWindow.onStatus(tick < 1600 ? 0 : sentByTick.get(tick - 1600), LongPath.WINDOW_BYTES);
+            sendWindow.advance(Long.MAX_VALUE, 62_000, (_, bytes) -> bytes);
+            sentByTick.add(sendWindow.sent());
         }
-        assertThat(sendWindow.sent() - sendWindow.acknowledged()).isEqualTo(32 << 20);
+        assertThat(sendWindow.sent() - sendWindow.acknowledged()).isGreaterThan(2 * 22_000_000);
 
-        sendWindow.onStatus(sendWindow.sent(), SendWindow.DISTANT_WINDOW_BYTES);
-        TokenBucket pace = SendWindow.distantPace(0);
-        for (long nowNs = 0; nowNs < 10_000_000; nowNs += 10_000) {
-            sendWindow.advance(Long.MAX_VALUE, 62_000, pace, nowNs, (_, bytes) -> bytes);
+        sendWindow.onStatus(sendWindow.sent(), LongPath.WINDOW_BYTES);
+        for (long nowNs = 1_000_000_000; nowNs < 1_010_000_000; nowNs += 10_000) {
+            sendWindow.pace(roundTripNs, nowNs);
+            sendWindow.advance(Long.MAX_VALUE, 62_000, (_, bytes) -> bytes);
         }
-        assertThat(sendWindow.sent() - sendWindow.acknowledged()).isBetween(6_000_000L, 7_100_000L);
+        long pacedBytes = sendWindow.sent() - sendWindow.acknowledged() - (4 << 20);
+        assertThat(pacedBytes).isBetween(7_000_000L, 8_000_000L);
     }
 }

@@ -108,6 +108,9 @@ final class FeedSource {
     /** The least that its last offer can have taken, which leaves out any wait for this reader. */
     long roundTripNs;
 
+    /** The least time in which it has ever answered, which leaves out queues and pauses. */
+    long leastRoundTripNs = MAX_ROUND_TRIP_NS;
+
     private long stalledUntilNs = Long.MIN_VALUE;
     private long avoidedNs = FIRST_AVOIDED_NS;
     private long askedNs;
@@ -196,6 +199,7 @@ final class FeedSource {
         flags = offer.flags();
         offerAskedNs = offer.echoNs();
         roundTripNs = Math.clamp(socketEmptyNs - offerAskedNs, 0, MAX_ROUND_TRIP_NS);
+        leastRoundTripNs = Math.clamp(nowNs - offerAskedNs, 0, leastRoundTripNs);
         // The two boot clocks keep their offset when either host sleeps.
         long sleptNs = bootNs - nowNs;
         clock.onAnswer(offer.echoNs() + sleptNs, offer.bootTimeNs(), bootNs);

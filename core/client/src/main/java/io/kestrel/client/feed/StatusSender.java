@@ -37,6 +37,9 @@ final class StatusSender {
     boolean isStandby;
     long relayAddress;
 
+    /** To the active source; 0 unless the reader is a standby or a relay. */
+    long leastRoundTripNs;
+
     private long toldReceived;
     private long toldLimit;
     private long toldNs;
@@ -128,6 +131,7 @@ final class StatusSender {
                 .membersVersion(membersVersion)
                 .relayAddress(relayAddress)
                 .isStandby(Wire.flag(isStandby))
+                .leastRoundTripUs((int) TimeUnit.NANOSECONDS.toMicros(leastRoundTripNs))
                 .wantsOffer(Wire.flag(wantsOffer))
                 .wasAway(Wire.flag(wasAway))
                 .timeNs(nowNs);

@@ -1,5 +1,6 @@
 package io.kestrel.client.feed;
 
+import io.kestrel.transport.LongPath;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
 import io.kestrel.client.members.MemberDirectory;
@@ -57,6 +58,7 @@ public final class Upstream implements AutoCloseable {
     private final RandomGenerator random;
     private final StallDetector stallDetector;
     private final boolean keepsCopy;
+    private final boolean isRelay;
     private final int segmentBytes;
     private final Network network;
     private final Socket socket;
@@ -110,6 +112,7 @@ public final class Upstream implements AutoCloseable {
         this.segmentBytes = settings.segmentBytes();
         this.stallDetector = new StallDetector(random);
         this.keepsCopy = key.grant().keepsCopy();
+        this.isRelay = key.grant().role() == Grant.Role.RELAY;
         this.network = network;
         this.socket = network.open(0);
         this.wire = new Wire(settings.datagramBytes());
@@ -189,6 +192,11 @@ public final class Upstream implements AutoCloseable {
     /** The ID of a relay that the stream comes through, counted from the source; 0 if there is none. */
     public int relayAt(int hop) {
         return sourceSelector.active().isDownstream ? 0 : sourceSelector.active().relays[hop];
+    }
+
+    /** Whether this is a standby or a relay whose source is at the end of a {@link LongPath}. */
+    public boolean isFarFromSource() {
+        return LongPath.isLong(statusSender.leastRoundTripNs);
     }
 
     /** The address of the present source. */
@@ -640,7 +648,8 @@ public final class Upstream implements AutoCloseable {
             }
             judge().onCommit();
             spreadNs = TimeUnit.MICROSECONDS.toNanos(offer.spreadUs());
-            flow.window.setRoundTrip(statusSender.isStandby ? source.roundTripNs : 0);
+            statusSender.leastRoundTripNs = statusSender.isStandby || isRelay ? source.leastRoundTripNs : 0;
+            flow.window.setRoundTrip(isFarFromSource() ? Math.max(source.roundTripNs, source.leastRoundTripNs) : 0);
             flow.window.delayNaks(spreadNs > 0 ? random.nextLong(spreadNs) : 0);
             flow.window.onSent(Math.min(offer.sent(), flow.limit), nowNs);
         }

@@ -1,5 +1,6 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.transport.LongPath;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Filter;
@@ -71,8 +72,10 @@ final class SubscriberSession implements SendWindow.Source {
     private long readPosition = -1;
 
     private StrideCache.Ticket strides;
-    /** Null unless the reader is a standby. */
-    private TokenBucket standbyPace;
+    private boolean isStandby;
+
+    /** As a standby or a relay has measured it; 0 for any other reader. */
+    private long leastRoundTripNs;
 
     private boolean flowing;
     private boolean borrows;
@@ -156,7 +159,7 @@ final class SubscriberSession implements SendWindow.Source {
         if (!takesLink) {
             return null;
         }
-        if (isPeer && standbyPace == null) {
+        if (isPeer && !isStandby) {
             return TrafficClass.CATCH_UP;
         }
         boolean trails =
@@ -190,12 +193,13 @@ final class SubscriberSession implements SendWindow.Source {
         if (demand.received() > MAX_POSITION) {
             return;
         }
-        if (isPeer && standbyPace == null && demand.isStandby() != 0) {
-            standbyPace = SendWindow.distantPace(atNs);
-            sendWindow.setDistant(true);
+        if (isPeer && !isStandby && demand.isStandby() != 0) {
+            isStandby = true;
             strides.cancel();
             strides = feed.strides.ticketOfStandby();
         }
+        leastRoundTripNs = session.grant().keepsCopy() ? TimeUnit.MICROSECONDS.toNanos(demand.leastRoundTripUs()) : 0;
+        sendWindow.pace(leastRoundTripNs, atNs);
         if (demand.flow() > flow || (demand.flow() == flow && !flowing)) {
             flow = demand.flow();
             history = demand.history();
@@ -252,6 +256,7 @@ final class SubscriberSession implements SendWindow.Source {
             return 0;
         }
         nowNs = atNs;
+        sendWindow.pace(leastRoundTripNs, atNs);
         int repaired = sendWindow.needsRepair() ? repair(Math.min(maxBytes, REPAIR_TURN_BYTES)) : 0;
         if (isGathering(commit)) {
             return repaired;
@@ -261,7 +266,7 @@ final class SubscriberSession implements SendWindow.Source {
         long turnEnd = takesChunks ? feed.digests.chunkStart(position + TURN_BYTES) : position + TURN_BYTES;
         int turnBytes = (int) Math.min(maxBytes - repaired, turnEnd - position);
         long end = member == null ? commit : feed.multicast.unicastEnd(member, commit);
-        int fresh = isFiltered ? advanceFiltered(commit, turnBytes) : advance(end, turnBytes);
+        int fresh = isFiltered ? advanceFiltered(commit, turnBytes) : sendWindow.advance(end, turnBytes, this);
         if (fresh > 0) {
             turnDueNs = atNs + gatherNs;
             freshBytes = Math.min(TURN_BYTES, freshBytes + fresh);
@@ -288,12 +293,6 @@ final class SubscriberSession implements SendWindow.Source {
             dueCommit = sendWindow.dueAt(commit);
         }
         schedule.set(index, dueCommit, dueNs);
-    }
-
-    private int advance(long commit, int turnBytes) {
-        return standbyPace == null
-                ? sendWindow.advance(commit, turnBytes, this)
-                : sendWindow.advance(commit, turnBytes, standbyPace, nowNs, this);
     }
 
     private boolean isGathering(long commit) {
@@ -418,8 +417,9 @@ final class SubscriberSession implements SendWindow.Source {
     }
 
     private int repair(int maxBytes) {
-        // One loss on a standby's long path can exceed a reader's allowance.
-        int own = standbyPace != null ? Integer.MAX_VALUE : repairs.available(nowNs);
+        // One loss on a long path can exceed any allowance, and the pace limits those repairs.
+        boolean isPaced = LongPath.isLong(leastRoundTripNs);
+        int own = isStandby || isPaced ? Integer.MAX_VALUE : repairs.available(nowNs);
         if (own == 0 && !wasThrottled) {
             wasThrottled = true;
             feed.counters.increment(Counter.NAKERS_THROTTLED);
@@ -428,12 +428,12 @@ final class SubscriberSession implements SendWindow.Source {
                     Address.toString(session.address()),
                     session.grant().keyId());
         }
-        int allowed = Math.min(own, feed.repairs.available(nowNs));
+        int allowed = isPaced ? own : Math.min(own, feed.repairs.available(nowNs));
         int bytes = allowed < feed.wire.datagramBytes() && (wasThrottled || allowed == 0)
                 ? 0
                 : sendWindow.repair(Math.min(maxBytes, Math.max(allowed, feed.wire.datagramBytes())), this);
         repairs.spend(bytes);
-        feed.repairs.spend(bytes);
+        feed.repairs.spend(isPaced ? 0 : bytes);
         if (bytes > 0 && showsLink()) {
             // What waits for a repair is late for another reason than a queue.
             timedPosition = -1;

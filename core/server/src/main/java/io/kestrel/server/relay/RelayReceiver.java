@@ -1,5 +1,6 @@
 package io.kestrel.server.relay;
 
+import io.kestrel.transport.LongPath;
 import io.kestrel.client.Settings;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.consensus.ReplicatedState;
@@ -50,11 +51,16 @@ final class RelayReceiver implements Worker {
     private final Chain chain;
     private final CommitTimeCache commitTimes;
     private final int windowBytes;
+    private final int farWindowBytes;
     private final long leaseNs;
 
     private ReadLease lease = new ReadLease();
     private int[] relays = new int[Feeds.MAX_HOPS];
     private boolean located;
+
+    /** Room that has been offered to a source is never taken back. */
+    private long offeredEnd;
+
     private long nowNs;
     /** All that it has was committed before this time. */
     private long grewNs = NEVER;
@@ -87,6 +93,7 @@ final class RelayReceiver implements Worker {
         this.chain = new Chain(geometry);
         this.commitTimes = new CommitTimeCache(upstream.commitTimes());
         this.windowBytes = Math.min(MAX_WINDOW_BYTES, geometry.segmentBytes() / 2);
+        this.farWindowBytes = LongPath.receiveWindowBytes(settings.terms(), geometry.segmentBytes());
         this.leaseNs = SharedStream.leaseNs(settings);
         upstream.seek(From.LIVE, clock.nanoTime());
     }
@@ -197,6 +204,7 @@ final class RelayReceiver implements Worker {
         chain.startAt(start);
         replicatedState.clear(start);
         upstream.follow(terms.ring(), start, nowNs);
+        offeredEnd = start;
         located = true;
         return 1;
     }
@@ -223,9 +231,14 @@ final class RelayReceiver implements Worker {
 
     private int copy() {
         long before = chain.position();
-        terms.reserve(before + windowBytes);
+        // Room is taken from what the relay keeps for its readers, so it offers the whole far window only to catch up.
+        int roomBytes = upstream.isFarFromSource()
+                ? Math.clamp(2 * (upstream.commit() - before), farWindowBytes / 2, farWindowBytes)
+                : windowBytes;
+        offeredEnd = Math.max(offeredEnd, before + roomBytes);
+        terms.reserve(offeredEnd);
         upstream.setReadPosition(before);
-        int work = upstream.poll(before + windowBytes, nowNs);
+        int work = upstream.poll(offeredEnd, nowNs);
         Ring ring = terms.ring();
         Chain.Link link;
         while ((link = chain.extend(

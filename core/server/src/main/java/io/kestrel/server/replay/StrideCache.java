@@ -1,5 +1,6 @@
 package io.kestrel.server.replay;
 
+import io.kestrel.transport.LongPath;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.SharedReplayBuffer;
@@ -27,6 +28,9 @@ public final class StrideCache implements AutoCloseable {
     private static final int READ_AHEAD = 4;
     /** More than the largest window, so that a catch-up which is limited by the disk always has reads waiting. */
     private static final int CATCH_UP_READ_AHEAD = 2 * DiskScheduler.MAX_READS;
+
+    /** A distant relay or standby pins a whole window of strides, which have 1 MiB. Slots are made only as they are needed. */
+    private static final int LONG_PATH_SLOTS = (LongPath.WINDOW_BYTES >> 20) + 2 * READ_AHEAD;
 
     private static final long SLICE_NS = TimeUnit.MILLISECONDS.toNanos(100);
     /** Among thousands of readers, one may not get to the stride that it waited for within a slice. */
@@ -279,7 +283,7 @@ public final class StrideCache implements AutoCloseable {
                     slot = other;
                 }
             }
-            if (slots.size() < SharedReplayBuffer.SLOTS
+            if (slots.size() < (this == ofRelays ? LONG_PATH_SLOTS : SharedReplayBuffer.SLOTS)
                     && (slot == null || nowNs - slot.touchedNs < SLICE_NS || slot.reader.received <= slot.stride)) {
                 int index = slots.size();
                 slot = new Slot(

@@ -15,7 +15,6 @@ import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReplayWindow;
 import io.kestrel.transport.SendWindow;
 import io.kestrel.transport.Socket;
-import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
 import io.kestrel.transport.wire.ReplicateEncoder;
@@ -56,7 +55,6 @@ public final class Replicator implements Worker, SendWindow.Source {
     private final Network network;
     private final Socket socket;
     private final Wire wire;
-    private final TokenBucket standbyPace;
     private final PeerChallenges challenges;
 
     private final SendWindow sendWindow = new SendWindow();
@@ -75,6 +73,9 @@ public final class Replicator implements Worker, SendWindow.Source {
     private long number;
     private long incarnation;
     private long echoNs;
+
+    /** The least time from a heartbeat to a datagram of this incarnation that echoes it. */
+    private long leastRoundTripNs;
     /** The follower's number for the flow; 0 if it has asked for none. */
     private int flow;
 
@@ -103,7 +104,6 @@ public final class Replicator implements Worker, SendWindow.Source {
         this.history = storage.history();
         this.mac = PeerChannel.mac(node, history);
         this.challenges = challenges;
-        this.standbyPace = SendWindow.distantPace(node.nowNs());
         followSlot();
     }
 
@@ -211,6 +211,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         long latest = leadership.commit();
         movingUntilNs = latest > commit ? nowNs + STALL_NS : movingUntilNs;
         commit = latest;
+        sendWindow.pace(node.members().isVoter(follower) ? 0 : leastRoundTripNs, nowNs);
         int bytes = 0;
         if (sendWindow.needsRepair()) {
             bytes = sendWindow.repair(burstBytes, this);
@@ -234,10 +235,10 @@ public final class Replicator implements Worker, SendWindow.Source {
         long end = leadership.end();
         if (sendWindow.sendable(end) == 0
                 || !MeteredSocket.leavesHost(socket, node.cluster().peerAddress(follower))) {
-            return sendWindow.advance(end, burstBytes, standbyPace, nowNs, this);
+            return sendWindow.advance(end, burstBytes, this);
         }
         int allowedBytes = Math.min(burstBytes, node.link().available(TrafficClass.LIVE, nowNs));
-        int bytes = sendWindow.advance(end, allowedBytes, standbyPace, nowNs, this);
+        int bytes = sendWindow.advance(end, allowedBytes, this);
         node.link()
                 .onServed(TrafficClass.LIVE, bytes, allowedBytes < burstBytes && sendWindow.sendable(end) > 0, nowNs);
         return bytes;
@@ -280,12 +281,13 @@ public final class Replicator implements Worker, SendWindow.Source {
                 return;
             }
             incarnation = want.incarnation();
+            leastRoundTripNs = nowNs - want.echoNs();
             flow = 0;
         }
         echoNs = Math.max(echoNs, want.echoNs());
+        leastRoundTripNs = Math.min(leastRoundTripNs, nowNs - echoNs);
         if (want.flow() > flow && storage.clearance.askToReplicate()) {
             flow = want.flow();
-            sendWindow.setDistant(!node.members().isVoter(follower));
             sendWindow.restartAt(want.received());
             wire.begin(replicate);
             payloadBytes = wire.roomWithin(wire.agreeOn(want.datagramBytes())) - Wire.TRAILER_BYTES;

@@ -84,6 +84,12 @@ public final class Fabric {
         link(from.index, to.index).maxDatagramBytes = maxDatagramBytes;
     }
 
+    /** Adds that much to the round trip between two hosts. */
+    public void lengthen(Machine one, Machine other, long roundTripNs) {
+        link(one.index, other.index).delayNs = roundTripNs / 2;
+        link(other.index, one.index).delayNs = roundTripNs / 2;
+    }
+
     /** A rate of 0 lifts the limit. */
     public void throttle(Machine from, Machine to, long bytesPerSecond, long queueBytes) {
         link(from.index, to.index).bytesPerSecond = bytesPerSecond;
@@ -171,7 +177,7 @@ public final class Fabric {
             if (waitNs < 0) {
                 world.mark(Mark.LINK_QUEUE_OVERFLOWED);
             } else {
-                carry(link(from, to).random, datagram, ownNs + waitNs + latencyNs);
+                carry(link(from, to).random, datagram, ownNs + waitNs + latencyNs + link(from, to).delayNs);
             }
         }
     }

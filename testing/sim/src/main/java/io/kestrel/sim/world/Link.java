@@ -16,6 +16,9 @@ final class Link {
 
     long queueBytes;
 
+    /** Added to the time that every link takes. */
+    long delayNs;
+
     private long busyUntilNs;
 
     Link(RandomStream random) {

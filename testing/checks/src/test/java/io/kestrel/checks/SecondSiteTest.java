@@ -1,0 +1,115 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.status.MemberChangeClient;
+import io.kestrel.log.MemberChange;
+import io.kestrel.server.Node;
+import io.kestrel.server.relay.Relay;
+import io.kestrel.server.replica.StartMode;
+import io.kestrel.sim.world.Drive;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.Weather;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Address;
+import io.kestrel.transport.Grant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/**
+ * A standby or a relay, 80 ms away, is paused at the peak of 275 MB/s until it has fallen out of every node's memory. The windows have their
+ * real sizes, so each test takes gigabytes, and they run one at a time.
+ */
+@Tag("slow")
+@Execution(ExecutionMode.SAME_THREAD)
+class SecondSiteTest {
+    private static final long ROUND_TRIP_NS = 80 * MS;
+    private static final long ROUND_TRIP_BYTES = 22_000_000;
+
+    private final Rig rig = new Rig(Rig.realisticSettings(Map.of()).toBuilder()
+            .segmentBytes(64 << 20)
+            .mtu(9000)
+            .diskBudgetBytes(1L << 30)
+            .expireBySize(true)
+            .build());
+    private final Machine far = rig.fabric.addMachine();
+    private final Program program = far.start("second site");
+
+    @Test
+    void standbyCatchesUpOverALinkThatLosesADatagramInEachMegabyte() {
+        connect(1_250_000_000);
+        catchUp(startStandby(), 0.01, 3 * SECOND);
+    }
+
+    @Test
+    void standbyCatchesUpOverALinkThatIsNarrowerThanTheHighestPace() {
+        connect(450_000_000);
+        catchUp(startStandby(), 0, 5 * SECOND);
+    }
+
+    @Test
+    void relayCatchesUpOverALongLink() {
+        connect(1_250_000_000);
+        Relay relay = new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), far.address(8000), List.of());
+        relay.workers().forEach(program::run);
+        catchUp(relay::commit, 0.001, 3 * SECOND);
+    }
+
+    private void connect(long bytesPerSecond) {
+        for (Machine host : rig.hosts) {
+            rig.fabric.lengthen(host, far, ROUND_TRIP_NS);
+            rig.fabric.throttle(host, far, bytesPerSecond, 4 << 20);
+        }
+    }
+
+    private LongSupplier startStandby() {
+        Program tool = rig.outside.start("member");
+        MemberChangeClient client = new MemberChangeClient(
+                tool.host(),
+                tool.host().networks().get(),
+                rig.cluster,
+                rig.key(Grant.Role.ADMIN, 0),
+                MemberChange.add(Address.toString(far.address(7000))));
+        rig.await("the standby is a member", () -> client.poll() >= 0 && client.isDone());
+        Drive drive = new Drive(rig.world, 100 * World.US, 0);
+        Node standby = new Node(program.host(), client.cluster(), rig.nodeKey, 3, drive.mount(program), null, StartMode.NORMAL);
+        standby.workers().forEach(program::run);
+        return () -> standby.state().durable();
+    }
+
+    private void catchUp(LongSupplier copied, double loss, long limitNs) {
+        rig.world.runFor(SECOND);
+        rig.fabric.setWeather(new Weather(loss, 0, 0, 0, 0));
+        List<Flow> flows = IntStream.rangeClosed(1, 8)
+                .mapToObj(id -> new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, id)).steady(id, 7000, 204_000))
+                .toList();
+        rig.world.runFor(500 * MS);
+
+        flows.getFirst().startMeasuring();
+        program.tasks().forEach(task -> task.hold(SECOND));
+        rig.world.runFor(SECOND);
+        long undisturbedNs = flows.getFirst().p99Ns();
+        assertThat(behindBytes(copied)).isGreaterThan(256 << 20);
+
+        flows.getFirst().startMeasuring();
+        for (long ns = 0; ns < limitNs && behindBytes(copied) >= 2 * ROUND_TRIP_BYTES; ns += 20 * MS) {
+            rig.world.runFor(20 * MS);
+        }
+        assertThat(behindBytes(copied)).isLessThan(2 * ROUND_TRIP_BYTES);
+        assertThat(flows.getFirst().p99Ns()).isLessThan(undisturbedNs * 5 / 4);
+        assertThat(flows).allMatch(flow -> flow.failures.isEmpty());
+    }
+
+    private long behindBytes(LongSupplier copied) {
+        return rig.nodes[rig.leader()].state().commit() - copied.getAsLong();
+    }
+}
