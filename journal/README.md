@@ -36,6 +36,9 @@ Each entry records one decision: the problem, what was tried and measured, and w
 
 - [Beyond a minority: stop, say so, and start a new history](accepting-a-loss.md)
 - [Members in the log, and standbys](members.md)
+- [Catching up across a long link](long-paths.md)
+- [Rolling upgrades](rolling-upgrades.md)
+- [Caps and the nodes' key, changed without a stop](changing-keys.md)
 - [What an accepted loss may destroy, or bring back](what-a-loss-may-destroy.md)
 - [Each founding is a stream with an ID](stream-id.md)
 

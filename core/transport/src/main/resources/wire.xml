@@ -507,4 +507,35 @@
         <field name="kind" id="10" type="uint8"/>
         <field name="endpointBytes" id="11" type="uint8"/>
     </sbe:message>
+
+  <!-- Upgrades and changes of keys, with a node's first port. They need an admin key. -->
+  <sbe:message name="AdminRequest" id="62" description="Padded to the size of its answer">
+    <field name="clusterId" id="1" type="int64"/>
+    <field name="nonce" id="2" type="int64"/>
+    <field name="keyId" id="3" type="int64"/>
+    <field name="role" id="4" type="int32"/>
+    <field name="firstClient" id="5" type="int32"/>
+    <field name="lastClient" id="6" type="int32"/>
+    <field name="skippedClients" id="7" type="int32" description="How many outdated clients the sender has had already; negative for no more"/>
+    <field name="challenge" id="8" type="int64" description="From this leader's last answer. Nothing changes without a recent one"/>
+    <field name="capsRevision" id="9" type="int64" description="From this leader's last answer. No cap changes if another has since"/>
+    <field name="subjectKeyId" id="10" type="int64"/>
+    <field name="amount" id="11" type="int32" description="The version to raise to, or the subject's cap"/>
+    <field name="kind" id="12" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="AdminState" id="63" description="Followed by the next outdated clients; by none at the list's end">
+    <field name="nonce" id="1" type="int64"/>
+    <field name="challenge" id="2" type="int64"/>
+    <field name="capsRevision" id="3" type="int64"/>
+    <field name="currentRoot" id="4" type="int64" description="With the next two, the labels of the roots in the node's key"/>
+    <field name="oldestRoot" id="5" type="int64"/>
+    <field name="newestRoot" id="6" type="int64"/>
+    <field name="node" id="7" type="int32"/>
+    <field name="clusterVersion" id="8" type="int32"/>
+    <field name="nodeVersion" id="9" type="int32"/>
+    <field name="skippedClients" id="10" type="int32"/>
+    <field name="subjectCap" id="11" type="int32"/>
+    <field name="isSubjectRevoked" id="12" type="int8"/>
+    <field name="verdict" id="13" type="uint8"/>
+  </sbe:message>
 </sbe:messageSchema>

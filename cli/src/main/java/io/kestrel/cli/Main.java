@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.cli.admin.RaiseVersionCommand;
 import io.kestrel.cli.admin.FormatCommand;
 import io.kestrel.cli.admin.InitCommand;
 import io.kestrel.cli.admin.KeyCommand;
@@ -67,6 +68,7 @@ public final class Main {
             ReadersCommand.class,
             MemberCommand.class,
             StepDownCommand.class,
+            RaiseVersionCommand.class,
             DoctorCommand.class,
             KeyCommand.class,
             VerifyCommand.class,

@@ -209,6 +209,14 @@ final class ProcessCluster implements AutoCloseable {
                 .orElseThrow();
     }
 
+    /** Until that member is level, and another may be stopped. */
+    void awaitReady(int id) {
+        await(
+                "node " + id + " to be ready",
+                answers -> answers.leader().isPresent()
+                        && answers.of(id).filter(state -> state.isReady(cluster.settings())).isPresent());
+    }
+
     void awaitHealthy() {
         await("a leader and every node in good standing", Operator.Answers::isHealthy);
     }

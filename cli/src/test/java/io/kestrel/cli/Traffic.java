@@ -22,8 +22,8 @@ final class Traffic {
 
     private final List<Sent> sent = new ArrayList<>();
     private final AtomicInteger acknowledged = new AtomicInteger();
-    private final Thread thread;
     private final long gapNs;
+    private Thread thread;
     private volatile int limit;
 
     private record Sent(int client, long seq, CompletableFuture<Outcome> outcome) {}
@@ -35,6 +35,10 @@ final class Traffic {
 
     private Traffic(Kestrel kestrel, int messages, long gapNs) {
         this.gapNs = gapNs;
+        start(kestrel, messages);
+    }
+
+    private void start(Kestrel kestrel, int messages) {
         limit = messages;
         List<Gateway> gateways = IntStream.range(0, GATEWAYS)
                 .mapToObj(i -> kestrel.gateway(100 + i))
@@ -60,6 +64,11 @@ final class Traffic {
     /** Offers nothing more. */
     void stop() {
         limit = 0;
+    }
+
+    /** After {@link #finish}: the same gateways carry on over another connection, until the next {@link #stop}. */
+    void resume(Kestrel kestrel) {
+        start(kestrel, 2_000_000);
     }
 
     /** Waits for every outcome, and returns how many messages there were. */
@@ -106,7 +115,7 @@ final class Traffic {
     }
 
     private void publish(List<Gateway> gateways) {
-        for (int i = 0; i < limit; i++) {
+        for (int i = sent.size(); i < limit; i++) {
             Gateway gateway = gateways.get(i % GATEWAYS);
             long seq = i / GATEWAYS + 1L;
             CompletableFuture<Outcome> outcome = gateway.publishAsync(seq, payload(gateway.client(), seq));

@@ -1,5 +1,6 @@
 package io.kestrel.cli.admin;
 
+import java.util.function.LongFunction;
 import io.kestrel.cli.cluster.ClientOptions;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.KeyRegister;
@@ -34,11 +35,14 @@ import picocli.CommandLine.Parameters;
         name = "key",
         description = "Manage who may do what.",
         footer = {"", "Example:", "  kestrel key add --role publish --client 12 --out gateway-12.key"},
-        subcommands = {KeyCommand.Add.class, KeyListCommand.class, KeyCommand.Revoke.class, KeyCommand.Password.class})
+        subcommands = {KeyCommand.Add.class, KeyListCommand.class, KeyCapCommand.class, KeyCommand.Revoke.class, KeyRotateCommand.class, KeyRenewCommand.class, KeyCommand.Password.class})
 public final class KeyCommand {
-    private static final String KEY_ID = "\\p{XDigit}{16}";
-
     private KeyCommand() {}
+
+    /** What a key is called unless it is given a name. */
+    static String nameOf(Path file) {
+        return file.getFileName().toString().replaceFirst("(?<=.)\\.key$", "");
+    }
 
     @Command(
             name = "add",
@@ -103,18 +107,20 @@ public final class KeyCommand {
 
         @Override
         public void run() {
-            Grant grant = grant();
-            if (name != null && (!name.matches("\\P{C}{1,64}") || name.isBlank() || name.matches(KEY_ID))) {
+            LongFunction<Grant> rights = rights();
+            if (name != null && (!name.matches("\\P{C}{1,64}") || name.isBlank() || name.matches(NamedKey.ID_PATTERN))) {
                 throw new UsageException(
                         "A key's name has 1 to 64 visible characters, and does not look like an ID; give another --name.");
             }
             if (FileKind.of(out) != FileKind.ABSENT) {
                 throw new KestrelException(out + " exists already; choose another --out.");
             }
-            KeyFile.write(out, cluster.nodeKey(nodeKey).issue(grant));
+            Key issuer = cluster.nodeKey(nodeKey);
+            Grant grant = rights.apply(issuer.newKeyId(new SecureRandom()));
+            KeyFile.write(out, issuer.issue(grant));
             new KeyRegister(cluster.file())
                     .noteIssued(
-                            name != null ? name : out.getFileName().toString().replaceFirst("(?<=.)\\.key$", ""),
+                            name != null ? name : nameOf(out),
                             grant);
             String id = HexFormat.of().toHexDigits(grant.keyId());
             output.print(
@@ -123,7 +129,8 @@ public final class KeyCommand {
                     Output.object().put("id", id).put("key", out.toString()));
         }
 
-        private Grant grant() {
+        /** Checks the flags, and returns the grant for a key's ID. */
+        private LongFunction<Grant> rights() {
             if (clients != null && role == Role.RELAY) {
                 throw new UsageException("A key of that role does not publish; leave --client out.");
             }
@@ -134,8 +141,8 @@ public final class KeyCommand {
             NumberRange ids = clients == null ? new NumberRange(0, Integer.MAX_VALUE) : NumberRange.ofClients(clients);
             boolean readsOwnClients = clients != null && (role == Role.SUBSCRIBE || topics != null);
             NumberRange readable = topics == null ? new NumberRange(0, -1) : NumberRange.ofTopics(topics);
-            return new Grant(
-                    new SecureRandom().nextLong(),
+            return keyId -> new Grant(
+                    keyId,
                     Grant.Role.valueOf(role.name()),
                     (int) ids.first(),
                     (int) ids.last(),
@@ -197,13 +204,12 @@ public final class KeyCommand {
 
         @Override
         public Void call() throws InterruptedException {
-            Grant grant = target.matches(KEY_ID) || FileKind.of(Path.of(target)) == FileKind.ABSENT
-                    ? null
-                    : client.key(Path.of(target), null).grant();
-            long keyId = grant == null ? idOfTarget() : grant.keyId();
-            if (keyId == 0) {
+            NamedKey named = NamedKey.find(target, client);
+            Grant grant = named.grant();
+            long keyId = named.id();
+            if (Key.isNodesId(keyId)) {
                 throw new KestrelException(
-                        "The nodes' key cannot be revoked; to change it, see \"Change the nodes' key\" in docs/runbook.md.");
+                        "The nodes' key cannot be revoked; to change it, see `kestrel key rotate --help`.");
             }
             if (keyId == client.key().grant().keyId()) {
                 throw new KestrelException(
@@ -221,12 +227,6 @@ public final class KeyCommand {
             String id = HexFormat.of().toHexDigits(keyId);
             output.print("Revoked key " + id + ".", Output.object().put("revoked", id));
             return null;
-        }
-
-        private long idOfTarget() {
-            return target.matches(KEY_ID)
-                    ? HexFormat.fromHexDigitsToLong(target)
-                    : new KeyRegister(client.file()).idOf(target);
         }
 
         /** The note comes before the request leaves, as that may be committed though this process times out or is killed. */

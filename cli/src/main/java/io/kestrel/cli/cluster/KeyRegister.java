@@ -1,5 +1,6 @@
 package io.kestrel.cli.cluster;
 
+import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -82,6 +83,15 @@ public record KeyRegister(Path clusterFile) {
                     "Several keys are named " + name + "; give one of the IDs " + String.join(", ", ids) + ".");
         }
         return HexFormat.fromHexDigitsToLong(ids.getFirst());
+    }
+
+    /** By ID, the names of the keys that have one. */
+    public Map<Long, String> names() {
+        return keys().stream()
+                .filter(key -> key.has("name"))
+                .collect(Collectors.toMap(
+                        key -> HexFormat.fromHexDigitsToLong(key.path("id").asText()),
+                        key -> key.path("name").asText()));
     }
 
     private List<ObjectNode> read() {

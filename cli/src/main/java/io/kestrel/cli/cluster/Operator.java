@@ -1,5 +1,7 @@
 package io.kestrel.cli.cluster;
 
+import io.kestrel.client.status.AdminChange;
+import io.kestrel.client.status.AdminClient;
 import io.kestrel.cli.process.Deadline;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
@@ -121,6 +123,25 @@ public final class Operator {
                 }
             }
         }
+    }
+
+    /** Asks every member for that change, until the answers are enough or the time is up. Returns the client, which has the answers. */
+    public AdminClient administer(AdminChange change, Predicate<AdminClient> enough, Duration limit) {
+        try (Network network = host.networks().get();
+                AdminClient client = new AdminClient(host, network, cluster, key, change)) {
+            for (Deadline deadline = new Deadline(limit); ; network.await(StatusClient.PATIENCE_NS)) {
+                client.poll();
+                if (enough.test(client) || deadline.hasPassed()) {
+                    return client;
+                }
+            }
+        }
+    }
+
+    /** Learns the members from a leader, and then asks each for its version, its roots and its outdated clients. */
+    public AdminClient takeStock(Duration limit) {
+        NodeState _ = requireLeader(limit);
+        return administer(AdminChange.nothing(0), client -> client.isDone() && client.awaited().isEmpty(), limit);
     }
 
     /** Asks until the answers are enough or the time is up. */

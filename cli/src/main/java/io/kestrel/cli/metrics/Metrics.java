@@ -43,6 +43,8 @@ public final class Metrics {
             Counter.EXPIRY_DELAY_SECONDS,
             Counter.EXPIRY_OVERDUE_SECONDS,
             Counter.TIMESTAMPS_UNCERTAIN,
+            Counter.CLUSTER_VERSION,
+            Counter.NODE_VERSION,
             Counter.VOTERS,
             Counter.STANDBYS,
             Counter.STANDBY_LAG_MILLISECONDS,

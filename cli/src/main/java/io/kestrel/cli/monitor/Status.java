@@ -1,5 +1,6 @@
 package io.kestrel.cli.monitor;
 
+import io.kestrel.log.Counter;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.cluster.Operator;
@@ -22,13 +23,14 @@ import java.util.stream.Stream;
 
 /** What the nodes' answers say of the cluster. A recovering node speaks only for itself. */
 record Status(Cluster cluster, Operator.Answers answers) {
-    private static final String ROW = "%-5s %-22s %-12s %14s  %s";
+    private static final String ROW = "%-5s %-22s %-12s %14s  %-7s  %s";
 
     ObjectNode json() {
         ObjectNode json = Output.object()
                 .put("leader", answers.leader().map(NodeState::node).orElse(null))
                 .put("epoch", furthest(NodeState::epoch))
-                .put("commit", furthest(NodeState::commit));
+                .put("commit", furthest(NodeState::commit))
+                .put("version", clusterVersion());
         ArrayNode nodes = json.putArray("nodes");
         for (int id : cluster.ids()) {
             Optional<NodeState> state = answers.of(id);
@@ -46,6 +48,7 @@ record Status(Cluster cluster, Operator.Answers answers) {
             state.ifPresent(known -> node.put("epoch", known.epoch())
                     .put("commit", known.commit())
                     .put("oldest", known.oldest())
+                    .put("version", known.counters().get(Counter.NODE_VERSION))
                     .put("disk", known.disk().name().toLowerCase(Locale.ROOT))
                     .put("stream", StreamId.toString(known.streamId()))
                     .put("history", known.history())
@@ -85,8 +88,9 @@ record Status(Cluster cluster, Operator.Answers answers) {
         lines.add(headline());
         lines.addAll(advice().warnings());
         lines.addAll(advice().differences());
+        onUpgrade().ifPresent(lines::add);
         lines.add("");
-        lines.add(ROW.formatted("node", "address", "role", "durable", "").stripTrailing());
+        lines.add(ROW.formatted("node", "address", "role", "durable", "version", "").stripTrailing());
         for (int id : cluster.ids()) {
             Optional<NodeState> state = answers.of(id);
             String durable = state.map(it -> String.valueOf(it.durable())).orElse("-");
@@ -95,6 +99,7 @@ record Status(Cluster cluster, Operator.Answers answers) {
                             address(id),
                             role(id),
                             durable,
+                            state.map(it -> it.counters().get(Counter.NODE_VERSION)).map(String::valueOf).orElse("-"),
                             Stream.concat(
                                             lagOfStandby(id).map(lag -> "lag " + lag.toMillis() + "ms").stream(),
                                             Stream.of(state.map(this::progress).orElse(whySilent(id))))
@@ -103,6 +108,24 @@ record Status(Cluster cluster, Operator.Answers answers) {
                     .stripTrailing());
         }
         return String.join("\n", lines);
+    }
+
+    /** The highest that any node knows to be committed; null if none says. */
+    private Long clusterVersion() {
+        return highest(Counter.CLUSTER_VERSION).orElse(null);
+    }
+
+    private Optional<String> onUpgrade() {
+        return highest(Counter.NODE_VERSION)
+                .filter(newest -> newest > clusterVersion())
+                .map(_ -> "The cluster's version is still " + clusterVersion()
+                        + ", so nodes may go back. `kestrel raise-version` shows what is left to upgrade.");
+    }
+
+    private Optional<Long> highest(Counter counter) {
+        return answers.nodes().stream()
+                .flatMap(state -> state.map(it -> it.counters().get(counter)).stream())
+                .max(Comparator.naturalOrder());
     }
 
     /** The leader's value; without one, the highest among the nodes in good standing; without those, null. */

@@ -104,7 +104,7 @@ public final class Connection implements AutoCloseable {
         this.socket = network.open(0);
         this.wire = new Wire(cluster.settings().datagramBytes());
         this.maxPayloadBytes = cluster.settings().geometry().maxPayloadBytes();
-        this.hasNodesKeyId = key.grant().keyId() == 0;
+        this.hasNodesKeyId = Key.isNodesId(key.grant().keyId());
         this.requests = new RequestTracker(host, key.grant(), options, maxPayloadBytes);
         this.presence = new PresenceSender(
                 wire, socket, requests.publishers, cluster.settings().gatewayTimeoutNs(), clock.nanoTime());
@@ -140,7 +140,7 @@ public final class Connection implements AutoCloseable {
      * key already has may believe it for 17 s and four election timeouts more, which {@code kestrel key revoke} waits out.
      */
     public CompletableFuture<Void> revoke(long keyId) {
-        if (keyId == 0) {
+        if (Key.isNodesId(keyId)) {
             throw new KestrelException("The nodes' own key cannot be revoked.");
         }
         touch();

@@ -24,7 +24,7 @@ class CursorTest {
         chain.startAt(geometry.strideBytes());
         Appender appender = new Appender(geometry, terms, chain, null, () -> 0, 1);
         appender.claim(Frame.MESSAGE, 1, 1, 1);
-        appender.claim(Frame.CLUSTER_VERSION, 1, 2, 9);
+        appender.claim(Frame.FIRST_OPTIONAL - 1, 1, 2, 9);
         appender.claim(Frame.MESSAGE, 1, 3, 1);
         appender.flush();
         List<Long> delivered = new ArrayList<>();
@@ -37,7 +37,7 @@ class CursorTest {
                         chain.batch().length(),
                         handler))
                 .isInstanceOf(KestrelException.class)
-                .hasMessageContaining("type 19 (the cluster's version)");
+                .hasMessageContaining("a record of type 127");
         assertThat(cursor.isInBatch()).isTrue();
         assertThatThrownBy(() -> cursor.deliver(handler)).isInstanceOf(KestrelException.class);
         assertThat(delivered).containsExactly(1L);

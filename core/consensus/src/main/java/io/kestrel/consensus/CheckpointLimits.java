@@ -13,13 +13,16 @@ import io.kestrel.log.Geometry;
  * @param clientsBytes the room for the clients' lines and their opening times together
  */
 record CheckpointLimits(
-        int epochs, int revokedKeys, int shutOutTwins, int clients, int crowdedClients, int clientsBytes) {
+        int epochs, int revokedKeys, int shutOutTwins, int keyCaps, int clients, int crowdedClients, int clientsBytes) {
     static final int MAX_EPOCHS = 1024;
 
     private static final int STRIDE_BYTES_PER_CLIENT = 32;
 
     /** The shut-out twins take a quarter of the room for small sections. */
     private static final int SHUT_OUTS_DIVISOR = 4;
+
+    /** The keys' caps take this many eighths of that room: 512 caps by default. */
+    private static final int KEY_CAPS_EIGHTHS = 3;
 
     /** One part in this many of a stride, 16 KiB by default, is for all sections' headers and the bodies of those not named here. */
     private static final int SMALL_SECTIONS_DIVISOR = 64;
@@ -43,6 +46,7 @@ record CheckpointLimits(
                 epochs,
                 revokedKeys,
                 smallSectionsBytes / SHUT_OUTS_DIVISOR / ShutOutTwins.ENTRY_BYTES,
+                smallSectionsBytes / 8 * KEY_CAPS_EIGHTHS / KeyCaps.ENTRY_BYTES,
                 clients,
                 nominalClients / 8,
                 clientsBytes);

@@ -30,6 +30,8 @@ public final class ReplicatedState implements Appender.Checkpoints {
     private final Revocations revocations = new Revocations(revokedKeys);
     private final LoggedTime time = new LoggedTime();
     private final LoggedMembers members = new LoggedMembers();
+    private final LoggedVersion version = new LoggedVersion();
+    private final KeyCaps keyCaps;
     private final LoggedCommits commits = new LoggedCommits();
 
     /** In the order in which they get each record, and in which their sections are written and read. */
@@ -46,6 +48,7 @@ public final class ReplicatedState implements Appender.Checkpoints {
         this.shutOutTwins = new ShutOutTwins(limits.shutOutTwins());
         this.epochs = new Epochs(limits.epochs());
 
+        this.keyCaps = new KeyCaps(limits.keyCaps());
         this.states = new LogState[] {
             clients,
             new OpeningTimes(clients, limits),
@@ -56,6 +59,8 @@ public final class ReplicatedState implements Appender.Checkpoints {
             revocations,
             streamId,
             members,
+            version,
+            keyCaps,
             time
         };
     }
@@ -78,6 +83,14 @@ public final class ReplicatedState implements Appender.Checkpoints {
 
     public LoggedMembers members() {
         return members;
+    }
+
+    public LoggedVersion version() {
+        return version;
+    }
+
+    public KeyCaps keyCaps() {
+        return keyCaps;
     }
 
     public LoggedTime time() {

@@ -31,9 +31,10 @@ class LaterFormatTest {
 
     @ParameterizedTest
     @CsvSource({
-        "2, VERS, 255, the checkpoint section VERS at position 40",
+        "2, ZZZZ, 255, the checkpoint section ZZZZ at position 40",
         "2, zzzz, 127, a record of type 127",
-        "2, zzzz, 19, a record of type 19 (the cluster",
+        "2, zzzz, 19, version has been raised to 99",
+        "2, VERS, 255, version has been raised to 99",
         "3, zzzz, 255, a checkpoint of file format 3"
     })
     void anythingUnknownAndMandatoryIsRefusedByName(int version, String tag, int type, String name) {
@@ -59,12 +60,13 @@ class LaterFormatTest {
                 buffer.putInt(offset, version);
                 buffer.putStringWithoutLengthAscii(offset + Checkpoint.HEAD_BYTES, tag);
                 buffer.putInt(offset + Checkpoint.HEAD_BYTES + tag.length(), BODY_BYTES);
+                buffer.putInt(offset + Checkpoint.HEAD_BYTES + Section.HEADER_BYTES, 99);
             }
         };
         TermBuffers terms = TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(4096, 1)]), 4096);
         Chain chain = new Chain(GEOMETRY);
         Appender appender = new Appender(GEOMETRY, terms, chain, withSection, () -> 0, 1);
-        appender.claim(type, 1, 1, BODY_BYTES);
+        appender.claim(type, 1, 99, BODY_BYTES);
         writer.clients().appendFence(appender, 1, -7, 0, 0, 0);
         appender.flush();
         ReplicatedState reader = new ReplicatedState(42, GEOMETRY);

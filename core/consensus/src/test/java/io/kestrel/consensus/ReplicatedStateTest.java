@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,6 +75,32 @@ class ReplicatedStateTest {
                 .hasMessageContaining("has changed in this node's memory");
         assertThatThrownBy(() -> replicatedState.writeCheckpoint(new UnsafeBuffer(new byte[1024]), 0))
                 .hasMessageContaining("has changed in this node's memory");
+    }
+
+    @Test
+    void capCountsOnlyOnceCommittedIsUndoneByACutAndOutlivesItsSegment() {
+        TermBuffers terms = TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(4096, 4)]), 4096);
+        ReplicatedState leader = new ReplicatedState(42, GEOMETRY);
+        ReplicatedState follower = new ReplicatedState(42, GEOMETRY);
+        Chain chain = new Chain(GEOMETRY);
+        Appender appender = new Appender(GEOMETRY, terms, chain, leader, () -> 0, 1);
+        for (int key = 1; key <= 2; key++) {
+            follower.onCommit(chain.position());
+            leader.keyCaps().append(appender, key, 1000 * key);
+            appender.flush();
+            follower.apply(chain.batch());
+            assertThat(follower.keyCaps().inForce().of(key)).isZero();
+        }
+        follower.undo(new Batch().wrap(terms.ring().buffer(), (int) chain.batch().position()));
+        follower.onCommit(chain.position());
+        while (chain.position() <= GEOMETRY.segmentBytes()) {
+            leader.appendMarker(appender, 1, (_, _) -> 0);
+        }
+        ReplicatedState restored = new ReplicatedState(42, GEOMETRY);
+        restored.apply(new Batch().wrap(terms.ring().buffer(), GEOMETRY.segmentBytes()));
+
+        assertThat(follower.keyCaps().inForce().bytesPerSecondByKey()).isEqualTo(Map.of(1L, 1000));
+        assertThat(restored.keyCaps().inForce().bytesPerSecondByKey()).isEqualTo(Map.of(1L, 1000, 2L, 2000));
     }
 
     @Test

@@ -105,6 +105,8 @@ public enum Counter {
     STANDBYS("How many standbys the cluster has, by this node's log."),
     STANDBY_LAG_MILLISECONDS(
             "On a leader: how long ago it committed the oldest bytes that some standby has not reported synced; or 0."),
+    CLUSTER_VERSION("The cluster's version, by this node's log."),
+    NODE_VERSION("The newest version that this node's release has."),
     ;
 
     private final String help;

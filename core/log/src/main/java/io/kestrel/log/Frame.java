@@ -37,7 +37,7 @@ public final class Frame {
     /** Its payload is the next {@link MemberList}. */
     public static final int MEMBERS = 17;
 
-    /** Allotted: raises the cluster's version. */
+    /** Raises the {@link ClusterVersion} to its number. A reader of an older version stops here. */
     public static final int CLUSTER_VERSION = 19;
 
     public static final int FIRST_OPTIONAL = 128;
@@ -53,6 +53,9 @@ public final class Frame {
 
     /** Precedes the messages of a batch whose timestamp no majority of wall clocks bore out. */
     public static final int UNCERTAIN_TIMESTAMP = FIRST_OPTIONAL + 3;
+
+    /** Caps the key whose ID is in the sequence number's place. The client field has the bytes a second, or 0 to remove the cap. */
+    public static final int KEY_CAP = FIRST_OPTIONAL + 4;
 
     /**
      * Never in the log. In a filtered reader's copy of a batch it stands for frames that the source left out. Its client field counts the messages
@@ -74,21 +77,14 @@ public final class Frame {
     public static void requireReadable(Batch frame) {
         switch (frame.type()) {
             case MESSAGE, TOPIC_MESSAGE, MARKER, FENCE, REVOCATION, TWIN, SHUT_OUT, MEMBERS -> {}
+            case CLUSTER_VERSION -> ClusterVersion.requireReadable(frame.seq());
             case CHECKPOINT -> Checkpoint.requireReadable(frame);
             default -> {
                 if (frame.type() < FIRST_OPTIONAL) {
-                    throw new UnknownFormatException(describe(frame.type()), frame.framePosition());
+                    throw new UnknownFormatException("a record of type " + frame.type(), frame.framePosition());
                 }
             }
         }
-    }
-
-    private static String describe(int type) {
-        String name = switch (type) {
-            case CLUSTER_VERSION -> " (the cluster's version)";
-            default -> "";
-        };
-        return "a record of type " + type + name;
     }
 
     public static boolean isMessage(int type) {

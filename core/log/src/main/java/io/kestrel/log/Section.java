@@ -10,8 +10,6 @@ import org.agrona.MutableDirectBuffer;
  * The sections of a checkpoint that this release can read. A section is a tag of four ASCII letters, the length of its body,
  * and the body. As with the chunks of a PNG file, a tag that starts with a lower-case letter is optional: a reader that does
  * not know it skips it. Any other unknown tag stops the reader.
- *
- * <p>Allotted, and not yet written: {@code VERS} for the cluster's version.
  */
 public enum Section {
     CLIENTS("CLNT"),
@@ -22,6 +20,8 @@ public enum Section {
     STREAM_ID("STRM"),
     CLOCK("CLOK"),
     MEMBERS("MEMB"),
+    CLUSTER_VERSION("VERS"),
+    KEY_CAPS("caps"),
     OPENING_TIMES("open"),
     DEPARTURES("evnt");
 

@@ -5,7 +5,11 @@ public final class UnknownFormatException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     UnknownFormatException(String what, long position) {
-        super("The log has " + what + " at position " + position
+        this("The log has " + what + " at position " + position
                 + ", which this release of Kestrel cannot read; upgrade this program to the release that wrote it.");
+    }
+
+    UnknownFormatException(String message) {
+        super(message);
     }
 }

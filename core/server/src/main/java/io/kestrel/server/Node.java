@@ -269,7 +269,8 @@ public final class Node implements AutoCloseable {
                 nodeStatus::leads,
                 node.link(),
                 null,
-                settings.multicastGroupOf(node.slot()));
+                settings.multicastGroupOf(node.slot()),
+                node.outdatedClients());
         Feed[] feeds = feedSockets.entrySet().stream()
                 .map(bound -> new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters))
                 .toArray(Feed[]::new);

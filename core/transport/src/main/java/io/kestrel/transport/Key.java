@@ -8,14 +8,41 @@ import java.util.random.RandomGenerator;
  * holding one reveals no other. That holds for a relay's too, which learns a secret for each reader from a ticket.
  *
  * @param write proves the grant to a node's lanes and its status port; the key's other secrets are derived from it
- * @param root the cluster's, only in a node's key; otherwise null
+ * @param roots the cluster's, only in a node's key; otherwise null
  */
-public record Key(long clusterId, Grant grant, Secret write, Secret root) {
+public record Key(long clusterId, Grant grant, Secret write, Roots roots) {
     private static final int TERMS_WITHOUT_LIMIT = 4;
 
     /** The key that the nodes of a new cluster share. */
     public static Key found(long clusterId, RandomGenerator random) {
-        return issue(clusterId, Secret.random(random), new Grant(0, Grant.Role.NODE, 0, 0));
+        return issue(clusterId, new Roots(Secret.random(random)), new Grant(0, Grant.Role.NODE, 0, 0));
+    }
+
+    /** Whether that is the ID of the nodes' key, under any root. */
+    public static boolean isNodesId(long keyId) {
+        return (keyId & Roots.SERIAL_MASK) == 0;
+    }
+
+    /** The current root; null unless this is the nodes' key. */
+    public Secret root() {
+        return roots == null ? null : roots.current();
+    }
+
+    /** For the nodes' key: the same with other roots. Its ID changes with the current root. */
+    public Key with(Roots other) {
+        long label = Roots.label(other.current());
+        long keyId = label == Roots.label(root()) ? grant.keyId() : label;
+        return issue(clusterId, other, new Grant(keyId, Grant.Role.NODE, 0, 0));
+    }
+
+    /** For the nodes' key: an ID for a new key that descends from the current root. */
+    public long newKeyId(RandomGenerator random) {
+        return Roots.label(root()) | random.nextLong(1, Roots.SERIAL_MASK + 1);
+    }
+
+    /** For the nodes' key: the ID that replaces an older root's. It is always the same, so all copies of a key stay one key. */
+    public long successorOf(long keyId) {
+        return Roots.label(root()) | (root().derive("successor", keyId).firstWord() & Roots.SERIAL_MASK) | 1;
     }
 
     /** Makes another key. Only the nodes' key can. */
@@ -23,7 +50,7 @@ public record Key(long clusterId, Grant grant, Secret write, Secret root) {
         if (grant.role() != Grant.Role.NODE) {
             throw new IllegalStateException("only the nodes' key can issue keys");
         }
-        return issue(clusterId, root, newGrant);
+        return issue(clusterId, roots, newGrant);
     }
 
     /** The key with which to act as a client. Nodes take the holder of their own for a peer, so that gives an admin key with its ID. */
@@ -81,7 +108,8 @@ public record Key(long clusterId, Grant grant, Secret write, Secret root) {
         return parent.derive(purpose, limit.equals(ReadLimit.NONE) ? Arrays.copyOf(terms, TERMS_WITHOUT_LIMIT) : terms);
     }
 
-    private static Key issue(long clusterId, Secret root, Grant grant) {
-        return new Key(clusterId, grant, proof(root, grant), grant.role() == Grant.Role.NODE ? root : null);
+    private static Key issue(long clusterId, Roots roots, Grant grant) {
+        Secret write = proof(roots.of(grant.keyId()), grant);
+        return new Key(clusterId, grant, write, grant.role() == Grant.Role.NODE ? roots : null);
     }
 }

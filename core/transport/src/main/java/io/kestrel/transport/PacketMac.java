@@ -48,6 +48,12 @@ public final class PacketMac {
         }
     }
 
+    /** Null unless the nodes' key is being changed; then a key whose tags are accepted too. */
+    PacketMac alternative;
+
+    /** Whether the last datagram bore the alternative's tag, which is then tried first. */
+    boolean expectsAlternative;
+
     private final Cipher aes;
 
     /** The key of NH, made when it is first needed. The second pass starts one block further in: the Toeplitz construction. */

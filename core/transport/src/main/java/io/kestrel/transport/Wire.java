@@ -215,6 +215,15 @@ public final class Wire {
     }
 
     public boolean bears(PacketMac mac) {
+        if (hasTagOf(mac.expectsAlternative ? mac.alternative : mac)) {
+            return true;
+        }
+        boolean hasOtherTag = mac.alternative != null && hasTagOf(mac.expectsAlternative ? mac : mac.alternative);
+        mac.expectsAlternative ^= hasOtherTag;
+        return hasOtherTag;
+    }
+
+    private boolean hasTagOf(PacketMac mac) {
         mac.tag(in, inOffset, inBytes, scratch);
         int tag = inOffset + inBytes;
         return (scratch.tagWord(0) ^ in.getLong(tag) | scratch.tagWord(1) ^ in.getLong(tag + Long.BYTES)) == 0;

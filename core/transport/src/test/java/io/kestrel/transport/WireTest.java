@@ -1,5 +1,6 @@
 package io.kestrel.transport;
 
+import io.kestrel.log.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.History;
@@ -32,6 +33,11 @@ class WireTest {
     private final Wire present = new Wire(1472, new VersionRange(NOW, NOW));
     private final Wire next = new Wire(1472, new VersionRange(NOW, NOW + 1));
     private final SupplyDecoder supply = new SupplyDecoder();
+
+    @Test
+    void newestClusterVersionIsTheSchemasVersion() {
+        assertThat(ClusterVersion.NEWEST).isEqualTo(VersionRange.CURRENT.newest());
+    }
 
     @Test
     void readerSkipsTheFieldsOfALaterVersionAndFindsTheTrailingBytesAfterThem() {

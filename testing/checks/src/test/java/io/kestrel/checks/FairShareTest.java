@@ -1,5 +1,8 @@
 package io.kestrel.checks;
 
+import io.kestrel.sim.world.Program;
+import io.kestrel.client.status.AdminChange;
+import io.kestrel.client.status.AdminClient;
 import static io.kestrel.sim.seeds.Seeds.speed;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
@@ -169,6 +172,31 @@ class FairShareTest {
         assertAreEqual(held.stream().mapToLong(Flow::bytes));
         assertThat(other.p99Ns()).isLessThan(2 * MS);
         assertThat(rig.nodes[rig.leader()].counters().get(Counter.BOTTLENECK)).isEqualTo(Bottleneck.NONE.ordinal());
+    }
+
+    @Test
+    void capInTheLogHoldsARunningGatewayBackAtOnceAndItsRemovalRestoresTheWholeRate() {
+        rig.drives.forEach(drive -> drive.slowBy(5 * MS));
+        Key key = key();
+        Flow flow = socket(key).steady(1, 1_000, MS / 10);
+        rig.world.runFor(200 * MS);
+
+        for (int cap : List.of(200_000, 1_000_000, 0)) {
+            Program tool = rig.outside.start("key cap");
+            AdminClient client = new AdminClient(
+                    tool.host(),
+                    tool.host().networks().get(),
+                    rig.cluster,
+                    rig.key(Grant.Role.ADMIN, 0),
+                    AdminChange.cap(key.grant().keyId(), cap));
+            rig.await("the cap is committed", () -> client.poll() >= 0 && client.isDone());
+            rig.world.runFor(100 * MS);
+            flow.startMeasuring();
+            rig.world.runFor(SECOND);
+
+            assertThat(flow.bytes()).isBetween(cap == 0 ? 10_000_000 : cap * 95L / 100, cap == 0 ? Long.MAX_VALUE : cap * 105L / 100);
+        }
+        assertThat(flow.failures).isEmpty();
     }
 
     @Test

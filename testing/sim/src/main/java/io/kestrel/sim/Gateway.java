@@ -44,6 +44,7 @@ final class Gateway extends Actor {
         super(venue, machine, "gateway " + load.firstClient);
         this.load = load;
         Key key = venue.key(Grant.Role.PUBLISH, load.firstClient, load.firstClient + load.clients - 1);
+        venue.keyChanges.onGateway(key);
         Connection.Options options = new Connection.Options(via, load.timeoutNs, OUTBOX_BYTES);
         this.connection = new Connection(program.host(), network(), venue.cluster, key, options);
         for (int i = 0; i < load.clients; i++) {

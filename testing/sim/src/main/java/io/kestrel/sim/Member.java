@@ -116,7 +116,7 @@ final class Member {
         if (program.execute(() -> node = new Node(
                 program.host(),
                 ownCluster != null ? ownCluster : clusterFile,
-                venue.nodeKey,
+                venue.keyChanges.keyForNextStart(),
                 id,
                 disk,
                 store,

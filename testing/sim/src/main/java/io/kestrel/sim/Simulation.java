@@ -66,7 +66,7 @@ public final class Simulation {
         Venue venue = null;
         Violation violation = null;
         try {
-            venue = new Venue(world, Plan.random(world.stream("plan"), world.stream("stores")));
+            venue = new Venue(world, Plan.random(world.stream("plan"), world.stream("stores")), true);
             addition.accept(venue);
             play(venue);
         } catch (Violation broken) {
@@ -92,9 +92,11 @@ public final class Simulation {
         nemesis.start(faultsNs);
         MemberChanges changes = new MemberChanges(venue);
         changes.startInSomeRuns();
+        venue.keyChanges.start();
         world.runFor(faultsNs);
         nemesis.stop();
         changes.stop();
+        venue.keyChanges.stop();
         if (venue.plan.retention() == Plan.Retention.FILL_UP) {
             Cluster old = venue.cluster;
             venue.cluster = new Cluster(old.id(), old.nodes(), old.relays(), venue.plan.withoutBudget())

@@ -58,6 +58,7 @@ final class Venue {
     final Bucket bucket;
     final StoreRot storeRot;
     final Key nodeKey;
+    final KeyChanges keyChanges;
 
     /** Those of the latest committed list, in the order of their IDs. */
     final List<Member> members = new CopyOnWriteArrayList<>();
@@ -87,7 +88,12 @@ final class Venue {
 
     /** Formats and starts the nodes and relays. */
     Venue(World world, Plan plan) {
+        this(world, plan, false);
+    }
+
+    Venue(World world, Plan plan, boolean mayChangeKeys) {
         this.world = world;
+        this.keyChanges = new KeyChanges(this, mayChangeKeys);
         this.plan = plan;
         this.fabric = new Fabric(world, plan.networkLatencyNs());
         this.buckets = IntStream.range(

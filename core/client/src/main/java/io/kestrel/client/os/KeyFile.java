@@ -1,5 +1,6 @@
 package io.kestrel.client.os;
 
+import io.kestrel.transport.Roots;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.KestrelException;
 import io.kestrel.transport.Grant;
@@ -34,7 +35,9 @@ public final class KeyFile {
                     "reads_own_clients",
                     "write",
                     "read",
-                    "root");
+                    "root",
+                    "next_root",
+                    "previous_root");
             Grant grant = new Grant(
                     Toml.identifier(table, "id"),
                     role(table),
@@ -43,13 +46,14 @@ public final class KeyFile {
                     readLimit(table));
             // Older files have a secret named read, and a relay's the root of all those. Neither opens anything now.
             Secret write = secret(table, "write");
-            Secret root = grant.role() == Grant.Role.NODE ? secret(table, "root") : null;
+            Roots roots = grant.role() == Grant.Role.NODE ? roots(table) : null;
+            Key key = new Key(Toml.identifier(table, "cluster"), grant, write, roots);
             // A node with such a key would vote and follow, and then find no peer to let it catch up.
-            if (root != null && !Key.proof(root, grant).toHex().equals(write.toHex())) {
+            if (roots != null && !key.issue(grant).write().toHex().equals(write.toHex())) {
                 throw new KestrelException(
                         "its lines do not belong together; copy the key again from where it was made.");
             }
-            return new Key(Toml.identifier(table, "cluster"), grant, write, root);
+            return key;
         });
     }
 
@@ -70,9 +74,25 @@ public final class KeyFile {
                         grant.firstClient(),
                         grant.lastClient(),
                         key.write().toHex());
-        String root =
-                key.root() == null ? "" : "root = " + Toml.quote(key.root().toHex()) + "\n";
-        Toml.write(file, text + format(grant.readLimit()) + root, "rw-------");
+        Roots roots = key.roots();
+        String rootLines = roots == null
+                ? ""
+                : line("root", roots.current()) + line("next_root", roots.next()) + line("previous_root", roots.previous());
+        Toml.write(file, text + format(grant.readLimit()) + rootLines, "rw-------");
+    }
+
+    private static String line(String name, Secret secret) {
+        return secret == null ? "" : name + " = " + Toml.quote(secret.toHex()) + "\n";
+    }
+
+    private static Roots roots(JsonNode table) {
+        if (table.has("next_root") && table.has("previous_root")) {
+            throw damaged("next_root");
+        }
+        return new Roots(
+                secret(table, "root"),
+                table.has("next_root") ? secret(table, "next_root") : null,
+                table.has("previous_root") ? secret(table, "previous_root") : null);
     }
 
     private static String format(ReadLimit limit) {

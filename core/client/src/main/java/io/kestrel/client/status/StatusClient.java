@@ -33,6 +33,9 @@ public final class StatusClient implements AutoCloseable {
     /** How long the owner may sleep between polls. */
     public static final long PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** An answer is no longer than its inquiry, so without this a later release's longer block would push the last counters out. */
+    private static final int SPARE_BYTES = 128;
+
     private final NanoClock clock;
     private final MemberDirectory directory;
     private final Key key;
@@ -83,7 +86,7 @@ public final class StatusClient implements AutoCloseable {
                     .hasOwnClients(Wire.flag(grant.readLimit().hasOwnClients()))
                     .firstClient(grant.firstClient())
                     .lastClient(grant.lastClient());
-            int answerBytes = StateDecoder.BLOCK_LENGTH + Counter.values().length * Long.BYTES;
+            int answerBytes = StateDecoder.BLOCK_LENGTH + Counter.values().length * Long.BYTES + SPARE_BYTES;
             int padding = Math.clamp(answerBytes - InquiryEncoder.BLOCK_LENGTH, 0, wire.room());
             wire.out().setMemory(wire.extend(padding), padding, (byte) 0);
             cluster().ids().forEach(node -> wire.send(socket, cluster().peerAddress(node), mac));

@@ -34,7 +34,7 @@ class KeyFileTest {
     @Test
     void aNodesKeyThatItsPeersFeedsWouldRejectIsRefused() {
         Path file = folder.resolve(KeyFile.NODE);
-        KeyFile.write(file, new Key(-5, nodeKey.grant(), nodeKey.read(), nodeKey.root()));
+        KeyFile.write(file, new Key(-5, nodeKey.grant(), nodeKey.read(), nodeKey.roots()));
         assertThatThrownBy(() -> KeyFile.read(file)).hasMessageContaining("copy the key again");
     }
 

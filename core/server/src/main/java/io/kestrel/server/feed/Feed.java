@@ -1,5 +1,6 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.server.runtime.OutdatedClients;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.client.Settings;
@@ -66,7 +67,7 @@ public final class Feed implements Worker {
     /** The link's bucket holds little, so a feed that waits for it must look often. */
     private static final long LINK_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
-    /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. Only a relay's first feed {@code tellsNodes} of revocations. {@code multicastGroup} is 0 unless a node multicasts. */
+    /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. Only a relay's first feed {@code tellsNodes} of revocations. {@code multicastGroup} is 0 unless a node multicasts. Only a node has {@code outdatedClients}. */
     public record Station(
             Key key,
             MemberDirectory directory,
@@ -78,7 +79,8 @@ public final class Feed implements Worker {
             BooleanSupplier leads,
             LinkScheduler link,
             ChunkDigests digests,
-            long multicastGroup) {}
+            long multicastGroup,
+            OutdatedClients outdatedClients) {}
 
     final Wire wire;
     /** How much of the stream fills a datagram. */
@@ -179,7 +181,7 @@ public final class Feed implements Worker {
         this.hintMac = new PacketMac(feedGroup.cookies.derive("reject"));
         this.auth = isRelay()
                 ? new RelayAuth(this, station, network.open(0), host.random().nextLong())
-                : new NodeAuth(this, key, station.replicatedState.revokedKeys());
+                : new NodeAuth(this, key, station.replicatedState.revokedKeys(), station.outdatedClients);
         this.acceptor = new Acceptor(
                 key.clusterId(), auth::proofOf, feedGroup.cookies, host.random(), wire, socket, subscriberSessions);
     }

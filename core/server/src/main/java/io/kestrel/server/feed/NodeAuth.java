@@ -1,5 +1,7 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.server.runtime.OutdatedClients;
+import io.kestrel.transport.Session;
 import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
@@ -55,13 +57,15 @@ final class NodeAuth implements ReaderAuth {
     private final Wire wire;
     private final Key nodeKey;
     private final RevokedKeys revoked;
+    private final OutdatedClients outdated;
     private final SequencedMap<Grant, Issued> cache = new LinkedHashMap<>();
     private final TicketRequestDecoder request = new TicketRequestDecoder();
     private final TicketEncoder answer = new TicketEncoder();
 
     private int cachedTickets;
 
-    NodeAuth(Feed feed, Key nodeKey, RevokedKeys revoked) {
+    NodeAuth(Feed feed, Key nodeKey, RevokedKeys revoked, OutdatedClients outdated) {
+        this.outdated = outdated;
         this.revoked = revoked;
         this.feed = feed;
         this.wire = feed.wire;
@@ -86,7 +90,17 @@ final class NodeAuth implements ReaderAuth {
 
     @Override
     public long passFor(Grant reader) {
-        return nodeKey.root().derive("pass", reader.keyId()).firstWord() | 1;
+        return nodeKey.roots().of(reader.keyId()).derive("pass", reader.keyId()).firstWord() | 1;
+    }
+
+    @Override
+    public void onAdmitted(Session session) {
+        outdated.onOpened(session);
+    }
+
+    @Override
+    public void onClosed(Session session) {
+        outdated.onClosed(session);
     }
 
     @Override
@@ -109,7 +123,7 @@ final class NodeAuth implements ReaderAuth {
         }
         use(relay, issued, mac, nowNs);
         long keyId = in.revokedKeyId();
-        long proof = nodeKey.root().derive("revoked", keyId).firstWord() | 1;
+        long proof = nodeKey.roots().of(relay.keyId()).derive("revoked", keyId).firstWord() | 1;
         if (in.proof() == proof) {
             revoked.remember(keyId);
         }
@@ -154,6 +168,7 @@ final class NodeAuth implements ReaderAuth {
         if (rejection != null) {
             reject(from, rejection, mac);
         } else {
+            outdated.onTicket(reader, from, wire.commonVersion(), nowNs);
             send(from, relay, issued, ticket(reader, relay, issued));
         }
         return true;

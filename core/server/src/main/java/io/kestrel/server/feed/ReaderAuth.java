@@ -23,5 +23,7 @@ sealed interface ReaderAuth permits NodeAuth, RelayAuth {
 
     default void onAdmitted(Session session) {}
 
+    default void onClosed(Session session) {}
+
     default void poll(boolean isIdle, long nowNs) {}
 }

@@ -241,6 +241,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
         if (subscriberSession.member != null) {
             feed.multicast.remove(subscriberSession.member);
         }
+        feed.auth.onClosed(subscriberSession.session);
         feed.feedGroup.leavePlace(subscriberSession.session.grant());
         onChanged();
     }

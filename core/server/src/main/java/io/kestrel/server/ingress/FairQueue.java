@@ -44,9 +44,13 @@ final class FairQueue implements EnvelopeQueue {
     static final class KeyQueue {
 
         /** Null unless the operator has capped the key's rate. */
-        private final TokenBucket cap;
+        private TokenBucket cap;
 
-        final int maxCreditBytes;
+        /** Once it has had a cap, its envelopes keep coming here, so that its sessions' credit grows back. */
+        private boolean wasCapped;
+
+        private long capBytesPerSecond;
+        int maxCreditBytes = SessionAccount.UNLIMITED;
         private final Queue<SessionQueue> sessions = new PriorityQueue<>(Comparator.comparingLong(it -> it.startTag));
         private long startTag;
         /** The tag by which it is sorted among the ready keys. It is out of date if envelopes have passed since. */
@@ -54,20 +58,25 @@ final class FairQueue implements EnvelopeQueue {
 
         private long virtualTime;
 
-        private KeyQueue(long capBytesPerSecond, long nowNs) {
+        private void setCap(long bytesPerSecond, long nowNs) {
+            if (bytesPerSecond == capBytesPerSecond) {
+                return;
+            }
+            capBytesPerSecond = bytesPerSecond;
+            wasCapped = true;
             int burstBytes = burstBytes(capBytesPerSecond / 1e9 * BURST_NS);
 
-            this.cap = capBytesPerSecond == 0 ? null : new TokenBucket(capBytesPerSecond, burstBytes, nowNs);
-            this.maxCreditBytes = cap == null ? SessionAccount.UNLIMITED : burstBytes;
+            cap = capBytesPerSecond == 0 ? null : new TokenBucket(capBytesPerSecond, burstBytes, nowNs);
+            maxCreditBytes = cap == null ? SessionAccount.UNLIMITED : burstBytes;
         }
     }
 
-    private final boolean hasCaps;
     private final Long2ObjectHashMap<KeyQueue> keys = new Long2ObjectHashMap<>();
     private final Queue<KeyQueue> ready = new PriorityQueue<>(Comparator.comparingLong(it -> it.rank));
     private final List<KeyQueue> overCap = new ArrayList<>();
     private final List<SessionQueue> measured = new ArrayList<>();
     private long virtualTime;
+    private boolean hasCaps;
     private long intervalEndNs = Long.MIN_VALUE;
 
     private long overloadedUntilNs = Long.MIN_VALUE;
@@ -77,8 +86,14 @@ final class FairQueue implements EnvelopeQueue {
 
     /** @param capsByKey bytes a second, for the keys that have a cap */
     FairQueue(Map<Long, Long> capsByKey, long nowNs) {
-        this.hasCaps = !capsByKey.isEmpty();
-        capsByKey.forEach((id, cap) -> keys.put((long) id, new KeyQueue(cap, nowNs)));
+        setCaps(capsByKey, nowNs);
+    }
+
+    /** Replaces all caps. What waits keeps its place. */
+    void setCaps(Map<Long, Long> capsByKey, long nowNs) {
+        hasCaps |= !capsByKey.isEmpty();
+        keys.forEach((id, key) -> key.setCap(capsByKey.getOrDefault(id, 0L), nowNs));
+        capsByKey.forEach((id, cap) -> keyOf(id).setCap(cap, nowNs));
     }
 
     /** Whether nothing waits, but for keys that are over their caps. */
@@ -192,7 +207,7 @@ final class FairQueue implements EnvelopeQueue {
     /** Takes back the keys whose caps allow more, and at the end of each interval adjusts the sessions' credit. */
     void poll(CommitWindow window, long nowNs) {
         for (int i = overCap.size() - 1; i >= 0; i--) {
-            if (overCap.get(i).cap.available(nowNs) > 0) {
+            if (overCap.get(i).cap == null || overCap.get(i).cap.available(nowNs) > 0) {
                 enter(overCap.remove(i), nowNs);
             }
         }
@@ -214,7 +229,7 @@ final class FairQueue implements EnvelopeQueue {
 
     /** Brings the key and the tag of a session that has been idle up to date. */
     private KeyQueue bind(SessionQueue session, long keyId, long nowNs) {
-        KeyQueue key = keyOf(keyId, nowNs);
+        KeyQueue key = keyOf(keyId);
         session.startTag = Math.max(session.key == key ? session.startTag : 0, key.virtualTime - burstBytes);
         session.key = key;
         if (!session.isMeasured) {
@@ -297,7 +312,7 @@ final class FairQueue implements EnvelopeQueue {
     }
 
     private static boolean isCapped(KeyQueue key) {
-        return key != null && key.cap != null;
+        return key != null && key.wasCapped;
     }
 
     private void leave(SessionQueue session) {
@@ -307,13 +322,13 @@ final class FairQueue implements EnvelopeQueue {
         }
     }
 
-    private KeyQueue keyOf(long id, long nowNs) {
+    private KeyQueue keyOf(long id) {
         KeyQueue key = keys.get(id);
         if (key == null) {
             if (keys.size() >= MAX_IDLE_KEYS + measured.size()) {
                 keys.values().removeIf(it -> it.sessions.isEmpty() && it.cap == null);
             }
-            key = new KeyQueue(0, nowNs);
+            key = new KeyQueue();
             keys.put(id, key);
         }
         return key;

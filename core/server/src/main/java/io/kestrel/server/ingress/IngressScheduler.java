@@ -1,5 +1,8 @@
 package io.kestrel.server.ingress;
 
+import java.util.TreeMap;
+import java.util.Map;
+import io.kestrel.consensus.KeyCaps;
 import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Ring;
 import io.kestrel.server.link.LinkScheduler;
@@ -44,6 +47,8 @@ public final class IngressScheduler {
     private final CommitWindow window = new CommitWindow();
     private final BurstQueue burstQueue = new BurstQueue();
     private final FairQueue fairQueue;
+    private final Map<Long, Long> capsOfFile;
+    private KeyCaps.Table capsOfLog;
 
     private boolean isSharingFairly;
     /** When the present backlog will have stood, or {@link Long#MAX_VALUE} if the last cycle left none. */
@@ -70,7 +75,23 @@ public final class IngressScheduler {
         this.sink = sink;
         this.leadership = leadership;
         this.link = node.link();
-        this.fairQueue = new FairQueue(node.settings().keyBytesPerSecond(), node.nowNs());
+        this.capsOfFile = node.settings().keyBytesPerSecond();
+        this.nowNs = node.nowNs();
+        this.fairQueue = new FairQueue(capsOfFile, nowNs);
+    }
+
+    /** A cap in the log goes before one in the cluster file. It is cheap to pass the same table again. */
+    @SuppressWarnings("ReferenceEquality")
+    public void setCaps(KeyCaps.Table logged) {
+        if (logged != capsOfLog) {
+            capsOfLog = logged;
+            Map<Long, Long> caps = new TreeMap<>(capsOfFile);
+            logged.bytesPerSecondByKey().forEach((keyId, cap) -> caps.put(keyId, (long) cap));
+            fairQueue.setCaps(caps, nowNs);
+            // A newly capped session may wait in the burst queue, and no session may be in both queues.
+            burstQueue.moveTo(fairQueue, nowNs);
+            isSharingFairly = true;
+        }
     }
 
     /**

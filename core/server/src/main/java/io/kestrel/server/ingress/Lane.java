@@ -9,7 +9,6 @@ import io.kestrel.server.runtime.Leadership;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.VersionMismatchLog;
 import io.kestrel.transport.Acceptor;
-import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Socket;
@@ -81,7 +80,7 @@ public final class Lane implements Worker, AutoCloseable {
         this.publisherSessions = new PublisherSessions(node, this, index, directory, replicatedState);
         this.acceptor = new Acceptor(
                 node.cluster().id(),
-                grant -> Key.proof(node.key().root(), grant),
+                grant -> node.key().issue(grant).write(),
                 directory.cookies,
                 node.host().random(),
                 wire,

@@ -1,5 +1,6 @@
 package io.kestrel.server.ingress;
 
+import io.kestrel.transport.Key;
 import io.kestrel.client.Settings;
 import io.kestrel.log.MemberList;
 import io.kestrel.log.Memory;
@@ -333,7 +334,7 @@ final class PublisherSession {
                 empty
                         && grant.role() == Grant.Role.ADMIN
                         && Request.seq(ring, at) != 0
-                        && (Request.client(ring, at) != Request.FROM_RESERVE || grant.keyId() == 0);
+                        && (Request.client(ring, at) != Request.FROM_RESERVE || Key.isNodesId(grant.keyId()));
             case Request.ASK_HOLDER -> empty && grant.mayPublishAs(Request.client(ring, at));
             case Request.BEGIN -> empty;
             default -> false;

@@ -15,7 +15,6 @@ import io.kestrel.transport.Answer;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Handshake;
-import io.kestrel.transport.Key;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Request;
@@ -171,6 +170,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         slots.set(slot, publisherSession);
         byId.put(session.id(), publisherSession);
         counts.add(publisherSession.keyId());
+        node.outdatedClients().onOpened(session);
         publishRoom();
         if (region != null) {
             inMemory.add(publisherSession);
@@ -236,6 +236,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         forgetPlace(publisherSession);
         slots.set(publisherSession.slot, null);
         counts.remove(publisherSession.keyId());
+        node.outdatedClients().onClosed(publisherSession.session);
         lane.sequencerPipe.queue(publisherSession.slot).account.onSessionEnded();
         if (publisherSession.region == null) {
             spareRings.add(publisherSession.rings);
@@ -277,7 +278,7 @@ final class PublisherSessions implements Acceptor.Sessions {
     }
 
     private Memory.Region takeRegion(Session session) {
-        Secret proof = Key.proof(node.key().root(), session.grant());
+        Secret proof = node.key().issue(session.grant()).write();
         return inbox == null ? null : inbox.take(Session.regionName(proof, session.id(), session.attempt()));
     }
 

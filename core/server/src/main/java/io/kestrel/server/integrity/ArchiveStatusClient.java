@@ -71,9 +71,9 @@ public final class ArchiveStatusClient {
 
     /** The nodes' own depends on {@code segment}, so that none takes in the seals of segments of another size. */
     static PacketMac mac(Key key, Cluster cluster) {
-        boolean isNode = key.grant().role() == Grant.Role.NODE;
-        return new PacketMac(
-                isNode ? key.write().derive("accounts", cluster.settings().segmentBytes()) : key.write());
+        return key.grant().role() == Grant.Role.NODE
+                ? key.roots().mac(root -> root.derive("accounts", cluster.settings().segmentBytes()))
+                : new PacketMac(key.write());
     }
 
     /** Asks every node but one, which may be -1. Nothing is sent again. */

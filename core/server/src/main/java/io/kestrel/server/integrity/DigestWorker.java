@@ -15,7 +15,6 @@ import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.ColdScrub;
 import io.kestrel.server.tiering.UploadLease;
 import io.kestrel.transport.Grant;
-import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReadLimit;
@@ -250,11 +249,11 @@ public final class DigestWorker implements Worker {
     }
 
     private PacketMac macOf(Grant grant) {
-        if (grant.equals(node.key().grant())) {
+        if (grant.role() == Grant.Role.NODE) {
             return peerMac;
         }
         boolean allowed = grant.maySubscribe() && !parts.storage.replicatedState.isRevoked(grant.keyId());
-        return allowed ? new PacketMac(Key.proof(node.key().root(), grant)) : null;
+        return allowed ? new PacketMac(node.key().issue(grant).write()) : null;
     }
 
     /** Peers choose where to copy from by this, so a node that has lost its first files must not claim them. */

@@ -44,6 +44,11 @@ public final class PeerChallenges {
         return offset + (nowNs >> TICK_SHIFT);
     }
 
+    /** The latest time at which this node can have issued that challenge. */
+    public long issuedByNs(long challenge) {
+        return (challenge - offset + 1) << TICK_SHIFT;
+    }
+
     /** Another thread may have read the clock later than the caller, so a challenge may seem to be from the future. */
     public boolean isCurrent(long echo, long nowNs) {
         long ageTicks = issue(nowNs) - echo;

@@ -89,7 +89,7 @@ public final class Relay implements AutoCloseable {
             throw new KestrelException("A relay needs a relay key of this cluster; make one with `kestrel key add`.");
         }
         boolean ofNodes = givenKey.grant().role() == Grant.Role.NODE;
-        this.key = ofNodes ? givenKey.issue(new Grant(0, Grant.Role.RELAY, 0, 0)) : givenKey;
+        this.key = ofNodes ? givenKey.issue(new Grant(givenKey.grant().keyId(), Grant.Role.RELAY, 0, 0)) : givenKey;
         this.clock = host.clock();
         this.resources = new Resources(host);
         Settings settings = cluster.settings();
@@ -127,7 +127,8 @@ public final class Relay implements AutoCloseable {
                         () -> false,
                         null,
                         digests,
-                        0);
+                        0,
+                        null);
                 senders.add(new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters));
             }
             List<Long> feeds = new ArrayList<>(upstreams);

@@ -1,5 +1,7 @@
 package io.kestrel.server.replica;
 
+import io.kestrel.log.Batch;
+import java.util.List;
 import io.kestrel.log.MarkerMac;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Secret;
@@ -17,14 +19,27 @@ final class AesMarkerMac implements MarkerMac {
     private final UnsafeBuffer in = new UnsafeBuffer(new byte[BLOCK_BYTES]);
     private final UnsafeBuffer out = new UnsafeBuffer(new byte[BLOCK_BYTES]);
 
+    /** Null unless the nodes' key is being changed, so that leaders may use either root. */
+    private final AesMarkerMac alternative;
+
     AesMarkerMac(NodeContext node) {
-        Secret secret = node.key().root().derive("markers", node.cluster().id());
+        this(node.key().roots().accepted(), node.cluster().id());
+    }
+
+    private AesMarkerMac(List<Secret> roots, long clusterId) {
+        Secret secret = roots.getFirst().derive("markers", clusterId);
+        alternative = roots.size() == 1 ? null : new AesMarkerMac(List.of(roots.getLast()), clusterId);
         try {
             aes = Cipher.getInstance("AES/ECB/NoPadding");
             aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(HexFormat.of().parseHex(secret.toHex()), "AES"));
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("this JDK lacks AES", e);
         }
+    }
+
+    @Override
+    public boolean verifies(Batch marker) {
+        return MarkerMac.super.verifies(marker) || (alternative != null && alternative.verifies(marker));
     }
 
     @Override

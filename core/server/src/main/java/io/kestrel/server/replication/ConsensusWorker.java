@@ -1,5 +1,6 @@
 package io.kestrel.server.replication;
 
+import io.kestrel.server.status.AdminService;
 import io.kestrel.archive.Retention;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
@@ -85,7 +86,8 @@ public final class ConsensusWorker implements Worker {
         this.nowNs = node.nowNs();
         this.roles = new RoleSwitch(node, peers, parts, storage, catchUp, mode, nowNs);
         this.election = roles.election;
-        this.dispatcher = new PeerDispatcher(node, peers, peerHandshake, statusService, roles);
+        AdminService adminService = new AdminService(node, peers, statusService, replica.replicatedState);
+        this.dispatcher = new PeerDispatcher(node, peers, peerHandshake, statusService, adminService, roles);
 
         parts.nodeStatus.update(election, replica, 0, 0);
     }

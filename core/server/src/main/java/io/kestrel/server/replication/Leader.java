@@ -1,5 +1,7 @@
 package io.kestrel.server.replication;
 
+import io.kestrel.log.Appender;
+import java.util.function.Consumer;
 import io.kestrel.archive.Retention;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Election;
@@ -51,6 +53,7 @@ final class Leader implements StatusService.ReadIndex {
     private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(1);
 
     final LeaderMembers members;
+    final LeaderAdmin admin;
 
     private final NodeContext node;
     private final Replica replica;
@@ -136,9 +139,8 @@ final class Leader implements StatusService.ReadIndex {
                 election,
                 quorum,
                 leadership,
-                list -> !handover.isUnderWay()
-                        && coldTierCheck.letsClientsIn(replica.end())
-                        && sequencer.appendMembers(list));
+                list -> appendForOperator(appender -> replica.replicatedState.members().append(appender, list)));
+        this.admin = new LeaderAdmin(node, replica.replicatedState, quorum, this, this::appendForOperator);
         this.lease = new LeaderLease(node, replica, quorum);
         this.clockSync = new LeaderClockSync(node, replica, clock, logClock, nowNs);
         clock.compare(replica.chain.timeNs());
@@ -211,6 +213,7 @@ final class Leader implements StatusService.ReadIndex {
         boolean isOfPresentIncarnation = report.incarnation() == progress.incarnation();
         if (isOfPresentIncarnation) {
             link.onReport(report.timeNs(), report.echoNs(), nowNs);
+            admin.onReport(sender, peers.wire.commonVersion());
         }
         if (report.wantsHeartbeat() != 0) {
             heartbeatDueNs = Math.min(heartbeatDueNs, nowNs);
@@ -269,6 +272,10 @@ final class Leader implements StatusService.ReadIndex {
         }
         peers.socket.flush();
         LOG.info("Node {} leads epoch {} from position {}", node.id(), leadership.epoch, inherited.position());
+    }
+
+    private boolean appendForOperator(Consumer<Appender> record) {
+        return !handover.isUnderWay() && coldTierCheck.letsClientsIn(replica.end()) && sequencer.appendForOperator(record);
     }
 
     private void appendMarkerIfNeeded() {

@@ -1,5 +1,7 @@
 package io.kestrel.server.replication;
 
+import io.kestrel.transport.wire.AdminRequestDecoder;
+import io.kestrel.server.status.AdminService;
 import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.Vote;
@@ -39,6 +41,7 @@ final class PeerDispatcher implements Socket.Listener {
     private final Wire wire;
     private final PeerHandshake peerHandshake;
     private final StatusService statusService;
+    private final AdminService adminService;
     private final RoleSwitch roles;
     private final Election election;
     private final ReplicateDecoder replicate = new ReplicateDecoder();
@@ -53,12 +56,14 @@ final class PeerDispatcher implements Socket.Listener {
             PeerChannel peers,
             PeerHandshake peerHandshake,
             StatusService statusService,
+            AdminService adminService,
             RoleSwitch roles) {
         this.node = node;
         this.peers = peers;
         this.wire = peers.wire;
         this.peerHandshake = peerHandshake;
         this.statusService = statusService;
+        this.adminService = adminService;
         this.roles = roles;
         this.election = roles.election;
     }
@@ -83,6 +88,8 @@ final class PeerDispatcher implements Socket.Listener {
                     case InquiryDecoder.TEMPLATE_ID -> statusService.onInquiry(from, nowNs);
                     case ChangeMembersDecoder.TEMPLATE_ID ->
                         statusService.onChangeMembers(roles.memberAdmin(), from, nowNs);
+                    case AdminRequestDecoder.TEMPLATE_ID ->
+                        adminService.onRequest(roles.leader() == null ? null : roles.leader().admin, from, nowNs);
                     case MembersDecoder.TEMPLATE_ID -> peerHandshake.onMembers(nowNs);
                     case GreetingDecoder.TEMPLATE_ID -> peerHandshake.onDatagram(from, nowNs);
                     default -> onPeer(type);

@@ -30,7 +30,8 @@ public record NodeContext(
         Key key,
         int id,
         Counters counters,
-        LinkScheduler link) {
+        LinkScheduler link,
+        OutdatedClients outdatedClients) {
     public NodeContext(Host host, Cluster cluster, Key key, int id, Counters counters) {
         this(
                 host,
@@ -43,7 +44,8 @@ public record NodeContext(
                         cluster.settings().datagramBytes(),
                         cluster.settings().catchUpPriority(),
                         counters,
-                        host.clock().nanoTime()));
+                        host.clock().nanoTime()),
+                new OutdatedClients(key));
     }
 
     /** With the members as they are now. */

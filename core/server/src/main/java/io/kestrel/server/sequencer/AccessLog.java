@@ -1,5 +1,6 @@
 package io.kestrel.server.sequencer;
 
+import io.kestrel.transport.Key;
 import io.kestrel.transport.TokenBucket;
 import java.util.HexFormat;
 import org.slf4j.Logger;
@@ -47,6 +48,6 @@ final class AccessLog {
     }
 
     private static String describe(long keyId) {
-        return keyId == 0 ? "node.key" : HexFormat.of().toHexDigits(keyId);
+        return Key.isNodesId(keyId) ? "node.key" : HexFormat.of().toHexDigits(keyId);
     }
 }

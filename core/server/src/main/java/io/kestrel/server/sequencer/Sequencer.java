@@ -1,5 +1,6 @@
 package io.kestrel.server.sequencer;
 
+import java.util.function.Consumer;
 import io.kestrel.archive.Retention;
 import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.MajorityClock;
@@ -12,7 +13,6 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
-import io.kestrel.log.MemberList;
 import io.kestrel.log.Ring;
 import io.kestrel.log.trace.StageTrace;
 import io.kestrel.log.trace.TraceStage;
@@ -169,11 +169,14 @@ public final class Sequencer implements IngressScheduler.Sink {
         return 1;
     }
 
-    /** Returns false if the disk or the followers must first make room. A full archive is no obstacle, as a new member may be its remedy. */
-    public boolean appendMembers(MemberList list) {
+    /**
+     * Appends a record that the operator has asked for, or returns false if the disk or the followers must first make room. A full archive
+     * is no obstacle, as a new member or a cap may be its remedy.
+     */
+    public boolean appendForOperator(Consumer<Appender> record) {
         boolean hasRoom = appender.position() < bufferLimit();
         if (hasRoom) {
-            replicatedState.members().append(appender, list);
+            record.accept(appender);
             flushRecords();
         }
         return hasRoom;
@@ -209,6 +212,7 @@ public final class Sequencer implements IngressScheduler.Sink {
         batchNs = nowNs;
         long before = replica.end();
         long limit = Math.min(bufferLimit(), replica.commit() + maxUncommittedBytes);
+        scheduler.setCaps(replicatedState.keyCaps().inForce());
         int envelopes = scheduler.poll(replica.commit(), limit, requestProcessor.beginBatch(nowNs), nowNs);
         flushLanes();
         appender.flush();

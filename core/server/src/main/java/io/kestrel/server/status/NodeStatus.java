@@ -1,5 +1,6 @@
 package io.kestrel.server.status;
 
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.consensus.Ballot;
@@ -39,6 +40,7 @@ public final class NodeStatus {
         this.strideSource = strideSource;
         this.members = node.cluster().membersChecksum();
         this.differences = new AtomicLongArray(Membership.SLOTS);
+        node.counters().set(Counter.NODE_VERSION, ClusterVersion.NEWEST);
     }
 
     public void update(Election election, Replica replica, long newBehindBytes, long newCatchUpNs) {
@@ -58,6 +60,7 @@ public final class NodeStatus {
         behindBytes = newBehindBytes;
         catchUpNs = newCatchUpNs;
 
+        node.counters().set(Counter.CLUSTER_VERSION, replica.replicatedState.version().inForce());
         node.counters().set(Counter.VOUCHED_UNCONFIRMED, election.voter().vouching() == Vouching.NONE ? 0 : 1);
         node.counters()
                 .set(Counter.CUT_OFF_BYTES, Math.max(0, replica.logBreak().statedCommit() - replica.durable()));

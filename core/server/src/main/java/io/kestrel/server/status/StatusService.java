@@ -10,7 +10,6 @@ import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
-import io.kestrel.transport.Key;
 import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReadLimit;
 import io.kestrel.transport.TokenBucket;
@@ -145,7 +144,7 @@ public final class StatusService {
     }
 
     /** Acts on the open datagram if it bears that key's tag, unless too many have been checked lately. Returns false if it is forged. */
-    private boolean ifAuthentic(Grant grant, long nowNs, Consumer<PacketMac> action) {
+    boolean ifAuthentic(Grant grant, long nowNs, Consumer<PacketMac> action) {
         if (grant == null || replicatedState.isRevoked(grant.keyId())) {
             return false;
         }
@@ -153,7 +152,7 @@ public final class StatusService {
             return true;
         }
         checks.spend(1);
-        PacketMac mac = new PacketMac(Key.proof(node.key().root(), grant));
+        PacketMac mac = new PacketMac(node.key().issue(grant).write());
         boolean isAuthentic = peers.wire.bears(mac);
         if (isAuthentic) {
             action.accept(mac);

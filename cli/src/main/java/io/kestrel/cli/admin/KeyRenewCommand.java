@@ -1,0 +1,93 @@
+package io.kestrel.cli.admin;
+
+import io.kestrel.cli.cluster.ClusterOption;
+import io.kestrel.cli.cluster.KeyRegister;
+import io.kestrel.cli.cluster.Operator;
+import io.kestrel.cli.process.Output;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.KeyFile;
+import io.kestrel.client.status.AdminChange;
+import io.kestrel.client.status.AdminClient;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "renew",
+        description = "After `key rotate switch`, replace keys with ones that descend from the new secret.",
+        footer = {
+            "",
+            "Each file gets a key with a new ID, and the same name, rights and cap. A key",
+            "that is new already stays as it is, and a revoked one is refused.",
+            "",
+            "Example:",
+            "  kestrel key renew operator.key gateway-12.key"
+        })
+final class KeyRenewCommand implements Runnable {
+    @Mixin
+    ClusterOption cluster;
+
+    @Option(names = "--key", paramLabel = "FILE", description = "The nodes' key. Default: beside the cluster file.")
+    Path nodeKeyFile;
+
+    @Parameters(arity = "1..*", paramLabel = "FILE", description = "The keys to replace.")
+    List<Path> files;
+
+    @Option(names = "--timeout", paramLabel = "TIME", defaultValue = "5s", description = "Default: ${DEFAULT-VALUE}.")
+    Duration timeout;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        Key nodeKey = cluster.nodeKey(nodeKeyFile);
+        if (nodeKey.roots().next() != null) {
+            throw new KestrelException("The nodes do not use the new secret yet; run `kestrel key rotate switch` first.");
+        }
+        for (Path file : files) {
+            Key old = cluster.key(file, null);
+            // The file may have come back from its holder, who must not gain rights by editing it.
+            if (!nodeKey.issue(old.grant()).write().toHex().equals(old.write().toHex())) {
+                throw new KestrelException(file + " does not descend from this node.key; make a new key with `kestrel key add`.");
+            }
+            boolean isOutdated = nodeKey.roots().isOutdated(old.grant().keyId());
+            String id = HexFormat.of().toHexDigits((isOutdated ? renew(nodeKey, old.grant(), file) : old.grant()).keyId());
+            output.print(
+                    file + " has the key " + id + ".",
+                    Output.object().put("id", id).put("key", file.toString()).put("renewed", isOutdated));
+        }
+    }
+
+    /** The file is written last, so the new key is never in use without its cap. */
+    private Grant renew(Key nodeKey, Grant old, Path file) {
+        if (old.role() == Grant.Role.NODE) {
+            throw new KestrelException(file + " is an earlier node.key; replace it with a copy of the present one.");
+        }
+        Operator operator = new Operator(cluster.cluster(), nodeKey.asClient());
+        AdminClient.Report state = KeyCapCommand.commit(operator, AdminChange.nothing(old.keyId()), timeout);
+        if (state.isRevoked()) {
+            throw new KestrelException(file + " has been revoked; leave it out, or make a new key with `kestrel key add`.");
+        }
+        Grant fresh = new Grant(
+                nodeKey.successorOf(old.keyId()), old.role(), old.firstClient(), old.lastClient(), old.readLimit());
+        long cap = state.cap() != 0
+                ? state.cap()
+                : cluster.cluster().settings().keyBytesPerSecond().getOrDefault(old.keyId(), 0L);
+        if (cap != 0) {
+            AdminChange change = AdminChange.cap(fresh.keyId(), Math.clamp(cap, 1, Integer.MAX_VALUE));
+            AdminClient.Report _ = KeyCapCommand.commit(operator, change, timeout);
+        }
+        KeyRegister register = new KeyRegister(cluster.file());
+        register.noteIssued(register.names().getOrDefault(old.keyId(), KeyCommand.nameOf(file)), fresh);
+        KeyFile.write(file, nodeKey.issue(fresh));
+        return fresh;
+    }
+}

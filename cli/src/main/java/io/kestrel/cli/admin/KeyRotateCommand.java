@@ -1,0 +1,156 @@
+package io.kestrel.cli.admin;
+
+import io.kestrel.cli.cluster.ClusterOption;
+import io.kestrel.cli.cluster.KeyRegister;
+import io.kestrel.cli.cluster.Operator;
+import io.kestrel.cli.process.Output;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.KeyFile;
+import io.kestrel.client.status.AdminClient;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Roots;
+import io.kestrel.transport.Secret;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "rotate",
+        description = "Change the nodes' key while the cluster runs, in three steps.",
+        footer = {
+            "",
+            "A step checks that the one before has reached every node, and rewrites",
+            "node.key. Copy that to each node in turn, and restart it. Without a step, this",
+            "only says how far the change has got. See docs/changing-keys.md.",
+            "",
+            "Example:",
+            "  kestrel key rotate start"
+        })
+final class KeyRotateCommand implements Runnable {
+    enum Step {
+        START,
+        SWITCH,
+        FINISH
+    }
+
+    @Mixin
+    ClusterOption cluster;
+
+    @Option(names = "--key", paramLabel = "FILE", description = "The nodes' key. Default: beside the cluster file.")
+    Path nodeKeyFile;
+
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "STEP",
+            description = "start: accept a new secret too. switch: use it. finish: refuse the old one.")
+    Step step;
+
+    @Option(
+            names = "--without",
+            paramLabel = "N",
+            split = ",",
+            description = "Nodes that are down, and will get the latest node.key before they start.")
+    List<Integer> absent = List.of();
+
+    /** Off, because such clients are locked out. Turn it on when those that are listed may be, as after a leak. See journal/changing-keys.md. */
+    @Option(names = "--shut-out", description = "Finish although clients or relays with old keys are connected.")
+    boolean mayShutOut;
+
+    @Option(names = "--timeout", paramLabel = "TIME", defaultValue = "5s", description = "Default: ${DEFAULT-VALUE}.")
+    Duration timeout;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        Key key = cluster.nodeKey(nodeKeyFile);
+        AdminClient answers = new Operator(cluster.cluster(), key.asClient()).takeStock(timeout);
+        Roots next = step == null ? key.roots() : after(key.roots());
+        if (!next.equals(key.roots())) {
+            requireReached(stragglers(answers, key.roots()));
+            KeyFile.write(nodeKeyFile != null ? nodeKeyFile : cluster.file().resolveSibling(KeyFile.NODE), key.with(next));
+        }
+        Stragglers left = stragglers(answers, next);
+        String stage = next.next() != null ? "started" : next.previous() != null ? "switched" : "finished";
+        output.print(
+                advice(next, left) + left.text("have yet to be restarted with this node.key", "still use old keys"),
+                left.addTo(Output.object().put("stage", stage)));
+    }
+
+    /** A step that has been taken already changes nothing. */
+    private Roots after(Roots roots) {
+        boolean isStarted = roots.next() != null;
+        boolean isSwitched = roots.previous() != null;
+        return switch (step) {
+            case START -> isStarted || isSwitched ? roots : new Roots(roots.current(), drawRoot(roots), null);
+            case SWITCH -> {
+                if (!isStarted && !isSwitched) {
+                    throw new KestrelException("No change of the nodes' key is under way; run `kestrel key rotate start` first.");
+                }
+                yield new Roots(roots.newest(), null, roots.oldest());
+            }
+            case FINISH -> {
+                if (isStarted) {
+                    throw new KestrelException("The nodes do not use the new secret yet; run `kestrel key rotate switch` first.");
+                }
+                yield new Roots(roots.current());
+            }
+        };
+    }
+
+    /** No key that is known to be in use may seem to descend from the new root. */
+    private Secret drawRoot(Roots roots) {
+        Map<Long, String> issued = new KeyRegister(cluster.file()).names();
+        while (true) {
+            Roots both = new Roots(roots.current(), Secret.random(new SecureRandom()), null);
+            if (both.isOutdated(0)
+                    && both.isOutdated(Roots.label(roots.current()))
+                    && issued.keySet().stream().allMatch(both::isOutdated)) {
+                return both.next();
+            }
+        }
+    }
+
+    private void requireReached(Stragglers left) {
+        if (!left.behind().isEmpty()) {
+            throw new KestrelException("The nodes " + left.behind()
+                    + " run with another node.key; copy this one to each in turn, restart it, and then run this again.");
+        }
+        if (!absent.containsAll(left.silent())) {
+            throw new KestrelException("The nodes " + left.silent() + " do not answer; start them, or name them with --without.");
+        }
+        if (step == Step.FINISH && !left.clients().isEmpty() && !mayShutOut) {
+            throw new KestrelException(
+                    "Clients or relays with old keys are connected, which `kestrel key rotate` lists; renew their keys, or add --shut-out.");
+        }
+    }
+
+    private Stragglers stragglers(AdminClient answers, Roots roots) {
+        return Stragglers.of(
+                answers,
+                node -> node.currentRoot() != Roots.label(roots.current())
+                        || node.oldestRoot() != Roots.label(roots.oldest())
+                        || node.newestRoot() != Roots.label(roots.newest()),
+                client -> client.hasOldKey() && roots.next() == null,
+                cluster.file());
+    }
+
+    private static String advice(Roots roots, Stragglers left) {
+        if (!left.behind().isEmpty()) {
+            return "Copy node.key to each node in turn, and restart it.";
+        }
+        if (roots.next() != null) {
+            return "The nodes accept the new secret. Next, run `kestrel key rotate switch`.";
+        }
+        return roots.previous() != null
+                ? "The nodes use the new secret. Renew all other keys with `kestrel key renew`, and then run `kestrel key rotate finish`."
+                : "The nodes accept only this node.key, and the keys that descend from it.";
+    }
+}

@@ -1,0 +1,159 @@
+package io.kestrel.cli;
+
+import java.util.LongSummaryStatistics;
+import org.agrona.IoUtil;
+import io.kestrel.client.os.KeyFile;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Via;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.StandardCopyOption;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The procedures of docs/changing-keys.md, with real processes under load. */
+class KeyChangesIT {
+    @Test
+    void capWorksAtOnceAndHoldsUnderALeaderThatWasDownWhenItWasSet() {
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                Kestrel kestrel = cluster.connect(Via.UDP)) {
+            Traffic traffic = Traffic.steady(kestrel);
+            Path key = add(cluster, "greedy", "publish");
+            int absent = cluster.leader();
+            Run capping = cluster.run("key", "cap", "greedy", "100KB");
+            cluster.kill(List.of(absent));
+            assertThat(capping.succeeds().stdout()).contains("100000 bytes a second");
+            assertThat(secondsFor300Kb(cluster, key, 1)).isBetween(2.0, 6.0);
+
+            cluster.start(absent);
+            cluster.awaitReady(absent);
+            cluster.run("step-down", "--to", absent).succeeds();
+            assertThat(secondsFor300Kb(cluster, key, 2)).isBetween(2.0, 6.0);
+            cluster.run("key", "cap", "greedy", "--remove", "--key", key).failsWith(1, "admin key");
+            assertThat(cluster.run("key", "cap", key, "--remove").succeeds().stdout()).contains("no cap");
+            assertThat(secondsFor300Kb(cluster, key, 3)).isLessThan(1.5);
+            traffic.stop();
+
+            traffic.assertAllSequenced();
+            traffic.assertHonouredBy(cluster.replay("--client=100-199"));
+        }
+    }
+
+    @Test
+    void nodesKeyChangesUnderLoadWhileOneNodeIsDownAndTheOldKeysThenOpenNothing() throws IOException {
+        Path store = ProcessCluster.temporaryFolder();
+        try (ProcessCluster cluster = ProcessCluster.started(5, "cold_store=" + store, "disk_budget=12MiB")) {
+            Path operator = cluster.folder.resolve(KeyFile.OPERATOR);
+            Path oldOperator = Files.copy(operator, cluster.folder.resolve("old-operator.key"));
+            Path leaked = Files.copy(cluster.folder.resolve(KeyFile.NODE), cluster.folder.resolve("leaked.key"));
+            Path relayKey = add(cluster, "relay", "relay");
+            Path readerKey = add(cluster, "ticker", "subscribe");
+            Path revoked = add(cluster, "revoked", "publish");
+            cluster.run("key", "revoke", revoked).succeeds();
+            cluster.run("key", "cap", operator, "50MB").succeeds();
+            String address = "127.0.0.1:" + ProcessCluster.freePorts(Cluster.PORTS);
+            Run relay = cluster.run("relay", "--listen", address, "--key", relayKey);
+            Run oldReader = read(cluster, address, readerKey);
+            Traffic traffic;
+            Run newReader;
+            try (Kestrel kestrel = cluster.connect(Via.UDP)) {
+                traffic = Traffic.steady(kestrel);
+                cluster.run("key", "rotate", "switch").failsWith(1, "rotate start");
+                cluster.run("key", "rotate", "start").succeeds();
+                restart(cluster, 0, 1, 2);
+                cluster.kill(List.of(4));
+                cluster.run("key", "rotate", "start", "--timeout=2s").succeeds();
+                cluster.run("key", "rotate", "switch", "--timeout=2s").failsWith(1, "[3] run with another node.key");
+                restart(cluster, 3);
+                cluster.run("key", "rotate", "switch", "--timeout=2s").failsWith(1, "[4] do not answer");
+                cluster.run("key", "rotate", "switch", "--timeout=2s", "--without=4").succeeds();
+                restart(cluster, 0, 1, 2, 3);
+
+                cluster.run("key", "renew", revoked).failsWith(1, "has been revoked");
+                cluster.run("key", "renew", operator, relayKey, operator).succeeds();
+                newReader = read(cluster, address, operator);
+                awaitTwoReaders(address);
+                relay.terminate().succeeds();
+                Run _ = cluster.run("relay", "--listen", address, "--key", relayKey);
+                awaitTwoReaders(address);
+                cluster.run("key", "rotate", "finish", "--timeout=2s", "--without=4").failsWith(1, "--shut-out");
+                assertThat(cluster.run("key", "rotate", "--timeout=2s").succeeds().stdout()).contains("ticker");
+                traffic.stop();
+                traffic.assertAllSequenced();
+            }
+            try (Kestrel kestrel = cluster.connect(Via.UDP)) {
+                traffic.resume(kestrel);
+                cluster.run("key", "rotate", "finish", "--timeout=2s", "--without=4", "--shut-out").succeeds();
+                restart(cluster, 0, 1, 2, 3);
+                cluster.start(4);
+                cluster.awaitReady(4);
+                traffic.awaitMoreAcknowledged(1000);
+                traffic.stop();
+                traffic.assertAllSequenced();
+            }
+
+            List<Entry> stream = cluster.replay("--node=4", "--via=udp");
+            traffic.assertHonouredBy(stream);
+            Run.until("the reader has everything", () -> Entry.all(newReader).size() >= stream.size());
+            assertThat(Entry.all(newReader)).isEqualTo(stream);
+            List<Entry> untilShutOut = Entry.all(oldReader);
+            assertThat(untilShutOut).isNotEmpty().isEqualTo(stream.subList(0, untilShutOut.size()));
+            cluster.run("verify", "--cluster", cluster.file).succeeds();
+            assertThat(cluster.run("key", "rotate").succeeds().stdout()).contains("accept only this");
+            assertThat(cluster.run("key", "cap", operator).succeeds().stdout()).contains("50000000 bytes");
+            cluster.run("status", "--key", leaked).failsWith(1, "No node answered");
+            assertThat(cluster.pub("late\n", "--client=1", "--timeout=1s", "--key", oldOperator).exitCode()).isOne();
+            assertThat(cluster.replay()).isEqualTo(stream);
+        } finally {
+            IoUtil.delete(store.toFile(), false);
+        }
+    }
+
+    private static Path add(ProcessCluster cluster, String name, String role) {
+        Path key = cluster.folder.resolve(name + ".key");
+        cluster.run("key", "add", "--role", role, "--out", key).succeeds();
+        return key;
+    }
+
+    /** By the stream's own timestamps. */
+    private static double secondsFor300Kb(ProcessCluster cluster, Path key, int client) {
+        cluster.pub(("x".repeat(1000) + "\n").repeat(300), "--client", client, "--key", key, "--timeout=20s").succeeds();
+        List<JsonNode> lines = cluster.run("sub", "--json", "--from=start", "--to-end", "--client", client).succeeds().json();
+        LongSummaryStatistics times = lines.stream()
+                .filter(line -> line.has("payload"))
+                .mapToLong(line -> line.get("time").asLong())
+                .summaryStatistics();
+        assertThat(times.getCount()).isEqualTo(300);
+        return (times.getMax() - times.getMin()) / 1e9;
+    }
+
+    private static Run read(ProcessCluster cluster, String relay, Path key) {
+        return cluster.run("sub", "--json", "--from=start", "--via=udp", "--relay", relay, "--key", key);
+    }
+
+    private static void awaitTwoReaders(String relay) {
+        Run.until(
+                "the relay serves a reader of each root",
+                () -> ProcessCluster.get("http://" + relay + "/metrics").contains("kestrel_subscribers 2"));
+    }
+
+    private static void restart(ProcessCluster cluster, int... ids) {
+        for (int id : ids) {
+            cluster.node(id).terminate().succeeds();
+            cluster.start(id);
+            cluster.awaitReady(id);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package io.kestrel.client.status;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.status.AdminChange.Verdict;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.AdminRequestEncoder;
+import io.kestrel.transport.wire.AdminStateDecoder;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * Asks every member for an {@link AdminChange}, again and again, and whichever leads acts. Each also says how far it has got with an upgrade
+ * or a change of the nodes' key, and lists its {@link OutdatedClient}s. It needs an admin key, and the present list of members.
+ */
+public final class AdminClient implements AutoCloseable {
+    private static final int LIST_IS_WHOLE = -1;
+
+    /**
+     * What one node has last said. Roots are given by their {@linkplain io.kestrel.transport.Roots#label labels}.
+     *
+     * @param cap that of the change's key, or 0 if the log has none
+     * @param isRevoked whether the change's key has been revoked
+     */
+    public record Report(
+            int clusterVersion,
+            int nodeVersion,
+            long currentRoot,
+            long oldestRoot,
+            long newestRoot,
+            int cap,
+            boolean isRevoked,
+            Verdict verdict) {}
+
+    /** What the next request to one node takes from its answers. */
+    private static final class Exchange {
+        long challenge;
+        long capsRevision;
+        int skippedClients;
+    }
+
+    private final NanoClock clock;
+    private final Cluster cluster;
+    private final Key key;
+    private final AdminChange change;
+    private final PacketMac mac;
+    private final Socket socket;
+    private final Wire wire;
+    private final long nonce;
+    private final Map<Integer, Exchange> exchanges = new HashMap<>();
+    private final SortedMap<Integer, Report> reports = new TreeMap<>();
+    private final Set<OutdatedClient> outdated = new TreeSet<>(OutdatedClient.ORDER);
+    private Report ruling;
+    private long dueNs = Long.MIN_VALUE;
+
+    public AdminClient(Host host, Network network, Cluster cluster, Key key, AdminChange change) {
+        if (!key.grant().mayAdminister()) {
+            throw new KestrelException("This needs an admin key; pass one with --key.");
+        }
+        this.clock = host.clock();
+        this.cluster = cluster;
+        this.key = key;
+        this.change = change;
+        this.mac = new PacketMac(key.write());
+        this.socket = network.open(0);
+        this.wire = new Wire(Math.min(cluster.settings().datagramBytes(), Wire.USUAL_DATAGRAM_BYTES));
+        this.nonce = host.random().nextLong();
+        cluster.ids().forEach(id -> exchanges.put(id, new Exchange()));
+    }
+
+    /** The owner may sleep for {@link StatusClient#PATIENCE_NS} between polls. */
+    public int poll() {
+        int work = socket.receive(this::onDatagram);
+        if (clock.nanoTime() >= dueNs) {
+            dueNs = clock.nanoTime() + StatusClient.PATIENCE_NS;
+            cluster.ids().forEach(this::ask);
+        }
+        socket.flush();
+        return work;
+    }
+
+    /** The last report that had a leader's verdict. */
+    public Optional<Report> ruling() {
+        return Optional.ofNullable(ruling);
+    }
+
+    public boolean isDone() {
+        return ruling != null && ruling.verdict == Verdict.DONE;
+    }
+
+    /** By ID, for the members that have answered. */
+    public SortedMap<Integer, Report> reports() {
+        return Collections.unmodifiableSortedMap(reports);
+    }
+
+    /** The members that have not answered, or have not listed all their outdated clients. */
+    public List<Integer> awaited() {
+        return cluster.ids().stream()
+                .filter(id -> exchanges.get(id).skippedClients != LIST_IS_WHOLE)
+                .toList();
+    }
+
+    public List<OutdatedClient> outdatedClients() {
+        return List.copyOf(outdated);
+    }
+
+    @Override
+    public void close() {
+        socket.close();
+    }
+
+    private void ask(int node) {
+        Grant grant = key.grant();
+        Exchange exchange = exchanges.get(node);
+        wire.begin(new AdminRequestEncoder())
+                .clusterId(key.clusterId())
+                .nonce(nonce)
+                .keyId(grant.keyId())
+                .role(grant.role().ordinal())
+                .firstClient(grant.firstClient())
+                .lastClient(grant.lastClient())
+                .skippedClients(exchange.skippedClients)
+                .challenge(exchange.challenge)
+                .capsRevision(exchange.capsRevision)
+                .subjectKeyId(change.keyId())
+                .amount(change.amount())
+                .kind((short) (isDone() ? AdminChange.Kind.NOTHING : change.kind()).ordinal());
+        int padding = wire.room();
+        wire.out().setMemory(wire.extend(padding), padding, (byte) 0);
+        wire.send(socket, cluster.peerAddress(node), mac);
+    }
+
+    private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        AdminStateDecoder in = new AdminStateDecoder();
+        if (wire.open(buffer, offset, length) != AdminStateDecoder.TEMPLATE_ID
+                || wire.session() != nonce
+                || !wire.bears(mac)
+                || !wire.read(in)
+                || !exchanges.containsKey(in.node())) {
+            return;
+        }
+        Report report = new Report(
+                in.clusterVersion(),
+                in.nodeVersion(),
+                in.currentRoot(),
+                in.oldestRoot(),
+                in.newestRoot(),
+                in.subjectCap(),
+                in.isSubjectRevoked() != 0,
+                in.verdict() < Verdict.values().length ? Verdict.values()[in.verdict()] : Verdict.NONE);
+        reports.put(in.node(), report);
+        ruling = report.verdict == Verdict.NONE || isDone() ? ruling : report;
+        Exchange exchange = exchanges.get(in.node());
+        exchange.challenge = in.challenge();
+        exchange.capsRevision = in.capsRevision();
+        if (exchange.skippedClients != LIST_IS_WHOLE && in.skippedClients() == exchange.skippedClients) {
+            int count = wire.restBytes() / OutdatedClient.BYTES;
+            for (int i = 0; i < count; i++) {
+                outdated.add(OutdatedClient.read(wire.in(), wire.restOffset() + i * OutdatedClient.BYTES));
+            }
+            exchange.skippedClients = count == 0 ? LIST_IS_WHOLE : exchange.skippedClients + count;
+            ask(in.node());
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package io.kestrel.log;
+
+/**
+ * The cluster's version is the wire version that every member must speak, and so says which mandatory records the log may hold. It starts
+ * at {@link #FIRST}, and only a {@link Frame#CLUSTER_VERSION} raises it. Until then, any node may go back to the earlier release.
+ */
+public final class ClusterVersion {
+    /** The version of a log that has never been raised. */
+    public static final int FIRST = 7;
+
+    /** The newest that this build can follow. It equals the version in wire.xml. */
+    public static final int NEWEST = 7;
+
+    private ClusterVersion() {}
+
+    static void requireReadable(long version) {
+        if (version > NEWEST) {
+            throw new UnknownFormatException("The cluster's version has been raised to " + version
+                    + ", and this release of Kestrel has version " + NEWEST + "; upgrade this program.");
+        }
+    }
+}
