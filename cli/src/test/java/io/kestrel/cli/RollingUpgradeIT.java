@@ -124,6 +124,7 @@ class RollingUpgradeIT {
             cluster.run("raise-version", "--yes", "--shut-out").succeeds();
             assertThat(cluster.status().get("version").asInt()).isEqualTo(NEW);
             oldRelay.failsWith(1, RAISED);
+            Run _ = startRelay(cluster, NEW, relayAddress);
             oldReader.failsWith(1, RAISED);
 
             // The raise is in the last segment at first, and later only in checkpoints.

@@ -194,6 +194,6 @@ class LaterVersionTest {
                 new PacketMac(rig.nodeKey.root().derive("greetings", id)),
                 new PacketMac(rig.nodeKey.root().derive("peers", id, members, Rig.SEGMENT_BYTES, 0)),
                 new PacketMac(rig.nodeKey.root().derive("announcements", id, members, Rig.SEGMENT_BYTES, 0)),
-                new PacketMac(rig.nodeKey.write().derive("accounts", Rig.SEGMENT_BYTES)));
+                new PacketMac(rig.nodeKey.root().derive("accounts", Rig.SEGMENT_BYTES)));
     }
 }

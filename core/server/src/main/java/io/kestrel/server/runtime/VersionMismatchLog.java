@@ -48,7 +48,7 @@ public final class VersionMismatchLog {
             dueNs[sender] = nowNs + GAP_NS;
             LOG.warn(
                     "Refusing a message of type {} from {}{}: it needs {}, and this build speaks {}; upgrade the older program,"
-                            + " as the runbook describes",
+                            + " as docs/upgrading.md describes",
                     new MessageHeaderDecoder().wrap(datagram, offset).templateId(),
                     sender < peers.length ? "node " + sender + " at " : "",
                     Address.toString(from),
