@@ -47,6 +47,7 @@ The rule is now: **a leader replicates nothing until its peers have had their sa
 | The leader replicates nothing | Chosen. It is one test where a follower's flow starts. |
 
 Who may lead is unchanged, and so is the Spin model: to it, a leader that waits is a slow network, and a dropped segment is a cut log.
+The withholding itself was modelled later, in [tail.pml](../verification/model/README.md#unproven-bytes). That found nothing new, and each of its four rules is needed.
 
 Each part was taken out by itself, and these tests then failed:
 

@@ -1,10 +1,10 @@
 package io.kestrel.cli;
 
-import io.kestrel.cli.admin.RaiseVersionCommand;
 import io.kestrel.cli.admin.FormatCommand;
 import io.kestrel.cli.admin.InitCommand;
 import io.kestrel.cli.admin.KeyCommand;
 import io.kestrel.cli.admin.MemberCommand;
+import io.kestrel.cli.admin.RaiseVersionCommand;
 import io.kestrel.cli.admin.StepDownCommand;
 import io.kestrel.cli.doctor.DoctorCommand;
 import io.kestrel.cli.history.ClaimStoreCommand;

@@ -1,26 +1,18 @@
 package io.kestrel.cli;
 
-import java.util.LongSummaryStatistics;
-import org.agrona.IoUtil;
-import io.kestrel.client.os.KeyFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Via;
+import io.kestrel.client.os.KeyFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Arrays;
-import java.util.stream.Stream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.StandardCopyOption;
-import org.junit.jupiter.api.BeforeAll;
+import java.util.LongSummaryStatistics;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 
 /** The procedures of docs/changing-keys.md, with real processes under load. */
@@ -42,7 +34,8 @@ class KeyChangesIT {
             cluster.run("step-down", "--to", absent).succeeds();
             assertThat(secondsFor300Kb(cluster, key, 2)).isBetween(2.0, 6.0);
             cluster.run("key", "cap", "greedy", "--remove", "--key", key).failsWith(1, "admin key");
-            assertThat(cluster.run("key", "cap", key, "--remove").succeeds().stdout()).contains("no cap");
+            assertThat(cluster.run("key", "cap", key, "--remove").succeeds().stdout())
+                    .contains("no cap");
             assertThat(secondsFor300Kb(cluster, key, 3)).isLessThan(1.5);
             traffic.stop();
 
@@ -78,7 +71,8 @@ class KeyChangesIT {
                 cluster.run("key", "rotate", "switch", "--timeout=2s").failsWith(1, "[3] run with another node.key");
                 restart(cluster, 3);
                 cluster.run("key", "rotate", "switch", "--timeout=2s").failsWith(1, "[4] do not answer");
-                cluster.run("key", "rotate", "switch", "--timeout=2s", "--without=4").succeeds();
+                cluster.run("key", "rotate", "switch", "--timeout=2s", "--without=4")
+                        .succeeds();
                 restart(cluster, 0, 1, 2, 3);
 
                 cluster.run("key", "renew", revoked).failsWith(1, "has been revoked");
@@ -88,14 +82,19 @@ class KeyChangesIT {
                 relay.terminate().succeeds();
                 Run _ = cluster.run("relay", "--listen", address, "--key", relayKey);
                 awaitTwoReaders(address);
-                cluster.run("key", "rotate", "finish", "--timeout=2s", "--without=4").failsWith(1, "--shut-out");
-                assertThat(cluster.run("key", "rotate", "--timeout=2s").succeeds().stdout()).contains("ticker");
+                cluster.run("key", "rotate", "finish", "--timeout=2s", "--without=4")
+                        .failsWith(1, "--shut-out");
+                assertThat(cluster.run("key", "rotate", "--timeout=2s")
+                                .succeeds()
+                                .stdout())
+                        .contains("ticker");
                 traffic.stop();
                 traffic.assertAllSequenced();
             }
             try (Kestrel kestrel = cluster.connect(Via.UDP)) {
                 traffic.resume(kestrel);
-                cluster.run("key", "rotate", "finish", "--timeout=2s", "--without=4", "--shut-out").succeeds();
+                cluster.run("key", "rotate", "finish", "--timeout=2s", "--without=4", "--shut-out")
+                        .succeeds();
                 restart(cluster, 0, 1, 2, 3);
                 cluster.start(4);
                 cluster.awaitReady(4);
@@ -114,7 +113,9 @@ class KeyChangesIT {
             assertThat(cluster.run("key", "rotate").succeeds().stdout()).contains("accept only this");
             assertThat(cluster.run("key", "cap", operator).succeeds().stdout()).contains("50000000 bytes");
             cluster.run("status", "--key", leaked).failsWith(1, "No node answered");
-            assertThat(cluster.pub("late\n", "--client=1", "--timeout=1s", "--key", oldOperator).exitCode()).isOne();
+            assertThat(cluster.pub("late\n", "--client=1", "--timeout=1s", "--key", oldOperator)
+                            .exitCode())
+                    .isOne();
             assertThat(cluster.replay()).isEqualTo(stream);
         } finally {
             IoUtil.delete(store.toFile(), false);
@@ -129,8 +130,11 @@ class KeyChangesIT {
 
     /** By the stream's own timestamps. */
     private static double secondsFor300Kb(ProcessCluster cluster, Path key, int client) {
-        cluster.pub(("x".repeat(1000) + "\n").repeat(300), "--client", client, "--key", key, "--timeout=20s").succeeds();
-        List<JsonNode> lines = cluster.run("sub", "--json", "--from=start", "--to-end", "--client", client).succeeds().json();
+        cluster.pub(("x".repeat(1000) + "\n").repeat(300), "--client", client, "--key", key, "--timeout=20s")
+                .succeeds();
+        List<JsonNode> lines = cluster.run("sub", "--json", "--from=start", "--to-end", "--client", client)
+                .succeeds()
+                .json();
         LongSummaryStatistics times = lines.stream()
                 .filter(line -> line.has("payload"))
                 .mapToLong(line -> line.get("time").asLong())

@@ -214,7 +214,9 @@ final class ProcessCluster implements AutoCloseable {
         await(
                 "node " + id + " to be ready",
                 answers -> answers.leader().isPresent()
-                        && answers.of(id).filter(state -> state.isReady(cluster.settings())).isPresent());
+                        && answers.of(id)
+                                .filter(state -> state.isReady(cluster.settings()))
+                                .isPresent());
     }
 
     void awaitHealthy() {

@@ -1,28 +1,25 @@
 package io.kestrel.cli;
 
-import java.util.function.Supplier;
-import java.time.Duration;
-import io.kestrel.cli.cluster.Operator;
-import io.kestrel.client.status.AdminChange;
-import io.kestrel.client.status.AdminClient;
-import io.kestrel.log.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.cli.cluster.Operator;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Via;
+import io.kestrel.client.status.AdminChange;
+import io.kestrel.client.status.AdminClient;
+import io.kestrel.log.ClusterVersion;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.Arrays;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +34,8 @@ class RollingUpgradeIT {
     @BeforeAll
     static void buildNextRelease() throws IOException, InterruptedException {
         Path script = Path.of(System.getProperty("kestrel.launcher")).resolveSibling("verification/next-release/build");
-        Process build = new ProcessBuilder(script.toString()).redirectErrorStream(true).start();
+        Process build =
+                new ProcessBuilder(script.toString()).redirectErrorStream(true).start();
         String output = new String(build.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(build.waitFor()).as(output).isZero();
         nextJar = output.lines().toList().getLast();
@@ -70,8 +68,10 @@ class RollingUpgradeIT {
                         start(cluster, id, version);
                     }
                 }
-                assertThat(cluster.status().get("nodes").findValuesAsText("version")).containsOnly("" + version);
-                run(cluster, OLD + NEW - version, "verify", "--cluster", cluster.file).succeeds();
+                assertThat(cluster.status().get("nodes").findValuesAsText("version"))
+                        .containsOnly("" + version);
+                run(cluster, OLD + NEW - version, "verify", "--cluster", cluster.file)
+                        .succeeds();
             }
             traffic.stop();
 
@@ -83,9 +83,13 @@ class RollingUpgradeIT {
                 assertThat(Entry.all(reader)).isEqualTo(stream);
             }
             for (String relay : List.of(oldRelay, newRelay)) {
-                assertThat(ProcessCluster.get("http://" + relay + "/metrics")).containsPattern("kestrel_subscribers [1-9]");
+                assertThat(ProcessCluster.get("http://" + relay + "/metrics"))
+                        .containsPattern("kestrel_subscribers [1-9]");
             }
-            run(cluster, NEW, "pub", "--client=1").type("from the next release\n").endInput().succeeds();
+            run(cluster, NEW, "pub", "--client=1")
+                    .type("from the next release\n")
+                    .endInput()
+                    .succeeds();
             assertThat(run(cluster, NEW, "status").succeeds().stdout()).contains("leads");
         }
     }
@@ -117,7 +121,8 @@ class RollingUpgradeIT {
 
             int leader = cluster.leader();
             Run interrupted = cluster.run("raise-version", "--yes", "--shut-out");
-            Run.until("the raise is appended", () -> cluster.node(leader).stderr().contains("raises the cluster's"));
+            Run.until(
+                    "the raise is appended", () -> cluster.node(leader).stderr().contains("raises the cluster's"));
             cluster.kill(List.of(leader));
             interrupted.close();
             start(cluster, leader, NEW);
@@ -136,7 +141,8 @@ class RollingUpgradeIT {
                 start(cluster, id, NEW);
                 assertThat(cluster.metric(id, "kestrel_witnessed_starts_total")).isOne();
                 traffic.awaitMoreAcknowledged(12_000);
-                assertThat(cluster.metric(id, "kestrel_leaderships_recorded_total")).isPositive();
+                assertThat(cluster.metric(id, "kestrel_leaderships_recorded_total"))
+                        .isPositive();
             }
             cluster.run("member", "add", freeAddress()).succeeds();
             cluster.start(4).failsWith(1, RAISED);

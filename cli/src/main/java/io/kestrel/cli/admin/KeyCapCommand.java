@@ -9,7 +9,6 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.status.AdminChange;
 import io.kestrel.client.status.AdminClient;
 import io.kestrel.client.status.NodeState;
-import io.kestrel.transport.Key;
 import java.time.Duration;
 import java.util.HexFormat;
 import picocli.CommandLine.Command;
@@ -64,7 +63,8 @@ final class KeyCapCommand implements Runnable {
                 ? AdminChange.cap(keyId, bytesPerSecond.intValue())
                 : removes ? AdminChange.cap(keyId, 0) : AdminChange.nothing(keyId);
         int cap = commit(client.operator(), change, timeout).cap();
-        long inForce = cap != 0 ? cap : client.cluster().settings().keyBytesPerSecond().getOrDefault(keyId, 0L);
+        long inForce =
+                cap != 0 ? cap : client.cluster().settings().keyBytesPerSecond().getOrDefault(keyId, 0L);
         String id = HexFormat.of().toHexDigits(keyId);
         String source = cap == 0 ? ", by key_rates in the cluster file." : ".";
         output.print(
@@ -75,12 +75,15 @@ final class KeyCapCommand implements Runnable {
     /** Returns what the leader says once the change is committed. */
     static AdminClient.Report commit(Operator operator, AdminChange change, Duration timeout) {
         NodeState _ = operator.requireLeader(timeout);
-        AdminClient.Report ruling = operator.administer(change, it -> it.ruling().isPresent(), timeout)
+        AdminClient.Report ruling = operator.administer(
+                        change, it -> it.ruling().isPresent(), timeout)
                 .ruling()
-                .orElseThrow(() -> new KestrelException(
-                        "No majority confirmed that in time, though it may yet take effect; check `kestrel status`, then try again."));
+                .orElseThrow(
+                        () -> new KestrelException(
+                                "No majority confirmed that in time, though it may yet take effect; check `kestrel status`, then try again."));
         if (ruling.verdict() != AdminChange.Verdict.DONE) {
-            throw new KestrelException("The log has no room for another key's cap; remove one with `kestrel key cap --remove`.");
+            throw new KestrelException(
+                    "The log has no room for another key's cap; remove one with `kestrel key cap --remove`.");
         }
         return ruling;
     }

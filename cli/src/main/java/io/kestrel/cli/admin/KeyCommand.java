@@ -1,6 +1,5 @@
 package io.kestrel.cli.admin;
 
-import java.util.function.LongFunction;
 import io.kestrel.cli.cluster.ClientOptions;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.KeyRegister;
@@ -26,6 +25,7 @@ import java.util.HexFormat;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,7 +35,15 @@ import picocli.CommandLine.Parameters;
         name = "key",
         description = "Manage who may do what.",
         footer = {"", "Example:", "  kestrel key add --role publish --client 12 --out gateway-12.key"},
-        subcommands = {KeyCommand.Add.class, KeyListCommand.class, KeyCapCommand.class, KeyCommand.Revoke.class, KeyRotateCommand.class, KeyRenewCommand.class, KeyCommand.Password.class})
+        subcommands = {
+            KeyCommand.Add.class,
+            KeyListCommand.class,
+            KeyCapCommand.class,
+            KeyCommand.Revoke.class,
+            KeyRotateCommand.class,
+            KeyRenewCommand.class,
+            KeyCommand.Password.class
+        })
 public final class KeyCommand {
     private KeyCommand() {}
 
@@ -108,7 +116,8 @@ public final class KeyCommand {
         @Override
         public void run() {
             LongFunction<Grant> rights = rights();
-            if (name != null && (!name.matches("\\P{C}{1,64}") || name.isBlank() || name.matches(NamedKey.ID_PATTERN))) {
+            if (name != null
+                    && (!name.matches("\\P{C}{1,64}") || name.isBlank() || name.matches(NamedKey.ID_PATTERN))) {
                 throw new UsageException(
                         "A key's name has 1 to 64 visible characters, and does not look like an ID; give another --name.");
             }
@@ -118,10 +127,7 @@ public final class KeyCommand {
             Key issuer = cluster.nodeKey(nodeKey);
             Grant grant = rights.apply(issuer.newKeyId(new SecureRandom()));
             KeyFile.write(out, issuer.issue(grant));
-            new KeyRegister(cluster.file())
-                    .noteIssued(
-                            name != null ? name : nameOf(out),
-                            grant);
+            new KeyRegister(cluster.file()).noteIssued(name != null ? name : nameOf(out), grant);
             String id = HexFormat.of().toHexDigits(grant.keyId());
             output.print(
                     "Wrote " + out + (grant.maySubscribe() ? ", which may read " + grant.readable() : "")

@@ -50,16 +50,19 @@ final class KeyRenewCommand implements Runnable {
     public void run() {
         Key nodeKey = cluster.nodeKey(nodeKeyFile);
         if (nodeKey.roots().next() != null) {
-            throw new KestrelException("The nodes do not use the new secret yet; run `kestrel key rotate switch` first.");
+            throw new KestrelException(
+                    "The nodes do not use the new secret yet; run `kestrel key rotate switch` first.");
         }
         for (Path file : files) {
             Key old = cluster.key(file, null);
             // The file may have come back from its holder, who must not gain rights by editing it.
             if (!nodeKey.issue(old.grant()).write().toHex().equals(old.write().toHex())) {
-                throw new KestrelException(file + " does not descend from this node.key; make a new key with `kestrel key add`.");
+                throw new KestrelException(
+                        file + " does not descend from this node.key; make a new key with `kestrel key add`.");
             }
             boolean isOutdated = nodeKey.roots().isOutdated(old.grant().keyId());
-            String id = HexFormat.of().toHexDigits((isOutdated ? renew(nodeKey, old.grant(), file) : old.grant()).keyId());
+            String id =
+                    HexFormat.of().toHexDigits((isOutdated ? renew(nodeKey, old.grant(), file) : old.grant()).keyId());
             output.print(
                     file + " has the key " + id + ".",
                     Output.object().put("id", id).put("key", file.toString()).put("renewed", isOutdated));
@@ -74,7 +77,8 @@ final class KeyRenewCommand implements Runnable {
         Operator operator = new Operator(cluster.cluster(), nodeKey.asClient());
         AdminClient.Report state = KeyCapCommand.commit(operator, AdminChange.nothing(old.keyId()), timeout);
         if (state.isRevoked()) {
-            throw new KestrelException(file + " has been revoked; leave it out, or make a new key with `kestrel key add`.");
+            throw new KestrelException(
+                    file + " has been revoked; leave it out, or make a new key with `kestrel key add`.");
         }
         Grant fresh = new Grant(
                 nodeKey.successorOf(old.keyId()), old.role(), old.firstClient(), old.lastClient(), old.readLimit());

@@ -75,7 +75,8 @@ final class KeyRotateCommand implements Runnable {
         Roots next = step == null ? key.roots() : after(key.roots());
         if (!next.equals(key.roots())) {
             requireReached(stragglers(answers, key.roots()));
-            KeyFile.write(nodeKeyFile != null ? nodeKeyFile : cluster.file().resolveSibling(KeyFile.NODE), key.with(next));
+            KeyFile.write(
+                    nodeKeyFile != null ? nodeKeyFile : cluster.file().resolveSibling(KeyFile.NODE), key.with(next));
         }
         Stragglers left = stragglers(answers, next);
         String stage = next.next() != null ? "started" : next.previous() != null ? "switched" : "finished";
@@ -92,13 +93,15 @@ final class KeyRotateCommand implements Runnable {
             case START -> isStarted || isSwitched ? roots : new Roots(roots.current(), drawRoot(roots), null);
             case SWITCH -> {
                 if (!isStarted && !isSwitched) {
-                    throw new KestrelException("No change of the nodes' key is under way; run `kestrel key rotate start` first.");
+                    throw new KestrelException(
+                            "No change of the nodes' key is under way; run `kestrel key rotate start` first.");
                 }
                 yield new Roots(roots.newest(), null, roots.oldest());
             }
             case FINISH -> {
                 if (isStarted) {
-                    throw new KestrelException("The nodes do not use the new secret yet; run `kestrel key rotate switch` first.");
+                    throw new KestrelException(
+                            "The nodes do not use the new secret yet; run `kestrel key rotate switch` first.");
                 }
                 yield new Roots(roots.current());
             }
@@ -120,11 +123,13 @@ final class KeyRotateCommand implements Runnable {
 
     private void requireReached(Stragglers left) {
         if (!left.behind().isEmpty()) {
-            throw new KestrelException("The nodes " + left.behind()
-                    + " run with another node.key; copy this one to each in turn, restart it, and then run this again.");
+            throw new KestrelException(
+                    "The nodes " + left.behind()
+                            + " run with another node.key; copy this one to each in turn, restart it, and then run this again.");
         }
         if (!absent.containsAll(left.silent())) {
-            throw new KestrelException("The nodes " + left.silent() + " do not answer; start them, or name them with --without.");
+            throw new KestrelException(
+                    "The nodes " + left.silent() + " do not answer; start them, or name them with --without.");
         }
         if (step == Step.FINISH && !left.clients().isEmpty() && !mayShutOut) {
             throw new KestrelException(

@@ -73,7 +73,8 @@ public final class RaiseVersionCommand implements Runnable {
             throw new KestrelException(
                     "Clients or relays of an earlier release are connected, which `kestrel raise-version` lists; upgrade them, or add --shut-out.");
         }
-        if (!operator.administer(AdminChange.raiseVersion(target), AdminClient::isDone, timeout).isDone()) {
+        if (!operator.administer(AdminChange.raiseVersion(target), AdminClient::isDone, timeout)
+                .isDone()) {
             throw new KestrelException(
                     "The raise was not confirmed in time, though it may yet take effect; take no node back, start any that is down, and run this again.");
         }

@@ -16,7 +16,10 @@ import java.util.stream.Collectors;
 /** The members, clients and relays that an upgrade, or a step in changing the nodes' key, has yet to reach. */
 record Stragglers(List<Integer> silent, List<Integer> behind, List<OutdatedClient> clients, Map<Long, String> names) {
     static Stragglers of(
-            AdminClient answers, Predicate<AdminClient.Report> isBehind, Predicate<OutdatedClient> matters, Path clusterFile) {
+            AdminClient answers,
+            Predicate<AdminClient.Report> isBehind,
+            Predicate<OutdatedClient> matters,
+            Path clusterFile) {
         return new Stragglers(
                 answers.awaited(),
                 answers.reports().keySet().stream()
@@ -33,7 +36,11 @@ record Stragglers(List<Integer> silent, List<Integer> behind, List<OutdatedClien
                 + (clients.isEmpty() ? "" : "\nThese clients and relays " + ofClients + ":")
                 + clients.stream()
                         .map(client -> "\n  %s  %-15s  version %d  %s"
-                                .formatted(id(client), host(client), client.version(), names.getOrDefault(client.keyId(), ""))
+                                .formatted(
+                                        id(client),
+                                        host(client),
+                                        client.version(),
+                                        names.getOrDefault(client.keyId(), ""))
                                 .stripTrailing())
                         .collect(Collectors.joining());
     }

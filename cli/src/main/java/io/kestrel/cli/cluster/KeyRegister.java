@@ -1,6 +1,5 @@
 package io.kestrel.cli.cluster;
 
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -20,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The operator's record of keys and their names, in the file {@code issued-keys} beside the cluster file. Nodes keep no list of keys,

@@ -1,12 +1,12 @@
 package io.kestrel.cli.cluster;
 
-import io.kestrel.client.status.AdminChange;
-import io.kestrel.client.status.AdminClient;
 import io.kestrel.cli.process.Deadline;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.client.status.AdminChange;
+import io.kestrel.client.status.AdminClient;
 import io.kestrel.client.status.MemberChangeClient;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.client.status.StatusClient;
@@ -141,7 +141,10 @@ public final class Operator {
     /** Learns the members from a leader, and then asks each for its version, its roots and its outdated clients. */
     public AdminClient takeStock(Duration limit) {
         NodeState _ = requireLeader(limit);
-        return administer(AdminChange.nothing(0), client -> client.isDone() && client.awaited().isEmpty(), limit);
+        return administer(
+                AdminChange.nothing(0),
+                client -> client.isDone() && client.awaited().isEmpty(),
+                limit);
     }
 
     /** Asks until the answers are enough or the time is up. */

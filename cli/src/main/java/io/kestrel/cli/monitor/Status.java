@@ -1,6 +1,5 @@
 package io.kestrel.cli.monitor;
 
-import io.kestrel.log.Counter;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.cluster.Operator;
@@ -8,6 +7,7 @@ import io.kestrel.cli.process.Output;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.HostNames;
 import io.kestrel.client.status.NodeState;
+import io.kestrel.log.Counter;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Address;
 import java.time.Duration;
@@ -90,7 +90,8 @@ record Status(Cluster cluster, Operator.Answers answers) {
         lines.addAll(advice().differences());
         onUpgrade().ifPresent(lines::add);
         lines.add("");
-        lines.add(ROW.formatted("node", "address", "role", "durable", "version", "").stripTrailing());
+        lines.add(ROW.formatted("node", "address", "role", "durable", "version", "")
+                .stripTrailing());
         for (int id : cluster.ids()) {
             Optional<NodeState> state = answers.of(id);
             String durable = state.map(it -> String.valueOf(it.durable())).orElse("-");
@@ -99,7 +100,9 @@ record Status(Cluster cluster, Operator.Answers answers) {
                             address(id),
                             role(id),
                             durable,
-                            state.map(it -> it.counters().get(Counter.NODE_VERSION)).map(String::valueOf).orElse("-"),
+                            state.map(it -> it.counters().get(Counter.NODE_VERSION))
+                                    .map(String::valueOf)
+                                    .orElse("-"),
                             Stream.concat(
                                             lagOfStandby(id).map(lag -> "lag " + lag.toMillis() + "ms").stream(),
                                             Stream.of(state.map(this::progress).orElse(whySilent(id))))

@@ -1,12 +1,12 @@
 package io.kestrel.consensus;
 
-import java.util.Map;
-import java.util.TreeMap;
 import io.kestrel.log.Appender;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Section;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 

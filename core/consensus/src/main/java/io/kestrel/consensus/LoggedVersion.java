@@ -1,8 +1,8 @@
 package io.kestrel.consensus;
 
-import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.Appender;
 import io.kestrel.log.Batch;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Section;
 import java.util.Objects;

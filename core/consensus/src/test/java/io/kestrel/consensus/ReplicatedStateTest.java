@@ -1,6 +1,5 @@
 package io.kestrel.consensus;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.TermBuffers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -91,7 +91,8 @@ class ReplicatedStateTest {
             follower.apply(chain.batch());
             assertThat(follower.keyCaps().inForce().of(key)).isZero();
         }
-        follower.undo(new Batch().wrap(terms.ring().buffer(), (int) chain.batch().position()));
+        follower.undo(
+                new Batch().wrap(terms.ring().buffer(), (int) chain.batch().position()));
         follower.onCommit(chain.position());
         while (chain.position() <= GEOMETRY.segmentBytes()) {
             leader.appendMarker(appender, 1, (_, _) -> 0);

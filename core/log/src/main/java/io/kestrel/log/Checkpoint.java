@@ -40,7 +40,8 @@ public record Checkpoint(int version, int segmentBytes, long clusterId, long com
         if (version == VERSION) {
             // The version comes first, as it explains any unknown section.
             int body = Section.CLUSTER_VERSION.find(checkpoint);
-            ClusterVersion.requireReadable(body < 0 ? ClusterVersion.FIRST : checkpoint.buffer().getInt(body));
+            ClusterVersion.requireReadable(
+                    body < 0 ? ClusterVersion.FIRST : checkpoint.buffer().getInt(body));
             Section.requireMandatoryOnesKnown(checkpoint);
         } else if (version != FIRST_VERSION) {
             throw new UnknownFormatException("a checkpoint of file format " + version, checkpoint.framePosition());

@@ -1,7 +1,7 @@
 package io.kestrel.transport;
 
-import java.util.Arrays;
 import io.kestrel.log.Ring;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
 
 /**

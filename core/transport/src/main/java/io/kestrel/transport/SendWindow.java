@@ -1,6 +1,7 @@
 package io.kestrel.transport;
 
 import java.util.Arrays;
+
 /**
  * The sending end of a stream of byte ranges, for one receiver: what may be sent, and what must be sent again.
  *
@@ -38,7 +39,6 @@ public final class SendWindow {
         /** Sends from that position, at most that much; returns how much, or 0 if it is not at hand. */
         int send(long position, int maxBytes);
     }
-
 
     private final PathMtu pathMtu = new PathMtu();
     private final PathLoss pathLoss;
@@ -179,8 +179,12 @@ public final class SendWindow {
             if (bytes == 0) {
                 break;
             }
-            if (sent - acknowledged > MAX_WINDOW_BYTES && longPath != null && total == 0 && bytes == repairTo[0] - from) {
-                // A lone lost datagram is sent twice, as losing its repair would hold the window up for another round trip.
+            if (sent - acknowledged > MAX_WINDOW_BYTES
+                    && longPath != null
+                    && total == 0
+                    && bytes == repairTo[0] - from) {
+                // A lone lost datagram is sent twice, as losing its repair would hold the window up for another round
+                // trip.
                 countSent(pathMtu.repair(source, from, bytes));
             }
             repairFrom[0] = from + bytes;

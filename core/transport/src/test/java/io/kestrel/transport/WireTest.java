@@ -1,8 +1,8 @@
 package io.kestrel.transport;
 
-import io.kestrel.log.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.History;
 import io.kestrel.transport.wire.AccountEncoder;
 import io.kestrel.transport.wire.AnnouncementEncoder;

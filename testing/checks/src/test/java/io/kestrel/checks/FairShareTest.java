@@ -1,8 +1,5 @@
 package io.kestrel.checks;
 
-import io.kestrel.sim.world.Program;
-import io.kestrel.client.status.AdminChange;
-import io.kestrel.client.status.AdminClient;
 import static io.kestrel.sim.seeds.Seeds.speed;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
@@ -11,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient;
 import io.kestrel.client.PlainClient.Caller;
+import io.kestrel.client.status.AdminChange;
+import io.kestrel.client.status.AdminClient;
 import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.sim.seeds.OnManySeeds;
+import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.util.ArrayList;
@@ -194,7 +194,8 @@ class FairShareTest {
             flow.startMeasuring();
             rig.world.runFor(SECOND);
 
-            assertThat(flow.bytes()).isBetween(cap == 0 ? 10_000_000 : cap * 95L / 100, cap == 0 ? Long.MAX_VALUE : cap * 105L / 100);
+            assertThat(flow.bytes())
+                    .isBetween(cap == 0 ? 10_000_000 : cap * 95L / 100, cap == 0 ? Long.MAX_VALUE : cap * 105L / 100);
         }
         assertThat(flow.failures).isEmpty();
     }

@@ -59,7 +59,8 @@ class SecondSiteTest {
     @Test
     void relayCatchesUpOverALongLink() {
         connect(1_250_000_000);
-        Relay relay = new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), far.address(8000), List.of());
+        Relay relay =
+                new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), far.address(8000), List.of());
         relay.workers().forEach(program::run);
         catchUp(relay::commit, 0.001, 3 * SECOND);
     }
@@ -81,7 +82,8 @@ class SecondSiteTest {
                 MemberChange.add(Address.toString(far.address(7000))));
         rig.await("the standby is a member", () -> client.poll() >= 0 && client.isDone());
         Drive drive = new Drive(rig.world, 100 * World.US, 0);
-        Node standby = new Node(program.host(), client.cluster(), rig.nodeKey, 3, drive.mount(program), null, StartMode.NORMAL);
+        Node standby = new Node(
+                program.host(), client.cluster(), rig.nodeKey, 3, drive.mount(program), null, StartMode.NORMAL);
         standby.workers().forEach(program::run);
         return () -> standby.state().durable();
     }

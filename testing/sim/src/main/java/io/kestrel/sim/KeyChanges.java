@@ -7,7 +7,6 @@ import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.RandomStream;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
-import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Roots;
 import io.kestrel.transport.Secret;
@@ -39,7 +38,8 @@ final class KeyChanges {
     Key keyForNextStart() {
         Secret root = venue.nodeKey.root();
         return hasTwoRoots
-                ? venue.nodeKey.with(random.nextBoolean() ? new Roots(root, nextRoot, null) : new Roots(nextRoot, null, root))
+                ? venue.nodeKey.with(
+                        random.nextBoolean() ? new Roots(root, nextRoot, null) : new Roots(nextRoot, null, root))
                 : venue.nodeKey;
     }
 

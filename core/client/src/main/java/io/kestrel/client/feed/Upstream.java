@@ -1,6 +1,5 @@
 package io.kestrel.client.feed;
 
-import io.kestrel.transport.LongPath;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
 import io.kestrel.client.members.MemberDirectory;
@@ -19,6 +18,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.LongPath;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Session;

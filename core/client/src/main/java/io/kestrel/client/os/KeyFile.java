@@ -1,11 +1,11 @@
 package io.kestrel.client.os;
 
-import io.kestrel.transport.Roots;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.KestrelException;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.ReadLimit;
+import io.kestrel.transport.Roots;
 import io.kestrel.transport.Secret;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -77,7 +77,9 @@ public final class KeyFile {
         Roots roots = key.roots();
         String rootLines = roots == null
                 ? ""
-                : line("root", roots.current()) + line("next_root", roots.next()) + line("previous_root", roots.previous());
+                : line("root", roots.current())
+                        + line("next_root", roots.next())
+                        + line("previous_root", roots.previous());
         Toml.write(file, text + format(grant.readLimit()) + rootLines, "rw-------");
     }
 

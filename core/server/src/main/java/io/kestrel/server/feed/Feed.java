@@ -1,6 +1,5 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.server.runtime.OutdatedClients;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.client.Settings;
@@ -16,6 +15,7 @@ import io.kestrel.server.link.LinkScheduler;
 import io.kestrel.server.link.MeteredSocket;
 import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.replay.StrideCache;
+import io.kestrel.server.runtime.OutdatedClients;
 import io.kestrel.server.runtime.SharedStream;
 import io.kestrel.server.runtime.VersionMismatchLog;
 import io.kestrel.transport.Acceptor;

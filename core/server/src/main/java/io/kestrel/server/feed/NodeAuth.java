@@ -1,14 +1,14 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.server.runtime.OutdatedClients;
-import io.kestrel.transport.Session;
 import io.kestrel.consensus.RevokedKeys;
+import io.kestrel.server.runtime.OutdatedClients;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReadLimit;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Secret;
+import io.kestrel.transport.Session;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ReceiptDecoder;
 import io.kestrel.transport.wire.ReceiptEncoder;

@@ -1,6 +1,5 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.transport.LongPath;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Filter;
@@ -14,6 +13,7 @@ import io.kestrel.transport.DigestTag;
 import io.kestrel.transport.Extracts;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.LongPath;
 import io.kestrel.transport.SendWindow;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.TokenBucket;

@@ -1,7 +1,5 @@
 package io.kestrel.server.ingress;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.kestrel.consensus.KeyCaps;
 import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Ring;
@@ -9,6 +7,8 @@ import io.kestrel.server.link.LinkScheduler;
 import io.kestrel.server.runtime.Leadership;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Pipe;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -1,6 +1,5 @@
 package io.kestrel.server.ingress;
 
-import io.kestrel.transport.Key;
 import io.kestrel.client.Settings;
 import io.kestrel.log.MemberList;
 import io.kestrel.log.Memory;
@@ -9,6 +8,7 @@ import io.kestrel.log.Topic;
 import io.kestrel.server.runtime.Leadership;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Pipe;

@@ -72,7 +72,8 @@ public final class ArchiveStatusClient {
     /** The nodes' own depends on {@code segment}, so that none takes in the seals of segments of another size. */
     static PacketMac mac(Key key, Cluster cluster) {
         return key.grant().role() == Grant.Role.NODE
-                ? key.roots().mac(root -> root.derive("accounts", cluster.settings().segmentBytes()))
+                ? key.roots()
+                        .mac(root -> root.derive("accounts", cluster.settings().segmentBytes()))
                 : new PacketMac(key.write());
     }
 

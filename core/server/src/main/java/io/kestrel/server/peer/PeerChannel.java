@@ -73,7 +73,9 @@ public final class PeerChannel {
     private static PacketMac mac(NodeContext node, String purpose, long history) {
         Cluster cluster = node.cluster();
         int segmentBytes = cluster.settings().segmentBytes();
-        return node.key().roots().mac(root -> root.derive(purpose, cluster.id(), cluster.membersChecksum(), segmentBytes, history));
+        return node.key()
+                .roots()
+                .mac(root -> root.derive(purpose, cluster.id(), cluster.membersChecksum(), segmentBytes, history));
     }
 
     public void enter(History history) {

@@ -82,7 +82,9 @@ public final class PeerHandshake {
         this.peers = peers;
         this.challenges = peers.challenges;
         this.listener = listener;
-        this.mac = node.key().roots().mac(root -> root.derive("greetings", node.cluster().id()));
+        this.mac = node.key()
+                .roots()
+                .mac(root -> root.derive("greetings", node.cluster().id()));
         this.members = node.cluster().membersChecksum();
         this.digests = new SettingDigests(node.settings());
         this.retryNs = tickNs / TRIES_PER_TICK;

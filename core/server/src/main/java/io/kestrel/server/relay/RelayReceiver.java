@@ -1,6 +1,5 @@
 package io.kestrel.server.relay;
 
-import io.kestrel.transport.LongPath;
 import io.kestrel.client.Settings;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.consensus.ReplicatedState;
@@ -18,6 +17,7 @@ import io.kestrel.server.freshness.ReadLease;
 import io.kestrel.server.runtime.SharedStream;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Host;
+import io.kestrel.transport.LongPath;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,5 @@
 package io.kestrel.server.replay;
 
-import io.kestrel.transport.LongPath;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.SharedReplayBuffer;
@@ -9,6 +8,7 @@ import io.kestrel.server.disk.DiskScheduler;
 import io.kestrel.server.disk.ReadClass;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
+import io.kestrel.transport.LongPath;
 import io.kestrel.transport.Network;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package io.kestrel.server.replica;
 
 import io.kestrel.log.Batch;
-import java.util.List;
 import io.kestrel.log.MarkerMac;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Secret;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
+import java.util.List;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 import org.agrona.concurrent.UnsafeBuffer;

@@ -1,6 +1,5 @@
 package io.kestrel.server.replication;
 
-import io.kestrel.server.status.AdminService;
 import io.kestrel.archive.Retention;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
@@ -18,6 +17,7 @@ import io.kestrel.server.replica.Replica;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.status.AdminService;
 import io.kestrel.server.status.NodeStatus;
 import io.kestrel.server.status.StatusService;
 import io.kestrel.transport.Network;

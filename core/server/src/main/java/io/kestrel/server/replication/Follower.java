@@ -10,8 +10,8 @@ import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.ColdTierCheck;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.runtime.NodeContext;
-import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.LongPath;
+import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.MatchDecoder;
@@ -113,7 +113,8 @@ final class Follower {
         this.lease = new FollowerLease(replica);
         this.replicatorAddress = node.cluster().replicatorAddress(leader, node.id());
         this.windowBytes = !node.isVoter()
-                ? LongPath.receiveWindowBytes(node.settings().terms(), node.geometry().segmentBytes())
+                ? LongPath.receiveWindowBytes(
+                        node.settings().terms(), node.geometry().segmentBytes())
                 : Math.min(MAX_WINDOW_BYTES, node.geometry().segmentBytes() / 2);
         this.matcher = new LogMatcher(node, replica, peers, catchUp, election);
         LOG.info(

@@ -1,7 +1,5 @@
 package io.kestrel.server.replication;
 
-import io.kestrel.log.Appender;
-import java.util.function.Consumer;
 import io.kestrel.archive.Retention;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Election;
@@ -11,6 +9,7 @@ import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.Quorum;
+import io.kestrel.log.Appender;
 import io.kestrel.log.Bottleneck;
 import io.kestrel.log.Counter;
 import io.kestrel.log.MemberList;
@@ -33,6 +32,7 @@ import io.kestrel.transport.wire.ProbeDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -139,7 +139,8 @@ final class Leader implements StatusService.ReadIndex {
                 election,
                 quorum,
                 leadership,
-                list -> appendForOperator(appender -> replica.replicatedState.members().append(appender, list)));
+                list -> appendForOperator(
+                        appender -> replica.replicatedState.members().append(appender, list)));
         this.admin = new LeaderAdmin(node, replica.replicatedState, quorum, this, this::appendForOperator);
         this.lease = new LeaderLease(node, replica, quorum);
         this.clockSync = new LeaderClockSync(node, replica, clock, logClock, nowNs);
@@ -275,7 +276,9 @@ final class Leader implements StatusService.ReadIndex {
     }
 
     private boolean appendForOperator(Consumer<Appender> record) {
-        return !handover.isUnderWay() && coldTierCheck.letsClientsIn(replica.end()) && sequencer.appendForOperator(record);
+        return !handover.isUnderWay()
+                && coldTierCheck.letsClientsIn(replica.end())
+                && sequencer.appendForOperator(record);
     }
 
     private void appendMarkerIfNeeded() {

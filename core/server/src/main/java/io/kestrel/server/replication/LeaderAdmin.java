@@ -73,7 +73,8 @@ final class LeaderAdmin implements AdminService.Authority {
         }
         boolean canAllFollow = IntStream.range(0, Membership.SLOTS)
                 .filter(slot -> slot != node.slot() && node.members().isMember(slot))
-                .allMatch(slot -> versions[slot] >= version && quorum.progress(slot).echoNs() >= askedNs);
+                .allMatch(slot ->
+                        versions[slot] >= version && quorum.progress(slot).echoNs() >= askedNs);
         if (!canAllFollow) {
             return Verdict.MEMBER_CANNOT_FOLLOW;
         }

@@ -1,7 +1,5 @@
 package io.kestrel.server.replication;
 
-import io.kestrel.transport.wire.AdminRequestDecoder;
-import io.kestrel.server.status.AdminService;
 import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.Vote;
@@ -11,9 +9,11 @@ import io.kestrel.log.DiskState;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.peer.PeerHandshake;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.status.AdminService;
 import io.kestrel.server.status.StatusService;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.AdminRequestDecoder;
 import io.kestrel.transport.wire.AnnouncementDecoder;
 import io.kestrel.transport.wire.CanvassDecoder;
 import io.kestrel.transport.wire.ChangeMembersDecoder;

@@ -1,6 +1,5 @@
 package io.kestrel.server.sequencer;
 
-import java.util.function.Consumer;
 import io.kestrel.archive.Retention;
 import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.MajorityClock;
@@ -28,6 +27,7 @@ import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2IntHashMap;
 
 /**

@@ -63,7 +63,8 @@ public final class AdminService {
         AdminChange change = new AdminChange(AdminChange.Kind.values()[in.kind()], in.subjectKeyId(), in.amount());
         boolean isFresh = peers.challenges.isCurrent(in.challenge(), nowNs);
         Verdict verdict = leader != null && isFresh
-                ? leader.decide(change, in.capsRevision(), in.keyId(), peers.challenges.issuedByNs(in.challenge()), nowNs)
+                ? leader.decide(
+                        change, in.capsRevision(), in.keyId(), peers.challenges.issuedByNs(in.challenge()), nowNs)
                 : Verdict.NONE;
         KeyCaps.Table caps = state.keyCaps().inForce();
         Roots roots = node.key().roots();

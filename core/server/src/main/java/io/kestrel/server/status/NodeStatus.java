@@ -1,12 +1,12 @@
 package io.kestrel.server.status;
 
-import io.kestrel.log.ClusterVersion;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.consensus.Ballot;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.Vouching;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
@@ -60,7 +60,8 @@ public final class NodeStatus {
         behindBytes = newBehindBytes;
         catchUpNs = newCatchUpNs;
 
-        node.counters().set(Counter.CLUSTER_VERSION, replica.replicatedState.version().inForce());
+        node.counters()
+                .set(Counter.CLUSTER_VERSION, replica.replicatedState.version().inForce());
         node.counters().set(Counter.VOUCHED_UNCONFIRMED, election.voter().vouching() == Vouching.NONE ? 0 : 1);
         node.counters()
                 .set(Counter.CUT_OFF_BYTES, Math.max(0, replica.logBreak().statedCommit() - replica.durable()));
