@@ -52,4 +52,15 @@ semicolons is refused, as it may mean 1500. Of 25 variants of a cluster file, 21
 - `statx` is called by its number, for C libraries that lack the function.
 - The systemd unit starts after `time-sync.target`, and its advice on `ReadWritePaths` and credentials is corrected.
 
-Still open: datagrams that await ARP for dead hosts may fill the socket that all peers share, if `wmem_max` is small. That has not been reproduced.
+## Datagrams that await ARP
+
+Datagrams for a dead host on the same subnet wait for ARP, and count against the socket that all peers share. This was reproduced with a bare UDP socket on a veth pair, not with a cluster.
+Every 2 ms, for 3 s, it sent 100 bytes to each dead address and to a live one:
+
+| `wmem_max` | 1 dead host | 2 | 3 |
+|---|---|---|---|
+| 212,992 | no send to the live one refused | 1,072 of 1,500 refused, in one run | 1,176, in one run |
+| 4 MiB | none | none | none |
+
+So a leader of five that is not root could lose its live followers for seconds after two hosts die. `doctor` now names this, with the `sysctl` that cures it.
+The node itself is unchanged. A socket for each peer, or a backoff for long-silent peers, would cure it without the setting, and neither has been tried.

@@ -139,3 +139,18 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{alertname="KestrelStandbyLags", instance="behind"}', value: 1}
+
+  - name: a reader that hangs and a lasting bottleneck raise alerts, and a burst does not
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_slowest_reader_lag_seconds{instance="hung"}', values: 0+60x20}
+      - {series: 'kestrel_slowest_reader_lag_seconds{instance="level"}', values: 0.01+0x20}
+      - {series: 'kestrel_bottleneck{instance="flooded", resource="disk"}', values: 1+0x20}
+      - {series: 'kestrel_bottleneck{instance="burst", resource="disk"}', values: 0+0x19 1}
+      - {series: 'kestrel_bottleneck{instance="idle", resource="none"}', values: 1+0x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="KestrelSubscribersBehind", instance="hung"}', value: 1}
+          - {labels: '{alertname="KestrelPublishersHeldBack", instance="flooded"}', value: 1}

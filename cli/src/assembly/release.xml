@@ -61,6 +61,11 @@
       </excludes>
     </fileSet>
     <fileSet>
+      <!-- The notices that libraries' own jars lack. -->
+      <directory>src/assembly/notices</directory>
+      <outputDirectory>notices</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>../examples/target/fix</directory>
       <outputDirectory>lib/fix</outputDirectory>
     </fileSet>

@@ -1,5 +1,7 @@
 package io.kestrel.cli;
 
+import io.kestrel.log.From;
+import io.kestrel.client.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -28,7 +30,7 @@ class ClientsAndReadersIT {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             String parent = "127.0.0.1:" + ProcessCluster.freePorts(1);
             String child = "127.0.0.1:" + ProcessCluster.freePorts(1);
-            cluster.run("relay", "--json", "--listen", parent, "--key", key(cluster, "parent", "--role=relay"))
+            cluster.run("relay", "--json", "--listen", parent, "--key", cluster.addKey("parent", "--role=relay"))
                     .awaitJson(1);
             cluster.run(
                             "relay",
@@ -38,7 +40,7 @@ class ClientsAndReadersIT {
                             "--upstream",
                             parent,
                             "--key",
-                            key(cluster, "child", "--role=relay"))
+                            cluster.addKey("child", "--role=relay"))
                     .awaitJson(1);
             Run engine = reader(cluster, "engine", "--via=shm");
             Run dropCopy = reader(cluster, "drop-copy", "--via=udp", "--relay=" + child);
@@ -88,7 +90,7 @@ class ClientsAndReadersIT {
     @Test
     void cappedGatewayIsNamedAmongFourThousandByANewLeaderToo() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.planned(3, "segment=16MiB")) {
-            Path key = key(cluster, "flood", "--role=publish", "--client=7000");
+            Path key = cluster.addKey("flood", "--role=publish", "--client=7000");
             String keyId = HexFormat.of().toHexDigits(KeyFile.read(key).grant().keyId());
             Files.writeString(cluster.file, "key_rates = \"" + keyId + "=1MB\"\n", StandardOpenOption.APPEND);
             cluster.found();
@@ -131,6 +133,24 @@ class ClientsAndReadersIT {
         }
     }
 
+    @Test
+    void slowReaderOfSharedMemoryIsListedOnceThoughItAlsoReportsOverUdp() {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "segment=16MiB");
+                Kestrel kestrel = cluster.connect(Via.AUTO);
+                Subscription slow = kestrel.subscribe(From.LIVE)) {
+            Gateway gateway = kestrel.gateway(1);
+            for (int i = 0; i < 200; i++) {
+                assertThat(gateway.publish(new byte[60_000])).isInstanceOf(Outcome.Sequenced.class);
+            }
+            Run.until("the messages are stale", () -> cluster.metric("kestrel_slowest_reader_lag_seconds") > 1.5);
+            Run.until(
+                    "the reader has reported over UDP",
+                    () -> slow.next(Run.PATIENCE).isPresent() && cluster.metric("kestrel_subscribers_behind") > 0);
+
+            assertThat(cluster.run("readers", "--json").succeeds().json()).map(row -> row.get("via").asText()).containsExactly("shm");
+        }
+    }
+
     private static void publishUntilClosed(Gateway gateway) {
         try {
             while (!gateway.hasEnded()) {
@@ -141,14 +161,8 @@ class ClientsAndReadersIT {
         }
     }
 
-    private static Path key(ProcessCluster cluster, String name, String... flags) {
-        Path file = cluster.folder.resolve(name + ".key");
-        cluster.run("key", "add", "--out", file, flags).succeeds();
-        return file;
-    }
-
     private static Run reader(ProcessCluster cluster, String name, String... flags) {
-        return cluster.run("sub", "--from=live", "--key", key(cluster, name, "--role=subscribe"), flags);
+        return cluster.run("sub", "--from=live", "--key", cluster.addKey(name, "--role=subscribe"), flags);
     }
 
     /** By their keys' names, the slowest first. */

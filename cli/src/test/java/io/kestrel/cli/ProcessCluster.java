@@ -173,6 +173,13 @@ final class ProcessCluster implements AutoCloseable {
         return KeyFile.read(folder.resolve(KeyFile.OPERATOR));
     }
 
+    /** Makes a key of that name, and returns its file. */
+    Path addKey(String name, String... flags) {
+        Path key = folder.resolve(name + ".key");
+        run("key", "add", "--out", key, flags).succeeds();
+        return key;
+    }
+
     Run start(int id, String... flags) {
         nodes[id] = run("node", "--id", id, "--data", data(id), flags);
         return nodes[id];

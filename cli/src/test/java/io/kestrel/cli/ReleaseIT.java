@@ -103,6 +103,14 @@ class ReleaseIT {
             assertThat(folder.resolve("notices/org.slf4j.slf4j-api/META-INF/LICENSE.txt"))
                     .isNotEmptyFile();
 
+            assertThat(Pattern.compile("(?m)^([\\w.]+):([\\w-]+):")
+                            .matcher(Run.read(folder.resolve("notices/THIRD-PARTY.txt")))
+                            .results())
+                    .as("libraries, each of which needs a licence in its jar or in cli/src/assembly/notices")
+                    .isNotEmpty()
+                    .allSatisfy(library -> assertThat(folder.resolve("notices/" + library.group(1) + "." + library.group(2)))
+                            .isDirectoryRecursivelyContaining("glob:**LICENSE*"));
+            assertThat(folder.resolve("notices/com.github.luben.zstd-jni/zstd-LICENSE")).content().contains("Meta Platforms");
             // DocumentsTest checks the anchors, in the same pages.
             try (Stream<Path> files = Files.walk(folder)) {
                 assertThat(files.filter(file -> file.toString().endsWith(".md")).flatMap(ReleaseIT::linkedFiles))
@@ -188,26 +196,10 @@ class ReleaseIT {
     }
 
     private void unpack() throws IOException {
-        String archive = System.getProperty("kestrel.release");
-        new Run(folder, new ProcessBuilder("tar", "xf", archive, "--strip-components=1", "-C", folder.toString()))
-                .succeeds();
-        Path bin = Files.createDirectory(folder.resolve("bin"));
-        for (String tool : List.of("bash", "readlink")) {
-            Files.createSymbolicLink(bin.resolve(tool), Path.of("/bin", tool));
-        }
+        new Release(folder).unpack();
     }
 
     private Run run(String... arguments) {
-        ProcessBuilder builder = new ProcessBuilder(
-                Stream.concat(Stream.of(folder.resolve("kestrel").toString()), Stream.of(arguments))
-                        .toList());
-        builder.environment().clear();
-        builder.environment()
-                .putAll(Map.of(
-                        "PATH", folder.resolve("bin").toString(),
-                        "HOME", folder.toString(),
-                        "JAVA_HOME", System.getProperty("java.home")));
-        builder.environment().put(Termination.STOP_AT_EOF, "1");
-        return new Run(folder, builder.directory(folder.toFile()));
+        return new Release(folder).run(arguments);
     }
 }
