@@ -485,5 +485,6 @@ public final class Subscriber implements AutoCloseable {
         located = true;
         cursor.startAt(place.position());
         chain.startAt(place.batch());
+        local.setReadPosition(place.batch(), clock.nanoTime());
     }
 }

@@ -112,6 +112,7 @@ public final class LocalStream implements AutoCloseable {
                 retryDueNs = Long.MIN_VALUE;
                 tendedNs = nowNs;
                 page.offerTo(host.current(feed), nowNs);
+                page.setPosition(position, nowNs);
                 return true;
             }
             close();
