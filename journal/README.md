@@ -178,6 +178,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [An independent check of members, filters and services](audit-of-members-and-filters.md)
 - [An independent check of the data folder](check-of-the-data-folder.md)
 - [An independent check of clients' records, on file format 2](check-of-clients-records.md)
+- [Naming the busiest gateway and the slowest reader](clients-and-readers.md)
 - [The runbook, and how its procedures were tried](runbook.md)
 - [Faults of real hosts: closing, narrow paths, addresses, saved files](real-hosts.md)
 - [An independent check of the clients' side](check-of-the-clients-side.md)

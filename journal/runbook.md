@@ -6,6 +6,8 @@ One step of accepting a loss had twelve lines of special cases.
 It now starts with four commands and a table of symptoms. Deployment, monitoring and recovery have pages of their own. The special cases of a loss became a table that is looked up by what the log says.
 Every alert has a `runbook` annotation, which `DocumentsTest` resolves. `RunbookIT` takes the four commands from the tarball's own copy of the page, and runs them against a cluster with a flooding gateway, a slow reader and a slow disk.
 
+The page's other `kestrel` commands were run from the tarball against such a cluster, except `claim-store` and `key cap`, which have tests. Its `systemctl` and `journalctl` commands were not run again.
+
 ## The drill
 
 `sudo ops/drill cli/target/kestrel-*.tar.gz` repeats the deployment and the procedures in the table below. It ran on one shared 32-core machine, with the release

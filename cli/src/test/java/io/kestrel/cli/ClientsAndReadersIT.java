@@ -1,7 +1,5 @@
 package io.kestrel.cli;
 
-import io.kestrel.log.From;
-import io.kestrel.client.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,8 +7,10 @@ import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.Subscription;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.log.From;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,8 +126,11 @@ class ClientsAndReadersIT {
                         assertThat(row.get("messages_per_s").asLong()).isZero();
                         assertThat(row.get("held_back_percent").asLong()).isZero();
                     });
+                    assertThat(first.get("key_cap_bytes_per_s").asLong()).isEqualTo(1_000_000);
                     cluster.run("step-down").succeeds();
                 }
+                cluster.run("key", "cap", "flood", "2MB").succeeds();
+                assertThat(cluster.run("clients").succeeds().stdout()).contains("key capped at 2MB/s");
             }
             cluster.run("clients", "--key", key).failsWith(1, "admin key");
         }
@@ -147,7 +150,9 @@ class ClientsAndReadersIT {
                     "the reader has reported over UDP",
                     () -> slow.next(Run.PATIENCE).isPresent() && cluster.metric("kestrel_subscribers_behind") > 0);
 
-            assertThat(cluster.run("readers", "--json").succeeds().json()).map(row -> row.get("via").asText()).containsExactly("shm");
+            assertThat(cluster.run("readers", "--json").succeeds().json())
+                    .map(row -> row.get("via").asText())
+                    .containsExactly("shm");
         }
     }
 

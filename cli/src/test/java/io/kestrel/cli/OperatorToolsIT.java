@@ -61,6 +61,7 @@ class OperatorToolsIT {
                     .containsOnlyKeys(
                             "sync time",
                             "socket buffers",
+                            "neighbours",
                             "addresses",
                             "cores",
                             "shared memory",

@@ -1,12 +1,12 @@
 package io.kestrel.cli;
 
-import java.util.List;
-import java.nio.file.Files;
-import java.util.stream.Stream;
-import java.nio.file.Path;
 import io.kestrel.cli.process.Termination;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The release's tarball in a folder, run with nothing but bash and a JDK. */
 record Release(Path folder) {

@@ -2,7 +2,6 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.cli.process.Termination;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
@@ -11,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
@@ -108,9 +106,12 @@ class ReleaseIT {
                             .results())
                     .as("libraries, each of which needs a licence in its jar or in cli/src/assembly/notices")
                     .isNotEmpty()
-                    .allSatisfy(library -> assertThat(folder.resolve("notices/" + library.group(1) + "." + library.group(2)))
+                    .allSatisfy(library -> assertThat(
+                                    folder.resolve("notices/" + library.group(1) + "." + library.group(2)))
                             .isDirectoryRecursivelyContaining("glob:**LICENSE*"));
-            assertThat(folder.resolve("notices/com.github.luben.zstd-jni/zstd-LICENSE")).content().contains("Meta Platforms");
+            assertThat(folder.resolve("notices/com.github.luben.zstd-jni/zstd-LICENSE"))
+                    .content()
+                    .contains("Meta Platforms");
             // DocumentsTest checks the anchors, in the same pages.
             try (Stream<Path> files = Files.walk(folder)) {
                 assertThat(files.filter(file -> file.toString().endsWith(".md")).flatMap(ReleaseIT::linkedFiles))

@@ -1,24 +1,25 @@
 package io.kestrel.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Gateway;
+import io.kestrel.client.Kestrel;
 import io.kestrel.client.Subscription;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.stream.Stream;
-import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Pattern;
 import io.kestrel.log.From;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
-import io.kestrel.client.Kestrel;
-import org.junit.jupiter.api.Test;
-import java.io.IOException;
-import java.util.function.Supplier;
-import io.kestrel.client.Gateway;
-import java.util.concurrent.ExecutorService;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class RunbookIT {
     private static final Pattern COMMAND = Pattern.compile("(?m)^ {7}kestrel (.+)$");
@@ -58,16 +59,22 @@ class RunbookIT {
 
             assertThat(seen.keySet()).containsExactly("status", "top", "clients", "readers");
             assertThat(seen.get("clients")).contains("Most messages: client 77 (key broker-b)");
-            assertThat(seen.get("readers")).contains(": 2, of which 1 over").containsPattern("remark\nsurveillance .*(behind|silent.*)\nengine ");
-            assertThat(nodeWithSlowestSyncs(seen.get("top"))).as(seen.get("top")).isEqualTo(SLOW_NODE);
+            assertThat(seen.get("readers"))
+                    .contains(": 2, of which 1 over")
+                    .containsPattern("remark\nsurveillance .*(behind|silent.*)\nengine ");
+            assertThat(nodeWithSlowestSyncs(seen.get("top")))
+                    .as(seen.get("top"))
+                    .isEqualTo(SLOW_NODE);
         }
     }
 
     private static void startWithASlowDisk(ProcessCluster cluster, Release release) {
-        cluster.environment.put("KESTREL_JAR", release.folder().resolve("lib/kestrel.jar").toString());
+        cluster.environment.put(
+                "KESTREL_JAR", release.folder().resolve("lib/kestrel.jar").toString());
         for (int id : cluster.ids()) {
             cluster.run("format", "--id", id, "--data", cluster.data(id)).succeeds();
-            cluster.environment.put("KESTREL_JAVA_OPTS", "-Dkestrel.slowDiskSyncNs=" + (id == SLOW_NODE ? 100_000_000 : 0));
+            cluster.environment.put(
+                    "KESTREL_JAVA_OPTS", "-Dkestrel.slowDiskSyncNs=" + (id == SLOW_NODE ? 100_000_000 : 0));
             cluster.start(id);
         }
         cluster.awaitHealthy();
@@ -82,7 +89,8 @@ class RunbookIT {
         String section = Run.read(release.folder().resolve("docs/runbook.md")).split("\n## ", -1)[1];
         Map<String, String> printed = new LinkedHashMap<>();
         COMMAND.matcher(section).results().forEach(command -> {
-            String[] words = Stream.concat(Stream.of(command.group(1).split(" ", -1)), Stream.of("--cluster=" + cluster.file))
+            String[] words = Stream.concat(
+                            Stream.of(command.group(1).split(" ", -1)), Stream.of("--cluster=" + cluster.file))
                     .toArray(String[]::new);
             printed.put(words[0], release.run(words).succeeds().stdout());
         });
@@ -95,14 +103,16 @@ class RunbookIT {
         Pattern.compile("(?m)^(\\d) +(?:leader|follower) +\\S+ +\\S+ +([\\d,]+) ")
                 .matcher(top)
                 .results()
-                .forEach(row -> syncUsByNode.merge(Integer.valueOf(row.group(1)), Long.valueOf(row.group(2).replace(",", "")), Long::sum));
-        return Collections.max(syncUsByNode.entrySet(), Map.Entry.comparingByValue()).getKey();
+                .forEach(row -> syncUsByNode.merge(
+                        Integer.valueOf(row.group(1)), Long.valueOf(row.group(2).replace(",", "")), Long::sum));
+        return Collections.max(syncUsByNode.entrySet(), Map.Entry.comparingByValue())
+                .getKey();
     }
 
-    private void repeat(Supplier<?> action, int times, Duration pause) {
+    private <T> void repeat(Supplier<T> action, int times, Duration pause) {
         while (!isOver) {
             for (int i = 0; i < times; i++) {
-                Object _ = action.get();
+                T _ = action.get();
             }
             LockSupport.parkNanos(pause.toNanos());
         }

@@ -124,7 +124,7 @@ public final class ClientsCommand implements Runnable {
         }
     }
 
-    private ObjectNode json(ClientRow row, double messagesPerSecond, KeyNames names) {
+    private static ObjectNode json(ClientRow row, double messagesPerSecond, KeyNames names) {
         boolean isSizeKnown = row.meanPayloadBytes() > 0 || messagesPerSecond == 0;
         ObjectNode json = Output.object()
                 .put("client", row.client())
@@ -138,9 +138,7 @@ public final class ClientsCommand implements Runnable {
         Stream.of("key", "key_name", "key_cap_bytes_per_s", "via", "address").forEach(json::putNull);
         if (row.address() != 0) {
             names.addTo(json, row.keyId());
-            json.put(
-                            "key_cap_bytes_per_s",
-                            client.cluster().settings().keyBytesPerSecond().get(row.keyId()))
+            json.put("key_cap_bytes_per_s", row.capBytesPerSecond() > 0 ? Long.valueOf(row.capBytesPerSecond()) : null)
                     .put("via", row.usesSharedMemory() ? "shm" : "udp")
                     .put("address", Address.toString(row.address()));
         }

@@ -6,6 +6,7 @@ import io.kestrel.cli.cluster.KeyRegister;
 import io.kestrel.cli.process.Errors;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.transport.Key;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -17,7 +18,6 @@ final class KeyNames {
 
     /** A damaged register is only a warning, as it must not keep an operator from a list. */
     KeyNames(Path clusterFile) {
-        byId.put(id(0), KeyFile.NODE);
         try {
             new KeyRegister(clusterFile)
                     .keys()
@@ -34,7 +34,7 @@ final class KeyNames {
     }
 
     void addTo(ObjectNode row, long keyId) {
-        row.put("key", id(keyId)).put("key_name", byId.get(id(keyId)));
+        row.put("key", id(keyId)).put("key_name", Key.isNodesId(keyId) ? KeyFile.NODE : byId.get(id(keyId)));
     }
 
     private static String id(long keyId) {

@@ -315,7 +315,8 @@ public final class Node implements AutoCloseable {
         Retention retention = addHousekeeping(node, disk, storage, writer, archiveServices, archives);
         workers.addAll(archiveServices.workers(writer, retention));
         SequencerPipe[] sequencerPipes = addLanes(node, coreNetwork, storage.replicatedState);
-        clients = new ClientCensus(() -> sequencerPipes[0].leadership, terms);
+        clients = new ClientCensus(
+                () -> sequencerPipes[0].leadership, terms, replicatedState.keyCaps(), settings.keyBytesPerSecond());
         ConsensusWorker.Parts parts = new ConsensusWorker.Parts(
                 replica,
                 sequencerPipes,

@@ -1,11 +1,13 @@
 package io.kestrel.server.census;
 
 import io.kestrel.consensus.ClientRecord;
+import io.kestrel.consensus.KeyCaps;
 import io.kestrel.log.Frame;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.runtime.GatewayReports;
 import io.kestrel.server.runtime.Leadership;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -19,9 +21,14 @@ public final class ClientCensus {
 
     private final Supplier<Leadership> leadership;
     private final TermBuffers terms;
+    private final KeyCaps capsOfLog;
+    private final Map<Long, Long> capsOfFile;
 
     /** @param leadership gives null unless this node leads */
-    public ClientCensus(Supplier<Leadership> leadership, TermBuffers terms) {
+    public ClientCensus(
+            Supplier<Leadership> leadership, TermBuffers terms, KeyCaps capsOfLog, Map<Long, Long> capsOfFile) {
+        this.capsOfLog = capsOfLog;
+        this.capsOfFile = capsOfFile;
         this.leadership = leadership;
         this.terms = terms;
     }
@@ -39,13 +46,17 @@ public final class ClientCensus {
         ClientRecord client = holder.record;
         long lastSeq = client.lastSeq();
         boolean hasDeparted = holder.isClosed || client.hasDeparted();
+        long address = holder.address;
+        long keyId = holder.keyId;
+        long loggedCap = capsOfLog.inForce().of(keyId);
         return new ClientRow(
                 client.id(),
                 hasDeparted,
                 lastSeq,
                 meanPayloadBytes(client, lastSeq, header),
-                holder.address,
-                holder.keyId,
+                address,
+                keyId,
+                loggedCap > 0 ? loggedCap : capsOfFile.getOrDefault(keyId, 0L),
                 holder.usesSharedMemory,
                 hasDeparted ? 0 : Math.clamp(holder.heldBackPercent, 0, 100));
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
  * @param hasDeparted its gateway has closed, or fallen silent
  * @param meanPayloadBytes of its latest messages; 0 if those have left memory
  * @param address where its gateway last reported from; 0 if none has reported to this leader, and then its key is unknown too
+ * @param capBytesPerSecond 0 if its key has no cap
  * @param heldBackPercent for how much of the time the gateway lately waited for credit, by its own word
  */
 public record ClientRow(
@@ -19,6 +20,7 @@ public record ClientRow(
         int meanPayloadBytes,
         long address,
         long keyId,
+        long capBytesPerSecond,
         boolean usesSharedMemory,
         int heldBackPercent) {
 
@@ -28,6 +30,7 @@ public record ClientRow(
                 in.readBoolean(),
                 in.readLong(),
                 in.readInt(),
+                in.readLong(),
                 in.readLong(),
                 in.readLong(),
                 in.readBoolean(),
@@ -41,6 +44,7 @@ public record ClientRow(
         out.writeInt(meanPayloadBytes);
         out.writeLong(address);
         out.writeLong(keyId);
+        out.writeLong(capBytesPerSecond);
         out.writeBoolean(usesSharedMemory);
         out.writeByte(heldBackPercent);
     }

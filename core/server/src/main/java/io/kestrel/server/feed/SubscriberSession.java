@@ -213,7 +213,8 @@ final class SubscriberSession implements SendWindow.Source {
         }
         if (demand.flow() == flow) {
             readPosition = demand.reportsPosition() != 0 ? demand.readPosition() : -1;
-            listing.onReport(readPosition, demand.relayAddress(), atNs);
+            // A reader of shared memory asks for no bytes, and is listed by its page.
+            listing.onReport(flowing ? readPosition : -1, demand.relayAddress(), atNs);
         }
         if (demand.flow() == flow && flowing) {
             borrows = demand.borrows() != 0 && !isFiltered;
