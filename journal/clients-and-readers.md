@@ -34,6 +34,16 @@ One run of `bench --rate 1000 --gateways 4000 --subscribers 5000`, on a shared 3
 
 Looking for dead readers among 5,000 takes 9 ms a second, on the `roster` threads.
 
+That run's p99 was 147 ms, and a control without lists had 689 ms while the machine's host took cores away, so neither says anything of stalls. A third run put the gateways on 40 sockets, and
+alternated 2.5 s without lists and 2.5 s of both verbs back to back. These are the bounds of the leader's histogram of requests, from about 250 samples each:
+
+| | p50 | p99 | slowest |
+|---|---|---|---|
+| without lists | 1, 1, 0.5 ms | 2, 1, 2 ms | 2, 2, 2 ms |
+| with lists | 0.5, 0.5, 1 ms | 2, 5, 5 ms | 2, 5, 5 ms |
+
+The tail is a bucket higher in two rounds of three. The verbs' JVMs started on the nodes' own cores, and their share of that was not separated. No run had an election. Lists were not timed at the peak rate.
+
 ## Mistakes
 
 - A first run, on an overloaded machine, listed 9,261 rows for 5,000 readers. A reader of shared memory that is behind also reports over UDP, for an older gauge, and was listed twice.
