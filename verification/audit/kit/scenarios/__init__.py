@@ -36,5 +36,6 @@ from kit.scenarios import (
     overload,
     members,
     filters,
+    relays,
     services,
 )  # noqa: E402 (they register themselves)

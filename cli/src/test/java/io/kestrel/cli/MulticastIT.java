@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -48,17 +49,28 @@ class MulticastIT {
         assertThat(copies(result, "feed_bytes_sent")).isGreaterThan(RELAYS);
     }
 
+    @Test
+    void relaysThatShareAMulticastBreakNoPromiseUnderRandomFaults() {
+        JsonNode result = runInNamespace(ROUTE, "chaos --json --multicast --seconds 10 --seed 1 --rate 2000");
+
+        assertThat(result.at("/counts/paths: multicast bytes sent").asLong()).isPositive();
+    }
+
     private JsonNode runIsolated(String setUp, String flags) {
-        String script = "ip link set lo up && " + setUp + " && echo isolated >&2 && exec \"$0\" " + BENCH + " " + flags;
+        JsonNode result = runInNamespace(setUp, BENCH + " " + flags);
+        assertThat(result.get("subscribers_complete").asInt()).isEqualTo(SUBSCRIBERS);
+        return result;
+    }
+
+    private JsonNode runInNamespace(String setUp, String arguments) {
+        String script = "ip link set lo up && " + setUp + " && echo isolated >&2 && exec \"$0\" " + arguments;
         ProcessBuilder builder = Run.launcher().directory(folder.toFile());
         List<String> command = new ArrayList<>(List.of("env", "unshare", "-rn", "sh", "-c", script));
         command.addAll(builder.command());
-        try (Run bench = new Run(folder, builder.command(command))) {
-            bench.exitCode();
-            assumeTrue(bench.stderr().startsWith("isolated"), "needs the right to make a network namespace");
-            JsonNode result = bench.succeeds().json().getLast();
-            assertThat(result.get("subscribers_complete").asInt()).isEqualTo(SUBSCRIBERS);
-            return result;
+        try (Run run = new Run(folder, builder.command(command))) {
+            run.process.onExit().orTimeout(5, TimeUnit.MINUTES).join();
+            assumeTrue(run.stderr().startsWith("isolated"), "needs the right to make a network namespace");
+            return run.succeeds().json().getLast();
         }
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.cli.trial;
 
+import java.util.Collections;
+import java.net.NetworkInterface;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.chaos.Chaos;
@@ -67,6 +69,13 @@ public final class ChaosCommand implements Callable<Integer> {
             description = "Only these. Default: ${COMPLETION-CANDIDATES}.")
     List<Fault> faults = List.of();
 
+    /**
+     * Puts the relays' multicast under the faults too. Off, because joining a group is announced to the host's network. Turn it on
+     * in a network namespace of its own, after a change to feeds or relays. See journal/fan-out-at-scale.md.
+     */
+    @Option(names = "--multicast", description = "Feed three relays by multicast. It needs a network namespace that has only loopback.")
+    boolean multicast;
+
     @Option(names = "--dir", paramLabel = "D", description = "Keep the record here. Default: only if a promise breaks.")
     Path dir;
 
@@ -114,7 +123,10 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     private void runRounds() throws IOException {
-        Chaos.Plan plan = new Chaos.Plan(nodes, rate, faults.isEmpty() ? List.of(Fault.values()) : faults);
+        Chaos.Plan plan = new Chaos.Plan(nodes, rate, faults.isEmpty() ? List.of(Fault.values()) : faults, multicast);
+        if (multicast) {
+            requireOnlyLoopback();
+        }
         List<Verdict> verdicts = new ArrayList<>();
         for (int left = seconds; ; left -= Chaos.ROUND_SECONDS) {
             long roundSeed = seed + verdicts.size();
@@ -133,6 +145,15 @@ public final class ChaosCommand implements Callable<Integer> {
                         "--seconds " + roundSeconds + " --seed " + roundSeed + " --nodes " + nodes + " --rate " + rate
                                 + (only.isEmpty() ? "" : " --faults " + only));
                 return;
+            }
+        }
+    }
+
+    private static void requireOnlyLoopback() throws IOException {
+        for (NetworkInterface link : Collections.list(NetworkInterface.getNetworkInterfaces())) {
+            if (link.isUp() && !link.isLoopback()) {
+                throw new UsageException("--multicast could reach other hosts through " + link.getName()
+                        + "; run it in a network namespace, as docs/multicast.md shows.");
             }
         }
     }

@@ -33,9 +33,11 @@ public final class Chaos {
             Counter.CATCH_UPS,
             Counter.ARCHIVE_LOOKUPS,
             Counter.REPAIRED_STRIDES,
+            Counter.MULTICAST_BYTES_SENT,
             Counter.SEGMENTS_RECYCLED);
 
-    public record Plan(int nodes, int perSecond, List<Fault> faults) {}
+    /** With {@code multicast}, three relays share one copy of the stream. */
+    public record Plan(int nodes, int perSecond, List<Fault> faults, boolean multicast) {}
 
     private Chaos() {}
 

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
-/** Nodes and a relay as processes on free loopback ports. They and their shared memory go when it is closed. */
+/** Nodes and relays as processes on free loopback ports. They and their shared memory go when it is closed. */
 final class Rig implements AutoCloseable {
     private static final int LAST_PORT = 65_535;
 
@@ -28,17 +28,18 @@ final class Rig implements AutoCloseable {
     private final Thread shutdownHook;
     private final List<Link> dead = new ArrayList<>();
     private final Program[] nodes;
-    private Program relay;
+    private final Program[] relays;
 
     private record Link(int from, int to) {}
 
-    Rig(Path folder, int size, Map<String, String> settings) {
+    Rig(Path folder, int size, int relayCount, Map<String, String> settings) {
         this.folder = folder;
         this.nodes = new Program[size];
+        this.relays = new Program[relayCount];
         links = IsolationSwitch.create(folder.resolve("links"));
         Map<String, String> all = new HashMap<>(settings);
         all.put("isolation_switch", folder.resolve("links").toString());
-        site = new Site(folder, folder, size, 1, all);
+        site = new Site(folder, folder, size, relayCount, all);
         cluster = site.cluster();
         key = site.key();
         shutdownHook = new Thread(site::close, "chaos-cleanup");
@@ -58,8 +59,9 @@ final class Rig implements AutoCloseable {
         return nodes[node];
     }
 
+    /** The relay that faults strike. */
     Program relay() {
-        return relay;
+        return relays[0];
     }
 
     Path data(int node) {
@@ -80,8 +82,8 @@ final class Rig implements AutoCloseable {
     }
 
     void killRelay() {
-        relay.kill();
-        relay.awaitEnd();
+        relay().kill();
+        relay().awaitEnd();
     }
 
     /** Removes the data of a node that is not running. */
@@ -126,6 +128,12 @@ final class Rig implements AutoCloseable {
         links.sever(nodes[node].pid(), IsolationSwitch.Direction.FROM, 0, LAST_PORT);
     }
 
+    /** Until {@link #mend}, the network loses all that the running nodes multicast. */
+    void cutMulticast() {
+        int port = Address.port(cluster.settings().multicast());
+        Stream.of(nodes).forEach(node -> links.sever(node.pid(), IsolationSwitch.Direction.TO, port, port));
+    }
+
     void mend() {
         dead.clear();
         links.mend();
@@ -136,14 +144,12 @@ final class Rig implements AutoCloseable {
         mend();
         everyNode().forEach(this::start);
         Stream.of(nodes).forEach(Program::resume);
-        if (relay == null || !relay.isAlive()) {
-            relay = launch(
-                    "relay",
-                    "relay",
-                    "--listen",
-                    Address.toString(cluster.relays().getFirst()));
+        for (int i = 0; i < relays.length; i++) {
+            if (relays[i] == null || !relays[i].isAlive()) {
+                relays[i] = launch("relay-" + i, "relay", "--listen", Address.toString(cluster.relays().get(i)));
+            }
+            relays[i].resume();
         }
-        relay.resume();
     }
 
     Program launch(String name, String verb, Object... flags) {

@@ -25,11 +25,15 @@ import java.util.function.Consumer;
 final class Round {
     static final String RECORD = "record";
 
+    private static final int MULTICAST_RELAYS = 3;
+    private static final int EPISODES_PER_MULTICAST_CUT = 3;
+
     private final Chaos.Plan plan;
     private final long seed;
     private final SplittableRandom random;
     private final Consumer<String> progress;
     private final Map<String, Long> tallies = new TreeMap<>();
+    private int episodes;
 
     Round(Chaos.Plan plan, long seed, Consumer<String> progress) {
         this.plan = plan;
@@ -42,7 +46,7 @@ final class Round {
     Verdict run(Path folder, long seconds) throws IOException {
         Path record = Files.createDirectories(folder.resolve(RECORD));
         Map<String, String> settings = settings();
-        try (Rig rig = new Rig(folder, plan.nodes(), settings)) {
+        try (Rig rig = new Rig(folder, plan.nodes(), plan.multicast() ? MULTICAST_RELAYS : 1, settings)) {
             rig.found();
             Trial trial = new Trial(
                     new Venue(rig.cluster, rig.key, record), 0, plan.perSecond(), random.nextLong(), progress);
@@ -72,6 +76,9 @@ final class Round {
         }
         if (random.nextInt(3) == 0) {
             settings.putAll(Map.of("disk_budget", "128MiB", "expire_by_size", "true"));
+        }
+        if (plan.multicast()) {
+            settings.put("multicast", "239.192.0.1:7500");
         }
         return settings;
     }
@@ -107,6 +114,11 @@ final class Round {
         trial.note(fault + ", while node " + scene.leader().node() + " leads epoch "
                 + scene.leader().epoch());
         tally.accept("faults: " + fault);
+        if (plan.multicast() && ++episodes % EPISODES_PER_MULTICAST_CUT == 0) {
+            trial.note("  and the network stops carrying multicast");
+            tally.accept("faults: multicast cut");
+            rig.cutMulticast();
+        }
         copies.strikeDuring(() -> fault.script.accept(scene));
         rig.restore();
         trial.demandService("after " + fault);

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 
 /** The subscribers of a run: some that follow it to its end, some that come and go, and those that a fault calls for. */
 public final class Audience {
+    private static final int MAX_RELAYS_FOLLOWED = 3;
     private static final int VISITORS = 2;
     private static final int VISIT_MESSAGES = 3000;
     private static final long VISIT_NS = TimeUnit.SECONDS.toNanos(3);
@@ -33,7 +34,10 @@ public final class Audience {
         this.patienceNs = patienceNs;
         free.add(follow(From.START, Via.AUTO, List.of()));
         free.add(follow(From.START, Via.UDP, nodeFeeds()));
-        var _ = follow(From.LIVE, Via.UDP, venue.cluster.relays());
+        List<Long> relays = venue.cluster.relays();
+        for (int first = 0; first < Math.clamp(relays.size(), 1, MAX_RELAYS_FOLLOWED); first++) {
+            var _ = follow(From.LIVE, Via.UDP, relays.subList(first, relays.size()));
+        }
         threads.add(venue.start(
                 "filtered", (network, diary) -> new FilterAudit(venue, network, diary).run(end, patienceNs)));
         SplittableRandom seeds = new SplittableRandom(seed);

@@ -1,0 +1,24 @@
+"""Rules for relays. What their subscribers get is judged by the rules for the whole stream."""
+from kit.record import Record
+from kit.rules import demand, forged, rule
+
+LEAST_SHARE = 0.9
+
+
+@rule(
+    2,
+    "the relays' stream goes by multicast, and does so again after each failure",
+    "multicast",
+    forged("multicast", "sent", 0),
+    forged("multicast", "stream", 0),
+)
+def stream_goes_by_multicast(record: Record) -> str:
+    samples = record.every("multicast")
+    demand(samples, "nothing was observed")
+    for sample in samples:
+        demand(sample["stream"] > 0, f"the stream stood still after {sample['after']}")
+        demand(
+            sample["sent"] >= LEAST_SHARE * sample["stream"],
+            f"after {sample['after']}, {sample['sent']:,.0f} of {sample['stream']:,} bytes were multicast",
+        )
+    return f"{len(samples)} times"

@@ -1,0 +1,81 @@
+"""Relays share one multicast copy of the stream while its sender, the network and the relays themselves fail."""
+import sys
+from time import sleep
+from typing import Any
+
+from kit.cluster import Cluster
+from kit.hosts import PORTS_PER_NODE
+from kit.scenarios import scenario
+from kit.scenarios.failures import bring_back, end_outage, kill_all, pause
+
+GROUPS = "239.192.0.0/24"
+RELAY_HOST = "10.213.0.100"
+RELAYS = 3
+SETTLING_S = 3
+FETCH = "import http.client as h, sys; c = h.HTTPConnection(sys.argv[1]); c.request('GET', '/metrics');"
+FETCH += "print(c.getresponse().read().decode())"
+
+
+def multicast_bytes(cluster: Cluster) -> float:
+    pages = [cluster.clients.start(sys.executable, "-c", FETCH, cluster.address(n)) for n in cluster.ids]
+    text = "\n".join(cluster.must(page.result(), "reading a node's metrics")["text"] for page in pages)
+    return sum(float(line.split()[-1]) for line in text.splitlines() if line.startswith("kestrel_multicast_bytes_sent"))
+
+
+def observe_multicast(cluster: Cluster, after: str) -> None:
+    sleep(SETTLING_S)
+    sent, commit = multicast_bytes(cluster), cluster.status()["commit"]
+    sleep(2)
+    grown = cluster.status()["commit"] - commit
+    cluster.observe("multicast", {"after": after, "stream": grown, "sent": multicast_bytes(cluster) - sent})
+
+
+@scenario(100, needs=["namespaces"])
+def multicast(cluster: Cluster) -> None:
+    """Three relays share a multicast through loss, a network that stops carrying it, kills, pauses and a revocation."""
+
+    def on_relay_host(*command: str) -> None:
+        cluster.must(cluster.clients.start(*command).result(), " ".join(command))
+
+    def drop_multicast(condition: str) -> None:
+        on_relay_host(
+            "nft",
+            "add table ip audit; add chain ip audit arriving { type filter hook input priority 0; };"
+            f"add rule ip audit arriving ip daddr {GROUPS} {condition} drop",
+        )
+
+    def start_relay(n: int) -> Any:
+        return cluster.clients.kestrel("relay", "--listen", addresses[n], "--threads", 1, "--key", keys[n])
+
+    cluster.configure(multicast="239.192.0.1:7500")
+    cluster.require("can-drop", "datagrams cannot be dropped on the hosts, which takes root and nft")
+    on_relay_host("ip", "route", "add", GROUPS, "dev", "bridge0")
+    cluster.start_founders()
+    addresses = [f"{RELAY_HOST}:{cluster.first_port + (3 + n) * PORTS_PER_NODE}" for n in range(RELAYS)]
+    keys = [cluster.folder / f"relay-{n}.key" for n in range(RELAYS)]
+    for key in keys:
+        cluster.must(cluster.clients.run("key", "add", "--role", "relay", "--out", key), "key add")
+    relays = [start_relay(n) for n in range(RELAYS)]
+    cluster.load("--relay", *addresses, rate=4000)
+    observe_multicast(cluster, "the start")
+
+    drop_multicast("numgen random mod 100 < 3")
+    for rank in 1, 0:  # The follower with the lowest ID sends.
+        victim = cluster.roles()[rank]
+        cluster.node(victim, "kill")
+        sleep(1)
+        bring_back(cluster, [victim])
+    pause(cluster, [cluster.roles()[1]], 3)
+    observe_multicast(cluster, "failures of the sender and the leader")
+
+    drop_multicast("")
+    sleep(4)
+    on_relay_host("nft", "delete table ip audit")
+    relays[0].kill()
+    start_relay(0)
+    cluster.must(cluster.clients.run("key", "revoke", keys[1], seconds=60), "key revoke")
+    observe_multicast(cluster, "a cut, a relay's restart and another's revocation")
+
+    kill_all(cluster)
+    end_outage(cluster, cluster.ids, "forget start")
+    observe_multicast(cluster, "a reboot of all nodes")
