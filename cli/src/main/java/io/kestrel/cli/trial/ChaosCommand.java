@@ -143,7 +143,7 @@ public final class ChaosCommand implements Callable<Integer> {
                         verdicts,
                         folder,
                         "--seconds " + roundSeconds + " --seed " + roundSeed + " --nodes " + nodes + " --rate " + rate
-                                + (only.isEmpty() ? "" : " --faults " + only));
+                                + (multicast ? " --multicast" : "") + (only.isEmpty() ? "" : " --faults " + only));
                 return;
             }
         }
@@ -182,6 +182,9 @@ public final class ChaosCommand implements Callable<Integer> {
         if (!violations.isEmpty()) {
             throw new KestrelException(
                     "A promise was broken; see " + folder + ", and repeat it with `" + repeat + "`.");
+        }
+        if (multicast && sum.counts().getOrDefault("paths: multicast bytes sent", 0L) == 0) {
+            throw new KestrelException("Nothing went by multicast; route the group to loopback, as docs/multicast.md shows.");
         }
     }
 
