@@ -42,12 +42,17 @@ abstract class RelayFixture {
 
     final class Reader implements Subscriber.Handler {
         final Key key = rig.key(Grant.Role.SUBSCRIBE, 0);
-        final Program program = rig.outside.start("subscriber");
+        final Program program;
         final Subscriber subscriber;
         long hash;
         int count;
 
         Reader(Cluster cluster, Subscriber.Options options) {
+            this(rig.outside, cluster, options);
+        }
+
+        Reader(Machine host, Cluster cluster, Subscriber.Options options) {
+            program = host.start("subscriber");
             subscriber = Rig.subscribe(program, cluster, key, From.LIVE, options, this);
         }
 
@@ -59,7 +64,11 @@ abstract class RelayFixture {
     }
 
     RelayFixture(long multicast) {
-        rig = new Rig(Rig.settings(Long.MAX_VALUE, 4096, 1 << 20, 1 << 30).toBuilder()
+        this(multicast, 1 << 20);
+    }
+
+    RelayFixture(long multicast, int segmentBytes) {
+        rig = new Rig(Rig.settings(Long.MAX_VALUE, 4096, segmentBytes, 1 << 30).toBuilder()
                 .multicast(multicast)
                 .build());
         sender = new Sender(rig, rig.hosts.getFirst(), 1).awaitOpen();
@@ -91,17 +100,20 @@ abstract class RelayFixture {
     void publishBursts(int bursts) {
         for (int burst = 0; burst < bursts; burst++) {
             for (int left = random.nextInt(1, 150); left > 0; left--) {
-                byte[] payload = new byte[random.nextInt(1, 1000)];
-                random.nextBytes(payload);
-                rig.await(
-                        "a message is accepted",
-                        () -> sender.publisher.offer(new UnsafeBuffer(payload), 0, payload.length)
-                                == Publisher.Offer.ACCEPTED);
-                payloadHashes.add(Arrays.hashCode(payload));
-                publishedBytes += payload.length;
+                publishOne();
             }
             rig.world.runFor(5 * World.MS);
         }
+    }
+
+    void publishOne() {
+        byte[] payload = new byte[random.nextInt(1, 1000)];
+        random.nextBytes(payload);
+        rig.await(
+                "a message is accepted",
+                () -> sender.publisher.offer(new UnsafeBuffer(payload), 0, payload.length) == Publisher.Offer.ACCEPTED);
+        payloadHashes.add(Arrays.hashCode(payload));
+        publishedBytes += payload.length;
     }
 
     void assertAllHaveTheStream(List<Reader> readers) {

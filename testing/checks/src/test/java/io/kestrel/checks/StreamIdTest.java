@@ -221,6 +221,40 @@ class StreamIdTest extends LossScenario {
         assertThat(cluster.trace).anyMatch(line -> line.contains("Refusing node 2: its folder is of stream"));
     }
 
+    @Test
+    void newSubscriberDoesNotSettleOnAFolderOfTheFirstStreamThatAnswersBeforeTheCluster() {
+        begin(1, false);
+        writer.program.kill();
+        cluster.world.runFor(SECOND);
+        
+        site(2).kill();
+        Folder old = site(2).backUp();
+        Machine.Uptime host = site(2).host.uptime();
+        formatAgain();
+        Writer second = cluster.writer(2).publish(100);
+        site(2).comeBackWith(old);
+        site(2).host.resume(host);
+        cluster.sites.forEach(Site::start);
+        cluster.world.runFor(5 * SECOND);
+        for (Site site : List.of(site(0), site(1))) {
+            cluster.fabric.cut(site.host, cluster.outside);
+            cluster.world.after(50 * MS, () -> cluster.fabric.mend(site.host, cluster.outside));
+        }
+
+        // A node that has no leader lets in no lesser key.
+        subscriber = Rig.subscribe(
+                cluster.outside.start("subscriber"),
+                cluster.cluster,
+                cluster.key(Grant.Role.ADMIN, 0),
+                From.START,
+                new Subscriber.Options(Via.UDP, Stream.of(2, 0, 1).map(cluster.cluster::feedAddress).toList()),
+                message -> delivered.add(message.position()));
+        cluster.world.runFor(SECOND);
+
+        assertThat(subscriber.streamId()).isEqualTo(site(0).state().streamId());
+        assertThat(delivered).containsExactlyElementsOf(second.acknowledged.keySet());
+    }
+
     private Program subscribe(long stream, long position, List<Long> feeds) {
         Program program = cluster.outside.start("subscriber");
         program.mayDieOf(failure -> errors.add(failure.getMessage()) && failure instanceof KestrelException);

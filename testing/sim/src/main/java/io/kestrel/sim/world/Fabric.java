@@ -15,7 +15,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** The hosts, and everything between their sockets. */
 public final class Fabric {
-    private static final int MAX_MACHINES = 16;
+    private static final int MAX_MACHINES = 128;
     /** Ethernet's, IP's and UDP's. */
     private static final int HEADER_BYTES = 42;
 
@@ -39,7 +39,7 @@ public final class Fabric {
     public Fabric(World world, long latencyNs) {
         this.world = world;
         this.latencyNs = latencyNs;
-        Arrays.setAll(links, i -> new Link(world.stream("link " + i / MAX_MACHINES + " to " + i % MAX_MACHINES)));
+        
     }
 
     public Machine addMachine() {
@@ -214,6 +214,10 @@ public final class Fabric {
     }
 
     private Link link(int from, int to) {
-        return links[from * MAX_MACHINES + to];
+        int index = from * MAX_MACHINES + to;
+        if (links[index] == null) {
+            links[index] = new Link(world.stream("link " + from + " to " + to));
+        }
+        return links[index];
     }
 }
