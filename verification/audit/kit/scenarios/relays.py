@@ -44,6 +44,11 @@ def multicast(cluster: Cluster) -> None:
             f"add rule ip audit arriving ip daddr {GROUPS} {condition} drop",
         )
 
+    def add_key(name: str) -> Any:
+        key = cluster.folder / f"{name}.key"
+        cluster.must(cluster.clients.run("key", "add", "--role", "relay", "--out", key), "key add")
+        return key
+
     def start_relay(n: int) -> Any:
         return cluster.clients.kestrel("relay", "--listen", addresses[n], "--threads", 1, "--key", keys[n])
 
@@ -52,9 +57,7 @@ def multicast(cluster: Cluster) -> None:
     on_relay_host("ip", "route", "add", GROUPS, "dev", "bridge0")
     cluster.start_founders()
     addresses = [f"{RELAY_HOST}:{cluster.first_port + (3 + n) * PORTS_PER_NODE}" for n in range(RELAYS)]
-    keys = [cluster.folder / f"relay-{n}.key" for n in range(RELAYS)]
-    for key in keys:
-        cluster.must(cluster.clients.run("key", "add", "--role", "relay", "--out", key), "key add")
+    keys = [add_key(f"relay-{n}") for n in range(RELAYS)]
     relays = [start_relay(n) for n in range(RELAYS)]
     cluster.load("--relay", *addresses, rate=4000)
     observe_multicast(cluster, "the start")
@@ -75,6 +78,10 @@ def multicast(cluster: Cluster) -> None:
     start_relay(0)
     cluster.must(cluster.clients.run("key", "revoke", keys[1], seconds=60), "key revoke")
     observe_multicast(cluster, "a cut, a relay's restart and another's revocation")
+    # Its subscriber reads from that relay only, so it waits until the relay has a new key.
+    relays[1].kill()
+    keys[1] = add_key("replacement")
+    start_relay(1)
 
     kill_all(cluster)
     end_outage(cluster, cluster.ids, "forget start")
