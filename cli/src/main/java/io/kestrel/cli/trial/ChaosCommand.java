@@ -1,7 +1,5 @@
 package io.kestrel.cli.trial;
 
-import java.util.Collections;
-import java.net.NetworkInterface;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.chaos.Chaos;
@@ -18,10 +16,12 @@ import io.kestrel.cli.process.Termination;
 import io.kestrel.cli.process.UsageException;
 import io.kestrel.client.KestrelException;
 import java.io.IOException;
+import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -73,7 +73,9 @@ public final class ChaosCommand implements Callable<Integer> {
      * Puts the relays' multicast under the faults too. Off, because joining a group is announced to the host's network. Turn it on
      * in a network namespace of its own, after a change to feeds or relays. See journal/fan-out-at-scale.md.
      */
-    @Option(names = "--multicast", description = "Feed three relays by multicast. It needs a network namespace that has only loopback.")
+    @Option(
+            names = "--multicast",
+            description = "Feed three relays by multicast. It needs a network namespace that has only loopback.")
     boolean multicast;
 
     @Option(names = "--dir", paramLabel = "D", description = "Keep the record here. Default: only if a promise breaks.")
@@ -184,7 +186,8 @@ public final class ChaosCommand implements Callable<Integer> {
                     "A promise was broken; see " + folder + ", and repeat it with `" + repeat + "`.");
         }
         if (multicast && sum.counts().getOrDefault("paths: multicast bytes sent", 0L) == 0) {
-            throw new KestrelException("Nothing went by multicast; route the group to loopback, as docs/multicast.md shows.");
+            throw new KestrelException(
+                    "Nothing went by multicast; route the group to loopback, as docs/multicast.md shows.");
         }
     }
 

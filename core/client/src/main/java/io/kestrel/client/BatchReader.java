@@ -170,18 +170,22 @@ final class BatchReader {
         if (!cursor.isClosed() && upstream.isCurrent() && !upstream.cameFromArchive(chain.position() - 1)) {
             cursor.noteProgress(handler, upstream.commit(), upstream.endAskedNs());
         }
-        if (!cursor.isClosed() && work == 0 && cursor.isLive() && upstream.isOutOfReach()) {
+        if (!cursor.isClosed()
+                && work == 0
+                && cursor.isLive()
+                && upstream.diagnosis().isOutOfReach()) {
             cursor.fallBehind(handler);
             return 1;
         }
-        if (!isStartFixed() && upstream.goneBefore() >= 0) {
+        if (!isStartFixed() && upstream.diagnosis().goneBefore() >= 0) {
             onStartMoved.run();
             return 1;
         }
-        if (!cursor.isClosed() && work == 0 && upstream.expiredBefore() >= 0) {
-            throw StartLocator.expired(cursor.history().positionOf(upstream.expiredBefore()));
+        if (!cursor.isClosed() && work == 0 && upstream.diagnosis().expiredBefore() >= 0) {
+            throw StartLocator.expired(
+                    cursor.history().positionOf(upstream.diagnosis().expiredBefore()));
         }
-        if (!cursor.isClosed() && work == 0 && upstream.isMissing()) {
+        if (!cursor.isClosed() && work == 0 && upstream.diagnosis().isMissing()) {
             throw StartLocator.missing("The stream after position " + cursor.position());
         }
         if (!cursor.isClosed() && work == 0 && isServedAnotherStream(upstream, nowNs)) {
@@ -238,7 +242,9 @@ final class BatchReader {
 
     private boolean isServedAnotherStream(Upstream upstream, long nowNs) {
         long at = chain.position();
-        boolean hearsStrangers = cursor.history().id() != 0 && !upstream.isCurrent() && upstream.hearsOfOtherHistory();
+        boolean hearsStrangers = cursor.history().id() != 0
+                && !upstream.isCurrent()
+                && upstream.diagnosis().hearsOfOtherHistory();
         return continuityCheck.hearsOnlyStrangers(at, hearsStrangers, nowNs)
                 || (upstream.commit() < at
                         && upstream.isCurrent()

@@ -201,7 +201,7 @@ public final class Subscriber implements AutoCloseable {
         reader.beginPoll();
         Upstream upstream = sources.upstream();
         if (upstream != null) {
-            upstream.requireSameStrides();
+            upstream.diagnosis().requireSameStrides();
             if (upstream.otherStream() != StreamId.UNKNOWN) {
                 turnToStream(upstream.otherStream());
             }
@@ -329,14 +329,15 @@ public final class Subscriber implements AutoCloseable {
 
     /** What a source has claimed to be wrong with this subscriber, if any has: a hint for an error message. */
     public Optional<Rejection> rejection() {
-        return Optional.ofNullable(sources.upstream()).flatMap(Upstream::rejection);
+        return Optional.ofNullable(sources.upstream())
+                .flatMap(upstream -> upstream.diagnosis().rejection());
     }
 
     /** A sentence for an error message, if no source serves this subscriber and one speaks another wire version. */
     public Optional<String> versionMismatch() {
         return Optional.ofNullable(sources.upstream())
                 .filter(_ -> !hasSource())
-                .flatMap(Upstream::versionMismatch)
+                .flatMap(upstream -> upstream.diagnosis().versionMismatch())
                 .map(why -> "Cannot read the stream: " + why + ".");
     }
 

@@ -146,7 +146,11 @@ final class Rig implements AutoCloseable {
         Stream.of(nodes).forEach(Program::resume);
         for (int i = 0; i < relays.length; i++) {
             if (relays[i] == null || !relays[i].isAlive()) {
-                relays[i] = launch("relay-" + i, "relay", "--listen", Address.toString(cluster.relays().get(i)));
+                relays[i] = launch(
+                        "relay-" + i,
+                        "relay",
+                        "--listen",
+                        Address.toString(cluster.relays().get(i)));
             }
             relays[i].resume();
         }

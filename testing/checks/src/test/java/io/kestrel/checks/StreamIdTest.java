@@ -226,7 +226,7 @@ class StreamIdTest extends LossScenario {
         begin(1, false);
         writer.program.kill();
         cluster.world.runFor(SECOND);
-        
+
         site(2).kill();
         Folder old = site(2).backUp();
         Machine.Uptime host = site(2).host.uptime();
@@ -247,7 +247,9 @@ class StreamIdTest extends LossScenario {
                 cluster.cluster,
                 cluster.key(Grant.Role.ADMIN, 0),
                 From.START,
-                new Subscriber.Options(Via.UDP, Stream.of(2, 0, 1).map(cluster.cluster::feedAddress).toList()),
+                new Subscriber.Options(
+                        Via.UDP,
+                        Stream.of(2, 0, 1).map(cluster.cluster::feedAddress).toList()),
                 message -> delivered.add(message.position()));
         cluster.world.runFor(SECOND);
 

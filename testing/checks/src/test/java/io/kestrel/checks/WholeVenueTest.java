@@ -37,7 +37,8 @@ class WholeVenueTest extends RelayFixture {
 
     @Test
     void everySubscriberGetsTheStreamAndOnlyInnerRelaysReadFromTheNodesWhileTheLeaderAndRelaysDie() {
-        List<Program> inner = innerHosts.stream().map(host -> startRelay(host, List.of())).toList();
+        List<Program> inner =
+                innerHosts.stream().map(host -> startRelay(host, List.of())).toList();
         awaitRelays();
         List<Program> outer = hosts.stream().map(this::startHostRelay).toList();
         awaitRelays();
@@ -72,7 +73,10 @@ class WholeVenueTest extends RelayFixture {
     private Program startHostRelay(Machine host) {
         int index = hosts.indexOf(host);
         return startRelay(
-                host, Stream.of(index, index + 1).map(i -> addressOn(innerHosts.get(i % INNER_RELAYS))).toList());
+                host,
+                Stream.of(index, index + 1)
+                        .map(i -> addressOn(innerHosts.get(i % INNER_RELAYS)))
+                        .toList());
     }
 
     private Program startRelay(Machine host, List<Long> upstreams) {
@@ -87,7 +91,8 @@ class WholeVenueTest extends RelayFixture {
     }
 
     private void startSubscribers() {
-        Cluster cluster = rig.cluster.withRelays(hosts.stream().map(RelayFixture::addressOn).toList());
+        Cluster cluster = rig.cluster.withRelays(
+                hosts.stream().map(RelayFixture::addressOn).toList());
         for (Machine host : hosts) {
             for (int i = 0; i < SUBSCRIBERS_PER_HOST; i++) {
                 readers.add(new Reader(host, cluster, Subscriber.Options.DEFAULTS));

@@ -308,7 +308,7 @@ public final class Feed implements Worker {
             return true;
         }
         if (type == ReaderFilterDecoder.TEMPLATE_ID) {
-            return subscriberSession.onFilter();
+            return subscriberSession.sender.onFilter();
         }
         if (type == GroupHeardDecoder.TEMPLATE_ID) {
             return subscriberSession.member != null && multicast.onHeard(subscriberSession.member);
@@ -374,8 +374,8 @@ public final class Feed implements Worker {
         boolean isConfirmed = commit >= confirmedEnd && confirmedNs > timeNs - Short.MAX_VALUE * MILLISECOND_NS;
         int flags = (currentForNs > 0 ? Feeds.CURRENT : 0)
                 | (leads() ? Feeds.LEADING : 0)
-                | (subscriberSession.isStuck() ? Feeds.STUCK : 0)
-                | (subscriberSession.isMissing() ? Feeds.MISSING : 0)
+                | (subscriberSession.sender.isStuck() ? Feeds.STUCK : 0)
+                | (subscriberSession.sender.isMissing() ? Feeds.MISSING : 0)
                 | (nowNs < movingUntilNs ? Feeds.MOVING : 0)
                 | (isRelay() && revocationGuard.isInTouch() ? Feeds.IN_TOUCH : 0)
                 | (isRelay() ? Feeds.RELAY : 0);
@@ -386,7 +386,7 @@ public final class Feed implements Worker {
                 .sent(subscriberSession.sent())
                 .serial(++serial)
                 .streamId(terms.streamId())
-                .flow(subscriberSession.flow)
+                .flow(subscriberSession.sender.flow())
                 .spreadUs(subscriberSessions.spreadUs())
                 .flags((byte) flags)
                 .knownCommit(knownCommit)

@@ -121,7 +121,7 @@ final class MulticastSender {
         }
         wire.begin(invitation)
                 .session(reader.session.id())
-                .flow(reader.flow)
+                .flow(reader.sender.flow())
                 .group(address)
                 .keyId(keyId)
                 .echoNs(echoNs);

@@ -1,35 +1,26 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
-import io.kestrel.log.Filter;
 import io.kestrel.log.Marker;
 import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.link.ReaderDelay;
 import io.kestrel.server.link.TrafficClass;
-import io.kestrel.server.replay.StrideCache;
 import io.kestrel.transport.Address;
-import io.kestrel.transport.DigestTag;
-import io.kestrel.transport.Extracts;
-import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.LongPath;
 import io.kestrel.transport.SendWindow;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.TokenBucket;
-import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.DemandDecoder;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One reader's session with a feed: "send from position P", out of memory or the archive, wherever P happens to be. */
-final class SubscriberSession implements SendWindow.Source {
+/** One reader's session with a feed: what it has asked for, when it gets a turn or a repair, and what its answers say about the link. */
+final class SubscriberSession {
     private static final Logger LOG = LoggerFactory.getLogger(SubscriberSession.class);
     static final int TURN_BYTES = 62_000;
     private static final int GATHER_BYTES = TURN_BYTES / 2;
-    /** A shorter turn would waste too much of the link on the half chunk that it repeats on average. */
-    private static final int MIN_CHUNKS = 6;
 
     private static final int REPAIR_TURN_BYTES = 16 << 10;
     private static final long FREE_REPAIR_BYTES_PER_SECOND = 256 << 10;
@@ -43,6 +34,7 @@ final class SubscriberSession implements SendWindow.Source {
     private static final long MAX_POSITION = Long.MAX_VALUE / 2;
 
     final Session session;
+    final SupplySender sender;
     final ReaderCensus.Entry listing;
     /** Null unless the feed multicasts, and this is a relay. */
     final MulticastSender.Member member;
@@ -51,7 +43,6 @@ final class SubscriberSession implements SendWindow.Source {
     int index;
 
     long heardNs;
-    int flow;
     /** It has asked where the stream ends, and has had no answer yet. */
     boolean awaitsEnd;
 
@@ -63,33 +54,17 @@ final class SubscriberSession implements SendWindow.Source {
     private final ReaderDelay.Path path = new ReaderDelay.Path();
     private final boolean isPeer;
     private final boolean takesLink;
-    private final boolean takesChunks;
-
-    /** The ID of the history whose bytes the reader expects. */
-    private long history;
 
     /** How far the reader has handled the stream; negative if it does not say, as a node does not. */
     private long readPosition = -1;
 
-    private StrideCache.Ticket strides;
     private boolean isStandby;
 
     /** As a standby or a relay has measured it; 0 for any other reader. */
     private long leastRoundTripNs;
 
     private boolean flowing;
-    private boolean borrows;
-    private boolean isFiltered;
-    /** Null until the reader has sent a filter that its key allows. */
-    private ExtractSender extracts;
 
-    /** The present turn ends when {@link ExtractSender#sentBytes} reaches this. */
-    private long turnEndBytes;
-
-    private long turnCommit;
-
-    private boolean stuck;
-    private long missingUntilNs = Long.MIN_VALUE;
     private boolean wasThrottled;
     private long nowNs;
     private long turnDueNs = Long.MIN_VALUE;
@@ -108,11 +83,8 @@ final class SubscriberSession implements SendWindow.Source {
         this.heardNs = nowNs;
         this.listing = feed.feedGroup.census.open(session.grant(), session.address(), nowNs);
         this.isPeer = session.grant().role() == Grant.Role.NODE;
-        this.strides = feed.strides.ticket(session.grant());
+        this.sender = new SupplySender(feed, session, sendWindow);
         this.takesLink = feed.takesLink(session);
-        this.takesChunks = feed.digests != null
-                && session.datagramBytes() == feed.wire.datagramBytes()
-                && MIN_CHUNKS * feed.supplyBytes <= TURN_BYTES;
         this.member = feed.multicastsTo(session.grant()) ? feed.multicast.add(this, sendWindow) : null;
         sendWindow.setDatagramBytes(session.datagramBytes());
         this.repairs = new TokenBucket(FREE_REPAIR_BYTES_PER_SECOND, REPAIR_BURST_BYTES, nowNs);
@@ -127,15 +99,7 @@ final class SubscriberSession implements SendWindow.Source {
     }
 
     boolean takesWholeStreamOf(long historyId) {
-        return flowing && !isFiltered && history == historyId;
-    }
-
-    boolean isStuck() {
-        return stuck;
-    }
-
-    boolean isMissing() {
-        return stuck && nowNs < missingUntilNs;
+        return flowing && sender.sendsWholeStreamOf(historyId);
     }
 
     boolean needsArchive() {
@@ -169,60 +133,44 @@ final class SubscriberSession implements SendWindow.Source {
 
     /** Whether it could use a turn, though nothing may come to say so. */
     boolean isWaiting(long commit) {
-        return flowing && !stuck && (sendWindow.needsRepair() || sendWindow.sendable(commit) > 0);
+        return flowing && !sender.isStuck() && (sendWindow.needsRepair() || sendWindow.sendable(commit) > 0);
     }
 
     void leaveQueues() {
-        strides.cancel();
+        sender.releaseStrides();
         timedPosition = -1;
-    }
-
-    /** Takes the open datagram, and returns false if it is malformed or asks for more than the key allows. A session keeps its first filter. */
-    boolean onFilter() {
-        if (extracts == null) {
-            Filter filter = Extracts.readFilter(feed.wire);
-            boolean isAllowed = filter != null && session.grant().readable().covers(filter);
-            extracts = isAllowed ? new ExtractSender(feed, session, filter) : null;
-        }
-        return extracts != null;
     }
 
     /** The demand's gaps are next in the wire. */
     void onDemand(DemandDecoder demand, long atNs) {
         nowNs = atNs;
+        sender.setTime(atNs);
         if (demand.received() > MAX_POSITION) {
             return;
         }
         if (isPeer && !isStandby && demand.isStandby() != 0) {
             isStandby = true;
-            strides.cancel();
-            strides = feed.strides.ticketOfStandby();
+            sender.markAsStandby();
         }
         leastRoundTripNs = session.grant().keepsCopy() ? TimeUnit.MICROSECONDS.toNanos(demand.leastRoundTripUs()) : 0;
         sendWindow.pace(leastRoundTripNs, atNs);
-        if (demand.flow() > flow || (demand.flow() == flow && !flowing)) {
-            flow = demand.flow();
-            history = demand.history();
-            isFiltered = demand.isFiltered() != 0;
-            flowing = demand.received() >= 0
-                    && (isFiltered ? extracts != null : session.grant().mayReadEverything());
-            stuck = false;
+        if (demand.flow() > sender.flow() || (demand.flow() == sender.flow() && !flowing)) {
+            flowing = sender.startFlow(demand) && demand.received() >= 0;
             joinedNs = atNs + JOINING_NS;
             leaveQueues();
             sendWindow.restartAt(Math.max(0, demand.received()));
         }
-        if (demand.flow() == flow) {
+        if (demand.flow() == sender.flow()) {
             readPosition = demand.reportsPosition() != 0 ? demand.readPosition() : -1;
             // A reader of shared memory asks for no bytes, and is listed by its page.
             listing.onReport(flowing ? readPosition : -1, demand.relayAddress(), atNs);
         }
-        if (demand.flow() == flow && flowing) {
-            borrows = demand.borrows() != 0 && !isFiltered;
+        if (demand.flow() == sender.flow() && flowing) {
             long received = Math.max(sendWindow.acknowledged(), Math.min(demand.received(), sendWindow.sent()));
             repairs.spend(sendWindow.acknowledged() - received);
             sendWindow.onStatus(
                     demand.received(), Math.min(demand.window(), feed.subscriberSessions.windowBytesFor(this)));
-            strides.onReceived(sendWindow.acknowledged());
+            sender.onDemand(demand);
             if (timedPosition >= 0 && demand.received() > timedPosition) {
                 timedPosition = -1;
                 // A reader that is gathered for is slow to answer on purpose.
@@ -257,17 +205,15 @@ final class SubscriberSession implements SendWindow.Source {
             return 0;
         }
         nowNs = atNs;
+        sender.setTime(atNs);
         sendWindow.pace(leastRoundTripNs, atNs);
         int repaired = sendWindow.needsRepair() ? repair(Math.min(maxBytes, REPAIR_TURN_BYTES)) : 0;
         if (isGathering(commit)) {
             return repaired;
         }
         long position = sendWindow.sent();
-        // A full turn ends with a chunk, so that the next repeats nothing.
-        long turnEnd = takesChunks ? feed.digests.chunkStart(position + TURN_BYTES) : position + TURN_BYTES;
-        int turnBytes = (int) Math.min(maxBytes - repaired, turnEnd - position);
         long end = member == null ? commit : feed.multicast.unicastEnd(member, commit);
-        int fresh = isFiltered ? advanceFiltered(commit, turnBytes) : sendWindow.advance(end, turnBytes, this);
+        int fresh = sender.advance(end, maxBytes - repaired);
         if (fresh > 0) {
             turnDueNs = atNs + gatherNs;
             freshBytes = Math.min(TURN_BYTES, freshBytes + fresh);
@@ -308,115 +254,6 @@ final class SubscriberSession implements SendWindow.Source {
         return takesLink && (feed.leads() || !feed.terms.isCurrent(nowNs) || feed.subscriberSessions.areSeveral());
     }
 
-    void keepStride(long atNs) {
-        strides.keep(sendWindow.sent(), atNs);
-    }
-
-    @Override
-    public int send(long position, int maxBytes) {
-        if (!isPeer && !feed.revocationGuard.isOver()) {
-            return 0;
-        }
-        if (isFiltered) {
-            return sendFiltered(position, maxBytes);
-        }
-        CommitTimes.Sample committed = feed.commitTimes.covering(position);
-        // A datagram has one commit time, so old bytes and new ones do not share it.
-        int chunkedBytes = sendChunks(position, Math.min(position + maxBytes, committed.end), committed.timeNs);
-        if (chunkedBytes > 0) {
-            return chunkedBytes;
-        }
-        Wire wire = beginSupply(position, false, committed.timeNs);
-        int bytes =
-                (int) Math.min(Math.min(maxBytes, wire.roomWithin(session.datagramBytes())), committed.end - position);
-        if (!mayHave(position + bytes)) {
-            return 0;
-        }
-        boolean inMemory = feed.terms.copy(position, wire.out(), wire.extend(0), bytes);
-        if (history != feed.terms.historyId()) {
-            return 0;
-        }
-        if (!inMemory) {
-            return replay(position, maxBytes);
-        }
-        wire.extend(bytes);
-        session.send(wire, feed.socket);
-        return bytes;
-    }
-
-    /** In this order, because the replicated state knows of a revocation before anything after it is published. */
-    private boolean mayHave(long end) {
-        return end <= feed.terms.commit() && !feed.subscriberSessions.isRevoked(session.grant());
-    }
-
-    /**
-     * Sends new bytes as whole chunks, whose digests all readers share, and returns how far that got beyond {@code position}; or 0 if it cannot.
-     * The first chunk may repeat what the reader has, because a short datagram would make the kernel send the rest as a second message.
-     */
-    private int sendChunks(long position, long limit, long committedNs) {
-        if (!takesChunks || position != sendWindow.sent()) {
-            return 0;
-        }
-        ChunkDigests digests = feed.digests;
-        long start = digests.chunkStart(position);
-        long end = digests.chunkStart(limit);
-        if (limit - position < (long) MIN_CHUNKS * digests.chunkBytes || !digests.covers(start, end) || !mayHave(end)) {
-            return 0;
-        }
-        Wire wire = beginSupply(start, false, committedNs);
-        feed.supply.hasDigestTag(Wire.flag(true));
-        int trailingAt = wire.extend(DigestTag.DIGEST_BYTES);
-        for (; start < end; start += digests.chunkBytes) {
-            feed.supply.position(start);
-            digests.copyDigest(start, wire.out(), trailingAt);
-            int length = DigestTag.finish(wire, session.seal(), digests.chunkBytes);
-            if (!feed.terms.copy(start, wire.out(), trailingAt, digests.chunkBytes)
-                    || history != feed.terms.historyId()) {
-                break;
-            }
-            feed.socket.send(session.address(), wire.out(), 0, length);
-        }
-        return (int) Math.max(0, start - position);
-    }
-
-    /** A filtered reader's turn is measured in what its datagrams hold, which this returns, and not in how much of the stream they cover. */
-    private int advanceFiltered(long commit, int turnBytes) {
-        long before = extracts.sentBytes();
-        turnCommit = commit;
-        turnEndBytes = before + turnBytes;
-        sendWindow.advance(commit, feed.reader.geometry().strideBytes(), this);
-        return (int) (extracts.sentBytes() - before);
-    }
-
-    private int sendFiltered(long position, int maxBytes) {
-        // As for any reader, the revocation is looked up after the commit position was read, and the history after the
-        // copy.
-        if (!mayHave(position + maxBytes)) {
-            return 0;
-        }
-        StrideIndex index = position < feed.terms.floor() ? null : feed.indexes.fromMemory(position);
-        if (history != feed.terms.historyId()) {
-            return 0;
-        }
-        return index == null ? replay(position, maxBytes) : extract(index, position, maxBytes, false);
-    }
-
-    private int extract(StrideIndex index, long position, int maxBytes, boolean isFromArchive) {
-        // The index ends before a batch that is damaged.
-        stuck = index.end() <= position;
-        boolean isRepair = position < sendWindow.sent();
-        int budgetBytes = isRepair ? maxBytes : (int) (turnEndBytes - extracts.sentBytes());
-        if (stuck || budgetBytes <= 0) {
-            return 0;
-        }
-        long end = Math.min(position + maxBytes, index.end());
-        if (sendWindow.resistsRepair()) {
-            extracts.suspectNarrowPath(nowNs);
-        }
-        extracts.label(flow, isFromArchive);
-        return extracts.send(index, position, end, budgetBytes, !isRepair && end == turnCommit, nowNs);
-    }
-
     private int repair(int maxBytes) {
         // One loss on a long path can exceed any allowance, and the pace limits those repairs.
         boolean isPaced = LongPath.isLong(leastRoundTripNs);
@@ -432,7 +269,7 @@ final class SubscriberSession implements SendWindow.Source {
         int allowed = isPaced ? own : Math.min(own, feed.repairs.available(nowNs));
         int bytes = allowed < feed.wire.datagramBytes() && (wasThrottled || allowed == 0)
                 ? 0
-                : sendWindow.repair(Math.min(maxBytes, Math.max(allowed, feed.wire.datagramBytes())), this);
+                : sendWindow.repair(Math.min(maxBytes, Math.max(allowed, feed.wire.datagramBytes())), sender);
         repairs.spend(bytes);
         feed.repairs.spend(isPaced ? 0 : bytes);
         if (bytes > 0 && showsLink()) {
@@ -444,72 +281,5 @@ final class SubscriberSession implements SendWindow.Source {
         }
         feed.counters.add(Counter.REPAIR_BYTES_SENT, bytes);
         return bytes;
-    }
-
-    /** Sends as much of one stride as is wanted, in many datagrams or as one loan. */
-    private int replay(long position, int wanted) {
-        if (position < feed.oldestFor(session)) {
-            return 0;
-        }
-        long stride = feed.reader.geometry().strideStart(position);
-        boolean isCold = position < feed.reader.oldest();
-        boolean lends = borrows && !isCold && feed.strides.canLend();
-        StrideCache.Slot slot = strides.get(stride, isCold, lends, nowNs);
-        if (slot == null) {
-            return 0;
-        }
-        stuck = slot.hasFailed();
-        missingUntilNs = slot.isMissing() ? nowNs + Feeds.MISSING_LASTS_NS : Long.MIN_VALUE;
-        if (stuck) {
-            return 0;
-        }
-        int offset = (int) (position - stride);
-        int end = Math.min(offset + wanted, slot.bytes.capacity());
-        if (isFiltered) {
-            end = offset + extract(feed.indexes.fromArchive(stride, slot.bytes), position, wanted, true);
-        } else if (lends) {
-            lend(slot, position, end - offset);
-        } else {
-            supply(slot, stride, offset, end);
-        }
-        feed.counters.add(Counter.REPLAY_BYTES_SENT, isPeer ? 0 : end - offset);
-        return end - offset;
-    }
-
-    private void lend(StrideCache.Slot slot, long position, int bytes) {
-        feed.wire
-                .begin(feed.loan)
-                .session(session.id())
-                .position(position)
-                .stamp(feed.strides.stamp(slot))
-                .flow(flow)
-                .slot(slot.index)
-                .length(bytes)
-                .committedNs(feed.commitTimes.covering(position + bytes - 1).timeNs);
-        session.send(feed.wire, feed.socket);
-    }
-
-    private void supply(StrideCache.Slot slot, long stride, int from, int to) {
-        for (int at = from; at < to; ) {
-            // A relay passes these times on to readers that are live, so here too old bytes and new share no datagram.
-            CommitTimes.Sample committed = feed.commitTimes.covering(stride + at);
-            Wire wire = beginSupply(stride + at, true, committed.timeNs);
-            int bytes = (int) Math.min(
-                    Math.min(to - at, wire.roomWithin(session.datagramBytes())), committed.end - (stride + at));
-            wire.out().putBytes(wire.extend(bytes), slot.bytes, at, bytes);
-            session.send(wire, feed.socket);
-            at += bytes;
-        }
-    }
-
-    private Wire beginSupply(long position, boolean fromArchive, long committedNs) {
-        feed.wire
-                .begin(feed.supply)
-                .session(session.id())
-                .position(position)
-                .flow(flow)
-                .fromArchive(Wire.flag(fromArchive))
-                .committedNs(committedNs);
-        return feed.wire;
     }
 }

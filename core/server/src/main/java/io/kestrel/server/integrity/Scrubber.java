@@ -248,7 +248,7 @@ public final class Scrubber {
             }
         } else if (nowNs < deadlineNs && segments.damaged().contains(stride)) {
             return;
-        } else if (upstream.isUnreadable()) {
+        } else if (upstream.diagnosis().isUnreadable()) {
             segments.damage().onDamageEverywhere(stride);
         }
         fetchNext(nowNs);

@@ -176,9 +176,12 @@ final class RelayReceiver implements Worker {
         if (nowNs >= warningDueNs) {
             warningDueNs = nowNs + WARNING_GAP_NS;
             if (!upstream.isServed()) {
-                upstream.rejection().ifPresent(why -> LOG.warn("A source turned this relay away, as {}", why.advice()));
-                upstream.versionMismatch().ifPresent(why -> LOG.warn("This relay has no source: {}", why));
-                if (upstream.hearsOfOtherHistory() && upstream.latestHistory().id() == historyAtLastLook) {
+                upstream.diagnosis()
+                        .rejection()
+                        .ifPresent(why -> LOG.warn("A source turned this relay away, as {}", why.advice()));
+                upstream.diagnosis().versionMismatch().ifPresent(why -> LOG.warn("This relay has no source: {}", why));
+                if (upstream.diagnosis().hearsOfOtherHistory()
+                        && upstream.latestHistory().id() == historyAtLastLook) {
                     LOG.warn(
                             "This relay's sources serve a stream from before a loss that has been accepted. If the cluster"
                                     + " has been formatted again, restart this relay; otherwise stop those hosts");
@@ -265,7 +268,8 @@ final class RelayReceiver implements Worker {
             forgetStream();
         } else if (upstream.isBroken(link, chain.position())) {
             upstream.distrust(chain.position(), nowNs);
-        } else if (upstream.goneBefore() >= 0 || upstream.isOutOfReach()) {
+        } else if (upstream.diagnosis().goneBefore() >= 0
+                || upstream.diagnosis().isOutOfReach()) {
             locateAgain();
         } else if (upstream.isCurrent()) {
             lease.offer(upstream.commit(), upstream.currentUntilNs(leaseNs), upstream.confirmedNs());

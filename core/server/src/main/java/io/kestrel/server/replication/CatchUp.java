@@ -145,7 +145,9 @@ final class CatchUp {
             sampledBehindBytes = behindBytes;
             sampledNs = nowNs;
             if (gained <= 0) {
-                upstream.rejection().ifPresent(why -> LOG.warn("A peer will not supply this node: {}", why.advice()));
+                upstream.diagnosis()
+                        .rejection()
+                        .ifPresent(why -> LOG.warn("A peer will not supply this node: {}", why.advice()));
             }
         }
         return joins;

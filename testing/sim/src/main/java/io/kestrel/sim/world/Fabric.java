@@ -39,7 +39,6 @@ public final class Fabric {
     public Fabric(World world, long latencyNs) {
         this.world = world;
         this.latencyNs = latencyNs;
-        
     }
 
     public Machine addMachine() {

@@ -1,0 +1,228 @@
+package io.kestrel.client.feed;
+
+import io.kestrel.log.History;
+import io.kestrel.log.Place;
+import io.kestrel.log.StreamId;
+import io.kestrel.transport.Feeds;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Handshake;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.LongPath;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.ExtractDecoder;
+import io.kestrel.transport.wire.FoundDecoder;
+import io.kestrel.transport.wire.GroupInvitationDecoder;
+import io.kestrel.transport.wire.LoanDecoder;
+import io.kestrel.transport.wire.MembersDecoder;
+import io.kestrel.transport.wire.OfferDecoder;
+import io.kestrel.transport.wire.ReferralDecoder;
+import io.kestrel.transport.wire.SupplyDecoder;
+import io.kestrel.transport.wire.TicketDecoder;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+
+/** The listening half of an {@link Upstream}: it authenticates each datagram, and hands it to the part that it is for. */
+final class SourceListener implements Socket.Listener {
+    private final RandomGenerator random;
+    private final int segmentBytes;
+    private final SourceMonitor monitor;
+    private final MulticastReceiver multicast;
+    private final Wire wire;
+    private final Socket socket;
+    private final SourceSelector sourceSelector;
+    private final StreamFilter filter;
+    private final FlowReceiver flow;
+    private final SeekRequest seekRequest;
+    private final StatusSender statusSender;
+    private final NanoClock clock;
+    private final NanoClock bootClock;
+    private final boolean isRelay;
+    private final OfferDecoder offer = new OfferDecoder();
+
+    private long nowNs;
+    private long socketEmptyNs;
+
+    /** The stream of the source that found the last place. */
+    long streamOfPlace = StreamId.UNKNOWN;
+    /** The reader's ID if it is a relay, and otherwise 0. */
+    int ownRelay;
+
+    SourceListener(
+            Host host,
+            Grant grant,
+            RandomGenerator random,
+            int segmentBytes,
+            SourceMonitor monitor,
+            MulticastReceiver multicast) {
+        this.random = random;
+        this.segmentBytes = segmentBytes;
+        this.monitor = monitor;
+        this.multicast = multicast;
+        this.wire = monitor.wire;
+        this.socket = monitor.socket;
+        this.sourceSelector = monitor.sourceSelector;
+        this.filter = monitor.filter;
+        this.flow = monitor.flow;
+        this.seekRequest = monitor.seekRequest;
+        this.statusSender = monitor.statusSender;
+        this.clock = host.clock();
+        this.bootClock = host.bootClock();
+        this.isRelay = grant.role() == Grant.Role.RELAY;
+    }
+
+    /** Takes what has arrived, and returns how many datagrams that was. */
+    int receive(long atNs) {
+        nowNs = atNs;
+        int datagrams = socket.receive(this) + multicast.poll(atNs);
+        socketEmptyNs = datagrams == 0 ? atNs : socketEmptyNs;
+        return datagrams;
+    }
+
+    boolean isFarFromSource() {
+        return LongPath.isLong(statusSender.leastRoundTripNs);
+    }
+
+    @Override
+    public void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
+        int type = wire.open(buffer, offset, length);
+        if (type == Wire.MALFORMED) {
+            sourceSelector.onRefused(buffer, offset, length);
+            return;
+        }
+        FeedSource source = sourceSelector.find(wire.session());
+        if (source == null) {
+            return;
+        }
+        source.checkTicket(nowNs);
+        if (Handshake.handles(type)) {
+            onHandshake(source, type);
+        } else if (type == ReferralDecoder.TEMPLATE_ID) {
+            source.ticket.onReferral(nowNs);
+            socket.flush();
+        } else if (type == TicketDecoder.TEMPLATE_ID) {
+            onTicket(source);
+        } else if (source.session != null && flow.isAuthentic(type, offset, source.session.seal())) {
+            switch (type) {
+                case SupplyDecoder.TEMPLATE_ID -> onSupply(source);
+                case LoanDecoder.TEMPLATE_ID -> onLoan(source);
+                case ExtractDecoder.TEMPLATE_ID -> onExtract(source);
+                case OfferDecoder.TEMPLATE_ID -> onOffer(source);
+                case GroupInvitationDecoder.TEMPLATE_ID -> onInvitation(source);
+                case MembersDecoder.TEMPLATE_ID -> {
+                    if (monitor.memberSources != null && filter.isOfOwnStream(source)) {
+                        monitor.memberSources.onMembers(wire);
+                    }
+                }
+                case FoundDecoder.TEMPLATE_ID -> onFound(source);
+                default -> {}
+            }
+        }
+    }
+
+    private void onHandshake(FeedSource source, int type) {
+        Session opened = source.handshake.onDatagram(type, nowNs);
+        if (opened != null) {
+            monitor.showPass(source.handshake.givenPass());
+            source.onSession(opened, source.handshake.segmentBytesOr(segmentBytes), nowNs);
+            if (source == sourceSelector.active()) {
+                monitor.newFlow();
+            }
+            monitor.ask(source, 0);
+        }
+        source.handshake.poll(false, nowNs);
+        socket.flush();
+    }
+
+    private void onTicket(FeedSource source) {
+        if (source.ticket.onTicket(nowNs)) {
+            monitor.showPass(source.ticket.givenPass());
+            source.session = null;
+            monitor.ask(source, 0);
+            socket.flush();
+        }
+    }
+
+    private void onSupply(FeedSource source) {
+        if (maySupply(source)) {
+            flow.onSupply(source, nowNs);
+        }
+    }
+
+    private void onExtract(FeedSource source) {
+        if (maySupply(source) && statusSender.readerFilter != null) {
+            flow.onExtract(source, nowNs);
+        }
+    }
+
+    private void onInvitation(FeedSource source) {
+        if (maySupply(source)) {
+            multicast.onInvitation(source, nowNs);
+        }
+    }
+
+    private void onLoan(FeedSource source) {
+        if (maySupply(source) && !flow.onLoan(source, nowNs)) {
+            monitor.newFlow();
+        }
+    }
+
+    private boolean maySupply(FeedSource source) {
+        return source == sourceSelector.active() && filter.isOfOwnStream(source);
+    }
+
+    private void onOffer(FeedSource source) {
+        if (!wire.read(offer) || offer.serial() <= source.serial) {
+            return;
+        }
+        int pathBytes = (offer.flags() & Feeds.RELAY) == 0 ? 0 : Feeds.MAX_HOPS * Integer.BYTES;
+        History history = wire.restBytes() < pathBytes
+                ? null
+                : History.read(wire.in(), wire.restOffset() + pathBytes, wire.restBytes() - pathBytes);
+        if (history == null) {
+            return;
+        }
+        for (int at = 0; at < pathBytes; at += Integer.BYTES) {
+            source.relays[at / Integer.BYTES] = wire.in().getInt(wire.restOffset() + at);
+        }
+        filter.onOffer(source, offer, history);
+        if (!source.hasOffered() || source != sourceSelector.active() || offer.flags() != source.flags) {
+            monitor.reviewAtOnce();
+        }
+        // This thread may have been paused since its poll began, and the source's clock would then seem to be ahead.
+        source.onOffer(offer, socketEmptyNs, clock.nanoTime(), bootClock.nanoTime());
+        source.isDownstream = ownRelay != 0 && source.comesThrough(ownRelay);
+
+        if (!source.isOfOtherHistory) {
+            flow.recordCommit(source, offer.knownCommit(), offer.bootTimeNs());
+        }
+        if (source == sourceSelector.active() && offer.flow() == flow.id() && flow.isOn()) {
+            if (source.has(Feeds.STUCK)) {
+                source.onStuck(monitor.needed(), nowNs);
+            }
+            monitor.judge().onCommit();
+            monitor.spreadNs = TimeUnit.MICROSECONDS.toNanos(offer.spreadUs());
+            statusSender.leastRoundTripNs = statusSender.isStandby || isRelay ? source.leastRoundTripNs : 0;
+            flow.window.setRoundTrip(isFarFromSource() ? Math.max(source.roundTripNs, source.leastRoundTripNs) : 0);
+            flow.window.delayNaks(monitor.spreadNs > 0 ? random.nextLong(monitor.spreadNs) : 0);
+            flow.window.onSent(Math.min(offer.sent(), flow.limit), nowNs);
+        }
+    }
+
+    private void onFound(FeedSource source) {
+        boolean isOfOwnStream = filter.mayTakePlaceFrom(source, nowNs);
+        Place.Result result = seekRequest.onFound(wire, isOfOwnStream);
+        if (result == Place.Result.FOUND && isOfOwnStream) {
+            streamOfPlace = source.streamId;
+        }
+        if (result == Place.Result.UNAVAILABLE || result == Place.Result.MISSING) {
+            if (monitor.judge().onDeclined(source, result == Place.Result.MISSING)) {
+                seekRequest.end(Place.failure(result, 0));
+            }
+            monitor.reviewAtOnce();
+        }
+    }
+}

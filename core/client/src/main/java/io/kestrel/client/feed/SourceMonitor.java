@@ -1,0 +1,188 @@
+package io.kestrel.client.feed;
+
+import io.kestrel.log.Place;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** The asking half of an {@link Upstream}: it keeps in touch with the sources, and starts a new flow whenever another becomes the fittest. */
+final class SourceMonitor {
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long ASK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    final Wire wire;
+    final Socket socket;
+    final SourceSelector sourceSelector;
+    final StreamFilter filter;
+    final FlowReceiver flow;
+    final SeekRequest seekRequest;
+    final StatusSender statusSender;
+    private final StallDetector stallDetector;
+    private final boolean keepsCopy;
+    private long reviewDueNs = Long.MIN_VALUE;
+    private long startedNs;
+    private long pass;
+    /** Null unless the sources follow the members. */
+    MemberSources memberSources;
+
+    private long dueNs = Long.MIN_VALUE;
+
+    /** When the present poll began. */
+    long nowNs;
+    /** How long the present source takes for a round of all its readers. */
+    long spreadNs;
+
+    SourceMonitor(
+            Grant grant,
+            RandomGenerator random,
+            Wire wire,
+            Socket socket,
+            SourceSelector sourceSelector,
+            StreamFilter filter,
+            FlowReceiver flow,
+            SeekRequest seekRequest,
+            StatusSender statusSender) {
+        this.wire = wire;
+        this.socket = socket;
+        this.sourceSelector = sourceSelector;
+        this.filter = filter;
+        this.flow = flow;
+        this.seekRequest = seekRequest;
+        this.statusSender = statusSender;
+        this.keepsCopy = grant.keepsCopy();
+        this.stallDetector = new StallDetector(random);
+    }
+
+    /** Sends what is due. With {@code hasNews}, datagrams have come or the ring has more room. */
+    void poll(boolean hasNews) {
+        if (isWanted() && (hasNews || nowNs >= dueNs)) {
+            if (nowNs >= reviewDueNs) {
+                review();
+            }
+            FeedSource active = sourceSelector.active();
+            boolean flows = flow.isOn() && active.session != null;
+            dueNs = Math.min(
+                    reviewDueNs, flows ? statusSender.report(active, flow.id(), flow.limit, spreadNs, nowNs) : NEVER);
+            socket.flush();
+        }
+    }
+
+    long dueNs() {
+        return isWanted() ? dueNs : NEVER;
+    }
+
+    void reviewAtOnce() {
+        reviewDueNs = Long.MIN_VALUE;
+    }
+
+    /** The usual time between two requests for an offer. */
+    long askGapNs() {
+        return ASK_GAP_NS + spreadNs;
+    }
+
+    boolean isServed() {
+        return judge().fitness().compareTo(FeedSource.Fitness.STALE) >= 0;
+    }
+
+    long pass() {
+        return pass;
+    }
+
+    void showPass(long given) {
+        if (given != 0) {
+            pass = given;
+            for (FeedSource source : sourceSelector.sources) {
+                source.handshake.showPass(given);
+            }
+        }
+    }
+
+    void restart(long atNs) {
+        seekRequest.stop();
+        startedNs = atNs;
+        sourceSelector.restart();
+        nowNs = atNs;
+        newFlow();
+    }
+
+    void newFlow() {
+        flow.renew();
+        stallDetector.restart();
+        statusSender.onNewFlow();
+        sourceSelector.active().askSoon(nowNs);
+        reviewDueNs = Long.MIN_VALUE;
+        dueNs = Long.MIN_VALUE;
+    }
+
+    private boolean isWanted() {
+        return flow.isOn() || seekRequest.isOn() || statusSender.readPosition >= 0;
+    }
+
+    long needed() {
+        return flow.isOn() ? flow.window.received() : seekRequest.needed();
+    }
+
+    SourceSelector judge() {
+        return sourceSelector.at(needed(), spreadNs, nowNs);
+    }
+
+    /** Keeps in touch with the present source, and with the others while that one is less than ideal. */
+    private void review() {
+        updateSources();
+        FeedSource left = sourceSelector.active();
+        boolean isOwed = !flow.isOn()
+                ? seekRequest.isOn()
+                : left.holds(flow.window.received()) && flow.limit > flow.window.received();
+        if (stallDetector.isStalled(
+                isOwed && judge().fitness() != FeedSource.Fitness.SILENT, flow.window.received(), nowNs)) {
+            left.onStalled(nowNs);
+        }
+        judge().choose();
+        if (sourceSelector.active() != left) {
+            newFlow();
+            ask(left, 0);
+        }
+        if (seekRequest.isOn() && judge().expiredBefore() >= 0) {
+            seekRequest.end(Place.failure(Place.Result.EXPIRED, judge().expiredBefore()));
+        } else if (seekRequest.isOn() && judge().isMissing()) {
+            seekRequest.end(Place.failure(Place.Result.MISSING, 0));
+        }
+        long gapNs = askGapNs();
+        // While bytes keep coming, they show that the source lives and reveal any loss, so a busy one is asked less.
+        // A relay asks all the same, as only an offer renews its lease.
+        long activeGapNs =
+                flow.isOn() && !keepsCopy && nowNs - flow.suppliedNs() < gapNs ? gapNs + 4 * spreadNs : gapNs;
+        for (FeedSource source : sourceSelector.sources) {
+            long ownGapNs = source == sourceSelector.active()
+                    ? activeGapNs
+                    : sourceSelector.gapNs(source, gapNs, nowNs - startedNs < ASK_GAP_NS);
+            if (ownGapNs >= 0) {
+                ask(source, ownGapNs);
+            }
+        }
+        reviewDueNs = nowNs + gapNs / 2;
+    }
+
+    void updateSources() {
+        if (memberSources != null) {
+            statusSender.membersVersion = memberSources.update();
+            showPass(pass);
+        }
+    }
+
+    void ask(FeedSource source, long gapNs) {
+        if (!source.beginAsking(gapNs, nowNs)) {
+            return;
+        }
+        if (source == sourceSelector.active() && flow.isOn()) {
+            statusSender.send(source, flow.id(), flow.limit, true, nowNs);
+        } else {
+            statusSender.sendWithoutFlow(source, source == sourceSelector.active(), flow.id(), nowNs);
+        }
+        if (source == sourceSelector.active() && seekRequest.isOn()) {
+            seekRequest.send(source.session, filter.historyId(), wire, socket);
+        }
+    }
+}
