@@ -243,6 +243,14 @@ groups:
           summary: "{{ $labels.instance }}'s calls to the cold tier keep failing."
           runbook: "docs/runbook.md#trouble-with-the-cold-tier"
 
+      - alert: KestrelColdTierStale
+        expr: kestrel_cold_wait_seconds > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cold tier lacks messages that {{ $labels.instance }} has had for {{ $value | humanizeDuration }}."
+          runbook: "docs/runbook.md#trouble-with-the-cold-tier"
+
       - alert: KestrelColdStoreAwaitsClaim
         expr: kestrel_cold_store_awaits_claim == 1
         for: 10m

@@ -441,6 +441,7 @@
     <field name="streamId" id="8" type="int64"/>
     <field name="orderedEnd" id="9" type="int64" description="From an admin key: all before this offset is to expire. Otherwise 0"/>
     <field name="orderedHistory" id="10" type="int64"/>
+    <field name="storeBefore" id="11" type="int64" description="From an admin key: the cold tier is to get all before this offset now. Otherwise 0"/>
   </sbe:message>
   <sbe:message name="Account" id="51">
     <field name="nonce" id="1" type="int64"/>
@@ -468,6 +469,7 @@
     <field name="latelyReadEnd" id="27" type="int64"/>
     <field name="retentionNs" id="28" type="int64"/>
     <field name="objectReadNs" id="40" type="int64"/>
+    <field name="tailEnd" id="41" type="int64" description="How far this node has seen the cold tier to have the unfinished segment, or 0"/>
   </sbe:message>
   <sbe:message name="RangeQuery" id="52" blockLength="64" description="From a peer: the range lies within one stride">
     <field name="nonce" id="1" type="int64"/>

@@ -1,5 +1,8 @@
 package io.kestrel.cli;
 
+import io.kestrel.cli.history.BackupCommand;
+import io.kestrel.cli.history.RestoreCommand;
+import io.kestrel.cli.history.SealCommand;
 import io.kestrel.cli.admin.FormatCommand;
 import io.kestrel.cli.admin.InitCommand;
 import io.kestrel.cli.admin.KeyCommand;
@@ -72,7 +75,7 @@ public final class Main {
             DoctorCommand.class,
             KeyCommand.class,
             VerifyCommand.class,
-            ExpireCommand.class,
+            ExpireCommand.class, SealCommand.class, BackupCommand.class, RestoreCommand.class,
             BenchCommand.class);
 
     @Option(

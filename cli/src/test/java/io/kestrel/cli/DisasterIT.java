@@ -95,7 +95,7 @@ class DisasterIT {
     @Test
     void lossThatCouldNotBeNotedIsNotAccepted() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
-            loseEveryDisk(cluster);
+            cluster.loseEveryDisk();
             // Permissions would not stop a test that runs as root, but a folder in the draft's place does.
             Files.createDirectories(cluster.file.resolveSibling("last-loss.0.new/obstacle"));
 
@@ -161,7 +161,7 @@ class DisasterIT {
         try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + cold, SMALL_DISK)) {
             publish(cluster, 1, 3);
             Run.until("3 segments are stored", () -> cluster.metric("kestrel_cold_end") >= 3.0 * 3 * Tampering.SEGMENT);
-            loseEveryDisk(cluster);
+            cluster.loseEveryDisk();
             List.of(0, 2).forEach(cluster::start);
             cluster.start(1, "--accept-loss");
             cluster.awaitHealthy();
@@ -176,7 +176,7 @@ class DisasterIT {
             Run.until("5 segments are stored", () -> cluster.metric("kestrel_cold_end") >= 3.0 * 5 * Tampering.SEGMENT);
             verify(cluster);
             cluster.run("leave-store").succeeds();
-            loseEveryDisk(cluster);
+            cluster.loseEveryDisk();
             cluster.run("node", "--id=1", "--data", cluster.data(1), "--accept-loss")
                     .failsWith(1, "leave-store");
             cluster.run("claim-store").succeeds();
@@ -198,7 +198,7 @@ class DisasterIT {
             assertThat(shown).isEqualTo(StreamId.toString(first));
             Run live = cluster.run("sub", "--json", "--from=start", "--stream", shown);
             live.awaitJson(1);
-            loseEveryDisk(cluster);
+            cluster.loseEveryDisk();
 
             for (int id : cluster.ids()) {
                 assertThat(cluster.run("format", "--id", id, "--data", cluster.data(id))
@@ -236,12 +236,6 @@ class DisasterIT {
             cluster.leader();
             cluster.publish(1, "with a bare majority\n");
         }
-    }
-
-    private static void loseEveryDisk(ProcessCluster cluster) {
-        cluster.kill(cluster.ids());
-        cluster.ids().forEach(id -> IoUtil.delete(cluster.data(id).toFile(), false));
-        cluster.ids().forEach(cluster::forgetWitness);
     }
 
     private static String adviceOnceUp(ProcessCluster cluster, int nodes) {

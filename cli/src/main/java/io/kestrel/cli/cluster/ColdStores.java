@@ -1,5 +1,6 @@
 package io.kestrel.cli.cluster;
 
+
 import io.kestrel.archive.cold.Codec;
 import io.kestrel.archive.cold.MirroredStore;
 import io.kestrel.archive.cold.Store;
@@ -22,16 +23,18 @@ public final class ColdStores {
      */
     public static Store open(Cluster cluster, int node) {
         Settings.Cold cold = cluster.settings().cold();
-        if (cold.exists()) {
-            // Otherwise every node would start, and then stop at its first upload.
-            compression().require();
-        }
-        String prefix = HexFormat.of().toHexDigits(cluster.id());
+        
         return MirroredStore.of(
-                cold.stores().stream().map(store -> open(store, prefix, node)).toList());
+                cold.stores().stream().map(store -> open(cluster, store, node)).toList());
     }
 
-    private static Store open(Settings.ColdStore store, String prefix, int node) {
+    /** For a tool: a folder that has a cold store's layout, such as a backup. */
+public static Store openFolder(Cluster cluster, Path folder) { return open(cluster, new Settings.ColdStore(folder.toString(), "", ""), -1); }
+
+public static Store open(Cluster cluster, Settings.ColdStore store, int node) {
+// Otherwise every node would start, and then stop at its first upload.
+compression().require();
+String prefix = HexFormat.of().toHexDigits(cluster.id());
         if (!store.location().startsWith("s3://")) {
             return new FolderStore(Path.of(store.location()), prefix, node);
         }

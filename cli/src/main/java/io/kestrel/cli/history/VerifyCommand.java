@@ -1,5 +1,7 @@
 package io.kestrel.cli.history;
 
+import io.kestrel.server.backup.BackupStore;
+import io.kestrel.server.replica.RestoreMark;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.archive.cold.Store;
@@ -30,7 +32,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "verify",
-        description = "Check a stopped node's files, or that all nodes and the cold tier agree.",
+        description = "Check a stopped node's files or a backup, or that all nodes and the cold tier agree.",
         footer = {
             "",
             "It reads and hashes every byte that is kept; a running node supplies the newest",
@@ -52,7 +54,10 @@ public final class VerifyCommand implements Runnable {
     @Option(names = "--data", paramLabel = "D", description = "A stopped node's data folder, instead of the cluster.")
     Path data;
 
-    @Option(names = "--head", paramLabel = "POSITION:HASH", description = "A head that was printed earlier.")
+    @Option(names = "--backup", paramLabel = "DIR", description = "A backup of the cluster, instead of the cluster.")
+Path backup;
+
+@Option(names = "--head", paramLabel = "POSITION:HASH", description = "A head that was printed earlier.")
     Head kept;
 
     @Option(names = "--from", paramLabel = "POSITION", description = "Read no segment that ends before that.")
@@ -69,7 +74,8 @@ public final class VerifyCommand implements Runnable {
         if (data != null && options.given != null) {
             throw new UsageException("Give either --data or --cluster, not both.");
         }
-        if (parallel < 1 || parallel > MAX_PARALLEL) {
+        if (data != null && backup != null) { throw new UsageException("Give either --data or --backup, not both."); }
+if (parallel < 1 || parallel > MAX_PARALLEL) {
             throw new UsageException("Give --parallel a number from 1 to " + MAX_PARALLEL + ".");
         }
         try {
@@ -92,15 +98,8 @@ public final class VerifyCommand implements Runnable {
 
     private Audit.Result verify() {
         try (ProgressLine line = ProgressLine.alsoInLogs()) {
-            Audit.Progress progress = (start, position, end) -> {
-                if (line.isDue()) {
-                    line.draw(
-                            end < 0 ? -1 : (double) (position - start) / (end - start),
-                            position - start,
-                            "position " + position);
-                }
-            };
-            return data != null ? verifyFolder(progress) : verifyCluster(progress);
+            Audit.Progress progress = new AuditProgress(line, "position");
+return data != null ? verifyFolder(progress) : backup != null ? verifyBackup(progress) : verifyCluster(progress);
         }
     }
 
@@ -109,11 +108,18 @@ public final class VerifyCommand implements Runnable {
             throw new KestrelException("There is no folder " + data + "; pass the one that the node runs with.");
         }
         try (FolderDisk disk = FolderDisk.forReading(data)) {
-            return FolderCopy.verify(disk, new HostMemory(data), from, kept, progress);
+            RestoreMark.requireAbsent(disk);
+return FolderCopy.verify(disk, new HostMemory(data), from, kept, progress);
         }
     }
 
-    private Audit.Result verifyCluster(Audit.Progress progress) {
+    private Audit.Result verifyBackup(Audit.Progress progress) {
+try (Store store = ColdStores.openFolder(options.cluster(), backup)) {
+return new BackupStore(store, options.cluster(), new HostMemory(backup)).verify(from, kept, progress);
+}
+}
+
+private Audit.Result verifyCluster(Audit.Progress progress) {
         Cluster cluster = options.learnMembers(options.key());
         Host host = Hosts.of(cluster);
         // Virtual threads keep no process alive, so a finding is reported without waiting for the reads beyond it.

@@ -52,7 +52,7 @@ public final class Metrics {
             Counter.COLD_STORE_AWAITS_CLAIM,
             Counter.SEALED_END,
             Counter.COLD_START,
-            Counter.COLD_END,
+            Counter.COLD_END, Counter.COLD_TAIL_END, Counter.COLD_WAIT_NS,
             Counter.COLD_DAMAGED_SEGMENTS,
             Counter.LINK_BYTES_PER_SECOND,
             Counter.LINK_QUEUE_MICROSECONDS,

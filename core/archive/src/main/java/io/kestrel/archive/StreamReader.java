@@ -11,7 +11,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Reads the committed stream a stride at a time: from memory if it is there, and otherwise from the stride source. Nothing
  * comes out that has not verified. It blocks, and belongs to one thread.
  */
-public final class StreamReader {
+public final class StreamReader implements Strides {
     /** The stride is no longer kept. */
     public static final int EXPIRED = -1;
     /** The stride cannot be read now. If it is damaged, the stride source has been told. */
@@ -85,7 +85,8 @@ public final class StreamReader {
     }
 
     /** Returns how many of the stride's bytes are committed and now in the buffer, or a negative constant. */
-    public int read(long stride, UnsafeBuffer into) {
+    @Override
+public int read(long stride, UnsafeBuffer into) {
         return read(stride, into, servesOthers);
     }
 
@@ -96,7 +97,7 @@ public final class StreamReader {
         }
         if (terms.copy(stride, into, 0, bytes)) {
             chain.startAt(stride);
-            if (extendChain(into, 0, bytes)) {
+            if (chain.extendThrough(into, 0, bytes)) {
                 return bytes;
             }
             strideSource.onDamageInMemory(stride);
@@ -146,7 +147,7 @@ public final class StreamReader {
         chain.startAt(position);
         for (int from = 0; from < bytes; from += geometry.strideBytes()) {
             int to = Math.min(bytes, from + geometry.strideBytes());
-            if (!extendChain(buffer, from, to)) {
+            if (!chain.extendThrough(buffer, from, to)) {
                 return false;
             }
             int epoch = position + to <= commit() ? strideSource.epochAt(position + to - 1) : StrideSource.ANY_EPOCH;
@@ -160,13 +161,5 @@ public final class StreamReader {
     private boolean knowsEpochsOf(long stride) {
         return stride >= strideSource.oldest()
                 && strideSource.epochAt(stride + geometry.strideBytes() - 1) != StrideSource.UNKNOWN_EPOCH;
-    }
-
-    private boolean extendChain(DirectBuffer buffer, int from, int to) {
-        int offset = from;
-        while (offset < to && chain.extend(buffer, offset, to - offset) == Chain.Link.JOINED) {
-            offset += chain.batch().length();
-        }
-        return offset == to;
     }
 }

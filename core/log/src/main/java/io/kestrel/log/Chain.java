@@ -67,6 +67,15 @@ public final class Chain {
         return link;
     }
 
+    /** Extends the chain through the buffer between those offsets. Returns whether all of that is whole, sound batches. */
+    public boolean extendThrough(DirectBuffer buffer, int from, int to) {
+        int offset = from;
+        while (offset < to && extend(buffer, offset, to - offset) == Link.JOINED) {
+            offset += batch.length();
+        }
+        return offset == to;
+    }
+
     /**
      * Like {@link #extend}, for a copy of what another chain has passed. The checksum shows that it is unchanged, so
      * its frames are not walked again, and {@link #messages} leaves them out.

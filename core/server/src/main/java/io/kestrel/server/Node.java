@@ -211,7 +211,7 @@ public final class Node implements AutoCloseable {
     }
 
     private static void requireEmpty(Disk disk) {
-        if (disk.list().stream().anyMatch(name -> !name.equals("lost+found"))) {
+        if (!disk.isEmpty()) {
             throw new KestrelException("The data folder is not empty; format a new one, or just start the node.");
         }
     }

@@ -1,5 +1,8 @@
 package io.kestrel.checks;
 
+import io.kestrel.log.History;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoredTail;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -429,8 +432,9 @@ class AcceptLossKeepsTest extends LossScenario {
         Program program = site(0).host.start("import");
         Memory memory = program.host().memory();
         Segments segments = new Segments(site(0).smallFiles(program), Geometry.of(segmentBytes), new Counters());
-        return new ColdImport(
-                new ColdReader(cluster.bucket.connect(program), segments.geometry(), memory), segments, memory, 0);
+        Store store = cluster.bucket.connect(program);
+StoredTail tail = new StoredTail(store, StoredTail.FOLDER, segments.geometry(), memory, null).list(History.ORIGINAL);
+return new ColdImport(new ColdReader(store, segments.geometry(), memory), tail, segments, memory, 0);
     }
 
     private long storedEnd() {

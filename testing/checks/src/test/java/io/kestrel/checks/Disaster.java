@@ -494,7 +494,9 @@ final class Disaster {
         relay.kill();
     }
 
-    Key key(Grant grant) {
+    Key nodeKey() { return nodeKey; }
+
+Key key(Grant grant) {
         return nodeKey.issue(grant);
     }
 

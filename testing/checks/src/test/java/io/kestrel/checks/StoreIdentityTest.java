@@ -409,7 +409,7 @@ class StoreIdentityTest {
     @Test
     void drillOnHostsWithTheSameNamesLeavesTheStoreAlone() {
         publish(3000);
-        Map<String, byte[]> before = Map.copyOf(visible);
+        Map<String, byte[]> before = objectsOnceAllIsStored();
         Disaster drill = startDrill();
 
         cluster.runBeside(drill, 20);
@@ -423,7 +423,7 @@ class StoreIdentityTest {
     @ValueSource(ints = {0, 10})
     void drillThatCannotWriteForAWhileDoesNotTakeThatForSilence(int afterSeconds) {
         publish(3000);
-        Map<String, byte[]> before = Map.copyOf(visible);
+        Map<String, byte[]> before = objectsOnceAllIsStored();
         Disaster drill = startDrill();
         cluster.runBeside(drill, afterSeconds);
 
@@ -445,7 +445,7 @@ class StoreIdentityTest {
     @Test
     void drillFromBackupsThatCannotWriteAtFirstClearsNoneOfItsNodes() {
         publish(10);
-        Map<String, byte[]> before = Map.copyOf(visible);
+        Map<String, byte[]> before = objectsOnceAllIsStored();
         Disaster drill = new Disaster(1, 3, true);
         drill.bucket.shareObjectsOf(cluster.bucket);
         drill.bucket.fill();
@@ -468,7 +468,7 @@ class StoreIdentityTest {
     @Test
     void drillThatFirstSawItsBareMountPointsIsNotClearedByTheirProbes() {
         publish(3000);
-        Map<String, byte[]> before = Map.copyOf(visible);
+        Map<String, byte[]> before = objectsOnceAllIsStored();
         Disaster drill = new Disaster(2, 3, true);
         drill.sites.forEach(Site::wipe);
         drill.bucket.shareObjectsOf(cluster.bucket);
@@ -542,7 +542,7 @@ class StoreIdentityTest {
     @Test
     void drillWhoseCallTheRealClusterCannotReadIsAnsweredAllTheSame() {
         publish(3000);
-        Map<String, byte[]> before = Map.copyOf(visible);
+        Map<String, byte[]> before = objectsOnceAllIsStored();
         cluster.bucket.refuseReads(bytes -> bytes.length == Long.BYTES);
         Disaster drill = startDrill();
 
@@ -767,7 +767,10 @@ class StoreIdentityTest {
         return drill;
     }
 
-    private Map<String, byte[]> withoutRollCall() {
+    /** From then on the real cluster has nothing to upload, so any change is the drill's. */
+private Map<String, byte[]> objectsOnceAllIsStored() { new Recoveries(cluster).seal(); return Map.copyOf(visible); }
+
+private Map<String, byte[]> withoutRollCall() {
         Map<String, byte[]> objects = new TreeMap<>(visible);
         objects.remove(StoreInUseCheck.NAME);
         return objects;

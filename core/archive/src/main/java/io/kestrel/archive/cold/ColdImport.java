@@ -28,26 +28,28 @@ public final class ColdImport {
     /** The disk has all before this. */
     private final long committed;
 
-    private final long furthestEnd;
+    private final StoredEnd stored;
     /** A segment that only the disk has, or -1. */
     private final long onlyOnDisk;
 
-    private final long start;
-    private final long end;
+    /** The whole segments from here to {@link #end} are copied, and then the tail. */
+private final long start;
 
-    /** Waits for the store. The disk's log is committed up to {@code commit}. */
-    public ColdImport(ColdReader cold, Segments segments, Memory memory, long commit) {
+private final long end;
+
+    /** Waits for the store. The disk's log is committed up to {@code commit}, and the tail has been listed. */
+ public ColdImport(ColdReader cold, StoredTail tail, Segments segments, Memory memory, long commit) {
         this.segments = segments;
         this.geometry = segments.geometry();
         this.memory = memory;
         this.cold = cold;
         this.committed = geometry.segmentStart(commit);
-        this.furthestEnd = findFurthestEnd();
-        long lowest = Math.max(committed, Math.min(cold.first(), furthestEnd));
-        this.end = findEnd(lowest);
+        this.stored = new StoredEnd(cold, tail, geometry, committed);
+long lowest = stored.lowest;
+this.end = stored.segmentsEnd;
         boolean isFarBehind = end - committed > bytes(ColdTier.WINDOW_SEGMENTS + SEGMENTS_COPIED_AFRESH);
         this.onlyOnDisk = end > committed ? firstMissing(Math.max(segments.oldest(), cold.first()), commit) : -1;
-        long first = end;
+        long first = Math.max(end, committed);
         while (first > (isFarBehind ? Math.max(lowest, end - bytes(SEGMENTS_COPIED_AFRESH)) : lowest)
                 && isStored(first - bytes(1))) {
             first -= bytes(1);
@@ -55,22 +57,19 @@ public final class ColdImport {
         this.start = first;
     }
 
-    /** Where the last whole segment ends; 0 if there is none beyond the disk's commit. */
-    public long end() {
-        return end;
+    /** Where the stream ends in the store; 0 if that is before the segment of the disk's commit. */
+public long end() { return stored.end();
     }
 
-    /** Where the last segment with an index ends, even if its object is missing. */
+    /** How far the store shows the stream to have reached, even if objects are missing. */
     public long furthestEnd() {
-        return furthestEnd;
+        return Math.max(stored.furthestEnd, end());
     }
 
     /** The epoch of the batch that ends at {@link #end}, which must not be 0. */
     public int lastEpoch() {
         UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
-        read(end - stride.capacity(), stride);
-        Batch batch = new Batch();
-        for (int offset = 0; offset < stride.capacity(); offset += batch.length()) {
+        int bytes = stored.read(geometry.strideStart(end() - 1), stride); Batch batch = new Batch(); for (int offset = 0; offset < bytes; offset += batch.length()) {
             batch.wrap(stride, offset);
         }
         return batch.epoch();
@@ -98,10 +97,13 @@ public final class ColdImport {
         boolean differs = index != null && seal != null && !seal.equals(index.imprint());
         UnsafeBuffer ours = memory.allocate(geometry.strideBytes());
         UnsafeBuffer theirs = memory.allocate(geometry.strideBytes());
-        for (long at = committed; !differs && at < Math.min(disk.commit(), end); at += ours.capacity()) {
-            int bytes = endOfMessages(ours, Math.min(disk.read(at, ours), disk.commit() - at));
+        for (long at = committed; !differs && at < Math.min(disk.commit(), end()); at += ours.capacity()) {
+            long onDisk = Math.min(disk.read(at, ours), disk.commit() - at);
+// Messages may follow in strides that the store lacks, so then the markers must match too.
+boolean goesOn = end() <= at + ours.capacity() && end() > end && disk.commit() > at + ours.capacity();
+int bytes = (int) Math.min(goesOn ? onDisk : endOfMessages(ours, onDisk), end() - at);
             differs = bytes > 0
-                    && cold.read(at, theirs)
+                    && stored.tryRead(at, theirs)
                     && !new UnsafeBuffer(ours, 0, bytes).equals(new UnsafeBuffer(theirs, 0, bytes));
         }
         return differs;
@@ -150,13 +152,13 @@ public final class ColdImport {
             segments.reset(start);
         }
         UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
-        for (long segment = start; segment < end; segment += bytes(1)) {
+        for (long segment = start; segment < end(); segment += bytes(1)) {
             segments.forgetHashesOf(segment);
             for (long at = segment; at < segment + bytes(1); at += stride.capacity()) {
-                read(at, stride);
-                segments.overwrite(at, stride);
+                if (at < end()) { stored.read(at, stride); } else { stride.setMemory(0, stride.capacity(), (byte) 0); }
+ segments.overwrite(at, stride);
             }
-            segments.catalog(memory).put(cold.seal(segment));
+            if (segment < end) { segments.catalog(memory).put(cold.seal(segment)); }
         }
     }
 
@@ -180,30 +182,6 @@ public final class ColdImport {
                 .allMatch(at -> cold.read(at, stride));
     }
 
-    private void read(long stride, UnsafeBuffer into) {
-        if (!cold.read(stride, into)) {
-            throw damageAt(stride);
-        }
-    }
-
-    private UncheckedIOException damageAt(long position) {
-        String message = "position " + position + " is damaged in the cold tier; put back or remove "
-                + Index.name(geometry.segmentStart(position)) + ", and try again";
-        return new UncheckedIOException(message, new IOException(message));
-    }
-
-    /**
-     * A hole near the end may be an upload that never finished, as they finish out of order. What follows it was committed
-     * all the same, so no hole is a reason to give that up.
-     */
-    private long findEnd(long lowest) {
-        long reached = furthestEnd;
-        while (reached > lowest && !isStored(reached - bytes(1))) {
-            reached -= bytes(1);
-        }
-        return reached > lowest ? reached : 0;
-    }
-
     private long firstMissing(long from, long to) {
         long segment = from;
         while (segment < to && isStored(segment)) {
@@ -214,24 +192,6 @@ public final class ColdImport {
 
     private boolean isStored(long segment) {
         return cold.stored(segment) != null;
-    }
-
-    /** A galloping search, begun again from whatever lies beyond a hole. */
-    private long findFurthestEnd() {
-        long found = 0;
-        for (Index next; (next = cold.nextFrom(Math.max(found, committed))) != null; ) {
-            long last = next.imprint().segment();
-            for (long step = bytes(1); cold.index(last + step) != null; step *= 2) {
-                last += step;
-            }
-            found = last + bytes(1);
-        }
-        long unreadable = cold.nextListed(Math.max(found, committed));
-        // One that is sound has been uploaded meanwhile, by a cluster that has lost nothing.
-        if (unreadable >= 0 && cold.index(unreadable) == null) {
-            throw damageAt(unreadable);
-        }
-        return found;
     }
 
     private long bytes(int segmentCount) {

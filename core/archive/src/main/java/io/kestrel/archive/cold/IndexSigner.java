@@ -1,5 +1,6 @@
 package io.kestrel.archive.cold;
 
+import java.nio.charset.StandardCharsets;
 import io.kestrel.archive.Checksum;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
@@ -22,6 +23,18 @@ public final class IndexSigner {
         this.streamId = streamId;
         this.mac = mac;
         this.keyId = mac.apply(Hash.ORIGIN).first();
+    }
+
+    /** Names the secret, without giving it away. */
+    public long keyId() {
+        return keyId;
+    }
+
+    /** The MAC of an object's name and bytes. No name starts as an index does, so neither can pass for the other. */
+    Hash signObject(String name, UnsafeBuffer bytes, int length) {
+        hasher.add(new UnsafeBuffer(name.getBytes(StandardCharsets.US_ASCII)), name.length());
+        hasher.add(bytes, length);
+        return mac.apply(hasher.finish());
     }
 
     Index sign(Index index, List<Hash> pieceHashes) {

@@ -1,5 +1,6 @@
 package io.kestrel.archive.cold;
 
+import io.kestrel.archive.Strides;
 import io.kestrel.archive.Checksum;
 import io.kestrel.archive.Hasher;
 import io.kestrel.archive.SegmentDigest;
@@ -40,7 +41,7 @@ public final class Packer {
     }
 
     /** Compresses the segment into this packer's buffer. */
-    public void pack(SegmentDigest imprint, StreamReader reader) {
+    public void pack(SegmentDigest imprint, Strides reader) {
         held = null;
         UnsafeBuffer stride = object.stride();
         int[] ends = new int[pieces];

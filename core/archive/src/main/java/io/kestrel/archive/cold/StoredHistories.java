@@ -135,22 +135,23 @@ public final class StoredHistories {
     }
 
     /**
-     * The name of the first index of the earlier history that lies beyond what the later one kept of it; or null. A loss is accepted
+     * The name of the first index or piece of the earlier history that lies beyond what the later one kept of it; or null. A loss is accepted
      * on all that the store has, so the founders of the later history did not see such a segment.
      */
     private String firstGivenUp(History earlier, History later) {
         // Where the surviving log ended is known only of the latest loss.
         long parting = later.startAfter(earlier);
         ColdReader cold = HistoryStore.reader(store, geometry, memory, earlier);
-        Index beyond = cold.nextFrom(geometry.segmentStart(parting < later.start() ? parting : later.end()));
+        long keptEnd = parting < later.start() ? parting : later.end();
+Index beyond = cold.nextFrom(geometry.segmentStart(keptEnd));
         while (beyond != null && !cold.hasObject(beyond)) {
             beyond = cold.nextFrom(beyond.imprint().end());
         }
-        return beyond == null
-                ? null
-                : HistoryStore.nameIn(
-                        earlier.idAt(beyond.imprint().end() - 1),
-                        Index.name(beyond.imprint().segment()));
+        if (beyond != null) {
+return HistoryStore.nameIn(earlier.idAt(beyond.imprint().end() - 1), Index.name(beyond.imprint().segment()));
+}
+return new StoredTail(store, StoredTail.FOLDER, geometry, memory, null).list(earlier).pieces().reversed().stream()
+.filter(piece -> piece.isFinished() && piece.end() > keptEnd).map(StoredTail.Piece::name).findFirst().orElse(null);
     }
 
     private void recordInOneStore(History own) {

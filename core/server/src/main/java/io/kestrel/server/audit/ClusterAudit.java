@@ -1,5 +1,6 @@
 package io.kestrel.server.audit;
 
+import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdSource;
 import io.kestrel.archive.cold.HistoryStore;
@@ -103,7 +104,8 @@ public final class ClusterAudit implements AutoCloseable {
             ColdReader reader = new ColdReader(viewOf(store, history, owner, nodes), geometry, host.memory());
             requireLogReaches(reader, Objects.requireNonNullElse(histories.find(owner), history), nodes);
             coldEnd = Math.max(end, onDisks);
-            List<Store> stores = reader.store().copies();
+            long tailEnd = nodes.stream().mapToLong(ArchiveStatus::tailEnd).max().orElseThrow();
+List<Store> stores = reader.store().copies();
             for (Store each : stores) {
                 String name = "the cold tier" + (stores.size() > 1 ? " at " + each.location() : "");
                 copies.add(new ColdCopy(
@@ -114,7 +116,7 @@ public final class ClusterAudit implements AutoCloseable {
                         onDisks,
                         coldEnd,
                         this::expiredEnd,
-                        this::hasExpired));
+                        this::hasExpired).withTail(new StoredTail(each, StoredTail.FOLDER, geometry, host.memory(), null).list(history), tailEnd));
             }
         }
         for (ArchiveStatus node : nodes) {
@@ -126,8 +128,8 @@ public final class ClusterAudit implements AutoCloseable {
         }
         // The cold copy starts at the record of expiry itself.
         long owedFrom = store == null ? expiredEnd() : Long.MAX_VALUE;
-        return new Audit(geometry, host.memory(), copies, kept)
-                .run(from, from == 0 ? History.ORIGINAL : historyOf(nodes), owedFrom, progress);
+        boolean areOffsets = from == 0 && (kept == null || nodes.stream().anyMatch(node -> node.commit() >= kept.position()));
+return new Audit(geometry, host.memory(), copies, kept).run(from, areOffsets ? History.ORIGINAL : historyOf(nodes), owedFrom, progress);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.kestrel.server.audit;
 
+import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdSource;
@@ -13,7 +14,9 @@ final class ColdCopy implements Copy {
     private final String name;
     private final ColdReader reader;
     private final ColdSource ahead;
-    private final long firstAtStart;
+    private StoredTail tail;
+private long tailEnd;
+private final long firstAtStart;
     private final long start;
     private final long end;
     private final long expiredEnd;
@@ -51,7 +54,20 @@ final class ColdCopy implements Copy {
         this.segmentBytes = segmentBytes;
     }
 
-    @Override
+    /** A run of segments in which nothing expires. */
+ColdCopy(String name, ColdReader reader, int segmentBytes, long start, long end) {
+this.name = name; this.reader = reader; this.ahead = reader; this.segmentBytes = segmentBytes; this.start = start; this.end = end;
+this.firstAtStart = start; this.expiredEnd = 0; this.latestExpiredEnd = () -> 0; this.hasExpired = _ -> false;
+}
+
+/** Has it hold the stream up to that end too, if that is in the segment after its last whole one. */
+ColdCopy withTail(StoredTail pieces, long piecesEnd) {
+tail = pieces;
+tailEnd = piecesEnd < end + segmentBytes ? piecesEnd : 0;
+return this;
+}
+
+@Override
     public String name() {
         return name;
     }
@@ -62,9 +78,7 @@ final class ColdCopy implements Copy {
     }
 
     @Override
-    public long end() {
-        return end;
-    }
+    public long end() { return Math.max(end, tailEnd); }
 
     @Override
     public SegmentDigest imprint(long segment) {
@@ -74,7 +88,8 @@ final class ColdCopy implements Copy {
 
     @Override
     public int read(long stride, UnsafeBuffer into) {
-        return ahead.read(stride, into) ? into.capacity() : 0;
+        if (stride >= end) { return tail.read(stride, tailEnd, into, reader) ? (int) Math.min(into.capacity(), tailEnd - stride) : 0; }
+return ahead.read(stride, into) ? into.capacity() : 0;
     }
 
     /** Expiry is on record first. Then it deletes a segment's object, and its index a moment later. */

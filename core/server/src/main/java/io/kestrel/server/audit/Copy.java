@@ -1,11 +1,12 @@
 package io.kestrel.server.audit;
 
+import io.kestrel.archive.Strides;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.log.Chain;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One place that holds a run of the stream: a data folder, a running node's disk, or the cold tier. */
-interface Copy {
+interface Copy extends Strides {
     /** For a sentence: "node 1", "the cold tier". */
     String name();
 
@@ -18,7 +19,8 @@ interface Copy {
     SegmentDigest imprint(long segment);
 
     /** Fills the buffer from the stride's start, unverified, and returns with how many bytes. */
-    int read(long stride, UnsafeBuffer into);
+    @Override
+int read(long stride, UnsafeBuffer into);
 
     /** Throws a {@link Finding} if reading up to that segment showed damage which the copy has made good by itself. */
     default void requireUnmended(long segment) {}

@@ -83,16 +83,18 @@ public final class ArchiveStatusClient {
     }
 
     /** As the other {@link #ask}, but a node of another stream than that does not answer. */
-    void ask(long segment, int except, long streamId) {
-        send(segment, except, new ExpiryOrder(streamId, 0, 0));
+    public void ask(long segment, int except, long streamId) {
+        send(segment, except, new ExpiryOrder(streamId, 0, 0), 0);
     }
 
     /** Asks every node, and gives it that order, which only an admin key can. */
     public void order(ExpiryOrder order) {
-        send(-1, -1, order);
-    }
+        send(-1, -1, order, 0); }
 
-    private void send(long segment, int except, ExpiryOrder order) {
+/** Asks every node, and has the cold tier given all of that history before that offset, which only an admin key can. */
+public void askToStore(long streamId, long history, long end) { send(-1, -1, new ExpiryOrder(streamId, history, 0), end); }
+
+    private void send(long segment, int except, ExpiryOrder order, long storeBefore) {
         Grant grant = key.grant();
         wire.begin(query)
                 .clusterId(key.clusterId())
@@ -101,7 +103,7 @@ public final class ArchiveStatusClient {
                 .keyId(grant.keyId())
                 .segment(segment)
                 .orderedHistory(order.history())
-                .orderedEnd(order.end())
+                .orderedEnd(order.end()).storeBefore(storeBefore)
                 .role(grant.role().ordinal())
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient());
@@ -168,6 +170,6 @@ public final class ArchiveStatusClient {
                 account.storeGeneration(),
                 new ArchiveStatus.Span(account.latelyReadFrom(), account.latelyReadEnd()),
                 account.objectReadNs(),
-                account.retentionNs()));
+                account.retentionNs(), account.tailEnd()));
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.server.integrity;
 
+import io.kestrel.server.tiering.TailSchedule;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.SegmentDigester;
@@ -53,7 +54,7 @@ public final class DigestWorker implements Worker {
             UploadLease lease,
             BooleanSupplier leads,
             ColdTier tier,
-            ColdScrub scrub) {
+            ColdScrub scrub, TailSchedule tail) {
         /** For any thread: this node has all before this, and a majority has sealed it alike. */
         public long agreedEnd() {
             long here = Math.min(writer.durable(), storage.knownCommit());
@@ -123,6 +124,7 @@ public final class DigestWorker implements Worker {
         if (parts.tier != null) {
             long storedEnd = parts.storage.guard.mayExpire() ? parts.tier.storedEnd() : -1;
             parts.lease.review(parts.leads.getAsBoolean(), parts.agreedEnd(), storedEnd, parts.scrub.objectReadNs());
+parts.tail.review(parts.storage.terms.commit(), parts.tier.storedEnd());
         }
         // Readers are not told of this node's new start until the peers have said that they keep no more.
         if (nowNs >= queryDueNs
@@ -241,6 +243,7 @@ public final class DigestWorker implements Worker {
 
     /** A node that has not committed that far leaves the order to its peers, and then takes it from them. */
     private void takeOrder(Grant grant) {
+if (grant.mayAdminister() && query.orderedHistory() == history && query.storeBefore() <= parts.storage.terms.commit()) { parts.tail.request(query.storeBefore()); }
 
         if (grant.mayAdminister() && query.orderedEnd() > 0 && query.orderedEnd() <= parts.storage.terms.commit()) {
             parts.expiryRule.take(new ExpiryOrder(
@@ -275,7 +278,8 @@ public final class DigestWorker implements Worker {
                 .agreedEnd(parts.agreedEnd())
                 .expiredEnd(parts.storage.segments.expiry().end())
                 .storedEnd(tier == null ? -1 : tier.storedEnd())
-                .uploadLease(parts.lease.number())
+                .tailEnd(parts.tail.storedEnd())
+.uploadLease(parts.lease.number())
                 .retentionNs(parts.peers.retentionInForceNs())
                 .streamId(order.streamId())
                 .orderedEnd(order.history() == history ? order.end() : 0)

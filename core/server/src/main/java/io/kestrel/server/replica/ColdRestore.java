@@ -59,7 +59,7 @@ final class ColdRestore {
     /** Copies what the store has beyond the log only once the peers have been heard, as that costs the node its standing. */
     Findings run() {
         LOG.info("Looking in the cold tier for more of the stream than this disk has");
-        HistoryToRestore toRestore = new HistoryToRestore(node, storage.guard);
+        HistoryToRestore toRestore = HistoryToRestore.of(node, storage.guard);
         History latest = toRestore.choose(storage.history(), storage.mode.trustsHistory());
         long highestHistory = toRestore.highestId();
         if (latest.id() > storage.history().id()) {
@@ -114,8 +114,7 @@ final class ColdRestore {
                             + " node's cluster file, as it cannot change, and use new data folders in place of any that were made with another.");
         }
         ColdAccess access = new ColdAccess(node, segments, replicatedState::streamId);
-        ColdImport cold =
-                new ColdImport(access.newReader(store), segments, node.host().memory(), replicatedState.commit());
+        ColdImport cold = access.newImport(store, storage.history(), replicatedState.commit());
         StreamReader own =
                 new StreamReader(storage.terms, segments, node.geometry(), ReadGate.OPEN, replicatedState::commit);
         if (cold.hasParted(own)) {
@@ -128,7 +127,7 @@ final class ColdRestore {
         toRestore.requireNoUnrecordedHistory(
                 storage.history(), Math.max(0, Math.max(cold.furthestEnd(), replicatedState.commit()) - searchedBytes));
         if (cold.uploadWhatOnlyTheDiskHas(access.newPacker(() -> {}), own)) {
-            cold = new ColdImport(access.newReader(store), segments, node.host().memory(), replicatedState.commit());
+            cold = access.newImport(store, storage.history(), replicatedState.commit());
         }
         return cold;
     }

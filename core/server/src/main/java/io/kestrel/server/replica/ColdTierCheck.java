@@ -1,5 +1,6 @@
 package io.kestrel.server.replica;
 
+import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.archive.DigestCatalog;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.cold.ColdReader;
@@ -53,7 +54,8 @@ public final class ColdTierCheck {
     private final NodeContext node;
     private final NodeStorage storage;
     private final ColdReader cold;
-    private final DigestCatalog catalog;
+    private final StoredTail tail;
+private final DigestCatalog catalog;
     private final AtomicLong wantedFrom;
 
     private volatile Evidence evidence = new Evidence(0, 0, 0);
@@ -73,9 +75,9 @@ public final class ColdTierCheck {
         this.handOver = storage.store == null ? null : new HandOverWatch(node, storage.guard);
         this.node = node;
         this.storage = storage;
-        this.cold = storage.store == null
-                ? null
-                : new ColdAccess(node, storage.segments, storage.replicatedState::streamId).newReader(storage.store);
+        ColdAccess access = new ColdAccess(node, storage.segments, storage.replicatedState::streamId);
+this.cold = storage.store == null ? null : access.newReader(storage.store);
+this.tail = storage.store == null ? null : access.newTail(storage.store);
         this.catalog = storage.segments.catalog(node.host().memory());
         this.wantedFrom = new AtomicLong(storage.chain.position());
     }
@@ -222,8 +224,10 @@ public final class ColdTierCheck {
     }
 
     private void look(long from) {
-        long history = storage.history().id();
-        Index index = cold.nextFrom(node.geometry().segmentStart(from));
+        History present = storage.history();
+long history = present.id();
+note(history, tail.list(present).end());
+ Index index = cold.nextFrom(node.geometry().segmentStart(from));
         if (index != null) {
             // If the store was out until now, the log may have overtaken it with other messages.
             SegmentDigest own = catalog.get(index.imprint().segment());

@@ -129,7 +129,7 @@ public final class DurabilityMark implements AutoCloseable {
     }
 
     /** See {@link ColdTierCheck}. */
-    boolean owesComparison() {
+    public boolean owesComparison() {
         return owesComparison;
     }
 

@@ -75,7 +75,8 @@ public final class NodeStorage implements AutoCloseable {
         this.node = node;
         this.mode = mode;
         SmallFiles files = new SmallFiles(disk, memory, node.cluster().id(), node.id());
-        Migration.run(node.cluster(), files);
+        RestoreMark.requireAbsent(disk);
+Migration.run(node.cluster(), files);
         this.identity = new HardStateFile(node.cluster(), files);
         this.segments = new Segments(files, node.geometry(), node.counters());
         this.founders = files.open(Founding.Saved.TYPE);

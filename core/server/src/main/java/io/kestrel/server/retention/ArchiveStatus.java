@@ -24,6 +24,7 @@ import java.util.List;
  * @param latelyRead segments whose objects it has just read in full, or known to have just been read
  * @param objectReadNs how long it takes to read a whole object from the cold tier; 0 if it has read none
  * @param retentionNs the one that it has in force
+ * @param tailEnd how far it has seen the cold tier to have a segment that was unfinished then; or 0
  */
 public record ArchiveStatus(
         int node,
@@ -47,7 +48,10 @@ public record ArchiveStatus(
         long storeGeneration,
         Span latelyRead,
         long objectReadNs,
-        long retentionNs) {
+        long retentionNs, long tailEnd) {
+/** How far it knows the cold tier to have the stream. */
+public long coldEnd() { return Math.max(storedEnd, tailEnd); }
+
     public int slot() {
         return MemberList.slotOf(node);
     }

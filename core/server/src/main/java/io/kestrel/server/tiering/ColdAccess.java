@@ -1,5 +1,8 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.archive.cold.ColdImport;
+import io.kestrel.log.History;
+import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.ColdReader;
@@ -69,7 +72,14 @@ public final class ColdAccess {
         return new ColdReader(store, node.geometry(), memory, seals, onUnsound);
     }
 
-    public Packer newPacker(Runnable giveWay) {
+    /** Waits for the store, and compares it with a log of that history which is committed so far. */
+public ColdImport newImport(Store store, History history, long commit) {
+return new ColdImport(newReader(store), newTail(store).list(history), segments, node.host().memory(), commit); }
+
+/** It has yet to be listed. */
+public StoredTail newTail(Store store) { return new StoredTail(store, StoredTail.FOLDER, node.geometry(), node.host().memory(), newSigner()); }
+
+public Packer newPacker(Runnable giveWay) {
         return newPacker(node.slot(), giveWay);
     }
 
@@ -78,8 +88,10 @@ public final class ColdAccess {
         return new Packer(node.geometry(), node.host().memory(), uploader, newSigner(), giveWay);
     }
 
-    private IndexSigner newSigner() {
-        Secret root = node.key().root();
+    IndexSigner newSigner() { return signer(node.key().root(), streamId); }
+
+/** Signs the objects of that stream under that secret. */
+public static IndexSigner signer(Secret root, LongSupplier streamId) {
         return new IndexSigner(
                 hash -> Hash.parse(root.derive("cold-index", hash.first(), hash.second(), hash.third(), hash.fourth())
                         .toHex()),

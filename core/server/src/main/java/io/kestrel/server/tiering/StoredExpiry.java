@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * One cold store's copy of the record of {@link Expiry}, in the object {@code start}. When every disk is lost, only that tells what has
  * expired from what is missing. It belongs to one thread.
  */
-final class StoredExpiry {
+public final class StoredExpiry {
     private static final Logger LOG = LoggerFactory.getLogger(StoredExpiry.class);
     private static final String NAME = "start";
     private static final int BYTES = 2 * Long.BYTES;
@@ -42,7 +42,11 @@ final class StoredExpiry {
         this.buffer = node.host().memory().allocate(BYTES);
     }
 
-    static List<StoredExpiry> ofEachStore(NodeContext node, TieringContext parts, SegmentAges ages) {
+    /** What the store's object says; 0 if it is missing or damaged. */
+public static long readFrom(Store store, UnsafeBuffer buffer) {
+boolean isThere = store.get(NAME, 0, buffer, BYTES) == BYTES; return isThere && buffer.getLong(0) == ~buffer.getLong(Long.BYTES) ? buffer.getLong(0) : 0; }
+
+static List<StoredExpiry> ofEachStore(NodeContext node, TieringContext parts, SegmentAges ages) {
         return parts.store().copies().stream()
                 .map(copy -> new StoredExpiry(node, parts, copy, ages))
                 .toList();
@@ -66,8 +70,7 @@ final class StoredExpiry {
             return;
         }
         if (storedEnd < first) {
-            boolean isThere = store.get(NAME, 0, buffer, BYTES) == BYTES;
-            storedEnd = isThere && buffer.getLong(0) == ~buffer.getLong(Long.BYTES) ? buffer.getLong(0) : 0;
+            storedEnd = readFrom(store, buffer);
         }
         record.extendTo(Math.min(storedEnd, first));
         if (record.end() < first && parts.peers().hasSeenLoss()) {

@@ -1,5 +1,6 @@
 package io.kestrel.server.tiering;
 
+import java.util.stream.IntStream;
 import io.kestrel.archive.Checksum;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
@@ -73,7 +74,7 @@ public final class StoredRevocations {
         UncheckedIOException failure = null;
         for (int writer = 0; writer < Membership.SLOTS; writer++) {
             try {
-                long[] keyIds = read(name(writer));
+                long[] keyIds = read(store, name(writer), buffer);
                 revoked.remember(keyIds);
                 if (writer == node.slot()) {
                     stored = keyIds;
@@ -89,7 +90,12 @@ public final class StoredRevocations {
         readFrom = before;
     }
 
-    private long[] read(String name) {
+    /** For a tool: the keys that any node has recorded in that store. */
+public static long[] readAll(Store store, UnsafeBuffer buffer) {
+return IntStream.range(0, Membership.SLOTS).mapToObj(writer -> read(store, name(writer), buffer)).flatMapToLong(Arrays::stream).distinct().toArray();
+}
+
+private static long[] read(Store store, String name, UnsafeBuffer buffer) {
         int length = store.get(name, 0, buffer, buffer.capacity());
         int listBytes = new Checksum().checkedBytes(buffer, 0, length);
         if (listBytes < 0 || listBytes % Long.BYTES != 0) {

@@ -1,0 +1,119 @@
+package io.kestrel.cli.history;
+
+import io.kestrel.server.backup.Backup;
+import io.kestrel.server.backup.BackupStore;
+import io.kestrel.cli.cluster.ClientOptions;
+import io.kestrel.client.Cluster;
+import io.kestrel.cli.cluster.ColdStores;
+import picocli.CommandLine.Command;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.time.Duration;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import io.kestrel.server.audit.Finding;
+import io.kestrel.transport.Host;
+import io.kestrel.client.os.Hosts;
+import java.io.IOException;
+import io.kestrel.client.KestrelException;
+import io.kestrel.server.backup.Manifest;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import io.kestrel.cli.process.Output;
+import java.nio.file.Path;
+import io.kestrel.cli.process.ProgressLine;
+import java.nio.file.StandardOpenOption;
+import io.kestrel.archive.cold.Store;
+import java.util.stream.Stream;
+import io.kestrel.cli.process.UsageException;
+@Command(
+        name = "backup",
+        description = "Copy a running cluster's committed stream to a folder, or add what is new to an earlier backup there.",
+        footer = {
+            "",
+            "It reads as a subscriber does, and from the cold tier if this host can reach",
+            "it. If it is interrupted, the backup before it stays whole; run it again.",
+            "A backup holds no keys: keep the cluster file, node.key and revoked-keys too.",
+            "",
+            "Example:",
+            "  kestrel backup --to /mnt/backups/orders"
+        })
+public final class BackupCommand implements Runnable {
+    private static final int MAX_PARALLEL = 16;
+
+    @Mixin
+    ClientOptions client;
+
+    @Option(names = "--to", required = true, paramLabel = "DIR", description = "The folder; made if its parent exists.")
+    Path to;
+
+    @Option(names = "--parallel", paramLabel = "N", description = "Segments that are copied at once, each on a core (default: 2).")
+    int parallel = 2;
+
+    @Option(names = "--timeout", paramLabel = "TIME", defaultValue = "30s", description = "How long to wait for the nodes. Default: ${DEFAULT-VALUE}.")
+    Duration timeout;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        if (parallel < 1 || parallel > MAX_PARALLEL) {
+            throw new UsageException("Give --parallel a number from 1 to " + MAX_PARALLEL + ".");
+        }
+        if (to.toString().startsWith("s3:") || to.toString().isEmpty()) {
+            throw new UsageException("Give --to a folder; for a copy in a bucket, add that to cold_store.");
+        }
+        Backup.Result result = backUp(client.learnMembers(client.key()));
+        Manifest manifest = result.manifest();
+        long start = manifest.cut().history().positionOf(manifest.start());
+        output.print(
+                "The backup in %s holds positions %d to %d of history %d, of which %.1f MB are new.%nhead %s"
+                        .formatted(to, start, manifest.head().position(), manifest.cut().history().id(), result.addedBytes() / 1e6, manifest.head()),
+                Output.object()
+                        .put("start", start)
+                        .put("position", manifest.head().position())
+                        .put("head", manifest.hash().toString())
+                        .put("history", manifest.cut().history().id()).put("added_bytes", result.addedBytes()));
+    }
+
+    private Backup.Result backUp(Cluster cluster) {
+        Host host = Hosts.of(cluster);
+        try (FileChannel _ = lock(cluster);
+                Store target = ColdStores.openFolder(cluster, to);
+                Store coldTier = ColdStores.open(cluster, -1);
+                ProgressLine line = ProgressLine.alsoInLogs()) {
+            Backup backup = new Backup(() -> Hosts.of(cluster), client.key(), new BackupStore(target, cluster, host.memory()), coldTier, timeout.toNanos());
+            return backup.run(this::inParallel, new AuditProgress(line, "position"));
+        } catch (Finding finding) {
+            throw new KestrelException("The backup fails its check at position " + finding.position() + ": " + finding.getMessage()
+                    + "; run `kestrel verify`, and back up to a new folder.", finding);
+        } catch (IOException e) {
+            throw new KestrelException("Cannot write to " + to + "; mount it, or make its parent folder and let this user write there.", e);
+        }
+    }
+
+    /** Two backups at once could each delete what the other relies on. The parent is never made, as it may be a missing mount. */
+    private FileChannel lock(Cluster cluster) throws IOException {
+        if (!Files.isDirectory(to)) {
+            Files.createDirectory(to);
+        }
+        FileChannel channel = FileChannel.open(to.resolve("%016x.lock".formatted(cluster.id())), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (channel.tryLock() == null) {
+            channel.close();
+            throw new KestrelException("Another backup to " + to + " is running; wait for it to end.");
+        }
+        return channel;
+    }
+
+    private void inParallel(Runnable work) {
+        CompletableFuture<?>[] threads = Stream.generate(() -> CompletableFuture.runAsync(work, Thread.ofPlatform().daemon()::start))
+                .limit(parallel)
+                .toArray(CompletableFuture<?>[]::new);
+        try {
+            CompletableFuture.allOf(threads).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}

@@ -1,0 +1,218 @@
+package io.kestrel.archive.cold;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.kestrel.log.Chain;
+import java.util.Comparator;
+import io.kestrel.log.Geometry;
+import io.kestrel.archive.Hash;
+import java.util.HexFormat;
+import io.kestrel.log.History;
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.Matcher;
+import io.kestrel.log.Memory;
+import java.util.regex.Pattern;
+import io.kestrel.log.StreamId;
+import java.io.UncheckedIOException;
+import org.agrona.concurrent.UnsafeBuffer;
+/**
+ * The committed part of the unfinished segment in a store. It is kept as one <i>piece</i> for each stride: an object with that
+ * stride's batches from its start.
+ *
+ * <p>A piece's name says where it ends, so a stride that has grown gets a new object, and the shorter one is deleted afterwards. Nothing
+ * is overwritten, and so a write that arrives late cannot shorten the tail. An instance belongs to one thread, and throws what the store does.
+ */
+public final class StoredTail {
+    /** Where a cold store keeps the pieces. It sorts after every segment. */
+    public static final String FOLDER = "tails/";
+
+    private static final Logger LOG = LoggerFactory.getLogger(StoredTail.class);
+
+/** The stream, the history and the end. {@link HistoryStore} would take a hyphen for the start of its own suffix. */
+    private static final Pattern NAME = Pattern.compile("[a-z]+/(\\p{XDigit}{16})_(\\p{XDigit}{16})_([0-7]\\p{XDigit}{15})\\..*");
+
+    /** The signature follows the data as a skippable frame, so that {@code zstd -d} can read a piece. */
+    private static final int SKIPPABLE_FRAME = 0x184D2A50;
+
+    private static final int KEY_ID = 2 * Integer.BYTES;
+private static final int MAC = KEY_ID + Long.BYTES;
+private static final int TRAILER_BYTES = MAC + Hash.BYTES;
+
+    /** One object, or what a crash has left of its upload. {@code history} is the ID of the history that wrote it. */
+    public record Piece(String name, long history, long end) {
+        public boolean isFinished() {
+            return name.endsWith(Index.OBJECT_SUFFIX);
+        }
+    }
+
+    private final Store store;
+    private final String folder;
+    private final Geometry geometry;
+    private final Memory memory;
+    private final IndexSigner signer;
+    private final Codec codec = new Codec();
+
+    private UnsafeBuffer object;
+    private UnsafeBuffer readBack;
+    private long streamId;
+    private History history = History.ORIGINAL;
+    private List<Piece> pieces = List.of();
+
+    /**
+     * It knows of no piece until {@link #list} is called.
+     *
+     * @param signer null for a reader that goes by checksums alone
+     */
+    public StoredTail(Store store, String folder, Geometry geometry, Memory memory, IndexSigner signer) {
+        this.store = store;
+        this.folder = folder;
+        this.geometry = geometry;
+        this.memory = memory;
+        this.signer = signer;
+    }
+
+    /** As the other {@link #list}, for the stream that the store's identity names. */
+    public StoredTail list(History wanted) {
+        StoreIdentity identity = StoreIdentity.readFrom(store, memory);
+        return list(identity == null ? StreamId.UNKNOWN : identity.streamId(), wanted);
+    }
+
+    /** Finds the pieces that are part of that history: its own, and those of its ancestors that hold nothing which it gave up. */
+    public StoredTail list(long stream, History wanted) {
+        streamId = stream;
+        history = wanted;
+        pieces = HistoryStore.namesAfter(store, folder)
+                .takeWhile(name -> name.startsWith(folder))
+                .map(NAME::matcher)
+                .filter(name -> name.matches() && !StreamId.differ(number(name, 1), stream))
+                .map(name -> new Piece(name.group(), number(name, 2), number(name, 3)))
+                .filter(this::isOfHistory)
+                .sorted(Comparator.comparingLong(Piece::end).reversed())
+                .toList();
+        return this;
+    }
+
+    /** As of the last listing, with the one that ends last first. */
+    public List<Piece> pieces() {
+        return pieces;
+    }
+
+    /** The finished pieces of one stride, longest first. */
+    public List<Piece> piecesOf(long stride) {
+        return pieces.stream().filter(piece -> piece.isFinished() && strideOf(piece) == stride).toList();
+    }
+
+    /** Where the last piece ends, whether or not it is sound; 0 if there is none. */
+    public long end() {
+        return pieces.stream().filter(Piece::isFinished).mapToLong(Piece::end).max().orElse(0);
+    }
+
+    /**
+     * Fills the buffer with that stride up to {@code end}, and with zeros from there. Returns false if the store has no sound copy.
+     *
+     * @param segments supplies the stride if its segment has been finished since the listing
+     */
+    public boolean read(long stride, long end, UnsafeBuffer into, ColdSource segments) {
+        int bytes = (int) Math.min(end - stride, geometry.strideBytes());
+        boolean isRead = readListed(stride, bytes, into)
+                || list(streamId, history).readListed(stride, bytes, into)
+                || segments.read(stride, into);
+        zeroFrom(bytes, into);
+        return isRead;
+    }
+
+    /** Fills the buffer with that piece. Returns false if it is missing or damaged, or if this reader's signer did not sign it. */
+    public boolean read(Piece piece, UnsafeBuffer into) { return read(piece, into, false); }
+
+private boolean read(Piece piece, UnsafeBuffer into, boolean takesOtherKey) { return new Failover<>(store.copies()).first(copy -> read(copy, piece, into, takesOtherKey) ? copy : null) != null;
+    }
+
+    /** Uploads the buffer's stride up to that end, for the stream and history of the last listing, and reads it back. */
+    public Piece write(long end, UnsafeBuffer stride) {
+        String name = "%s%016x_%016x_%016x%s".formatted(folder, streamId, history.id(), end, Index.OBJECT_SUFFIX);
+        Piece piece = new Piece(name, history.id(), end);
+        zeroFrom((int) (end - strideOf(piece)), stride);
+        int frameBytes = codec.compress(stride, object(), 0);
+        object.putInt(frameBytes, SKIPPABLE_FRAME);
+        object.putInt(frameBytes + Integer.BYTES, TRAILER_BYTES - KEY_ID);
+object.putLong(frameBytes + KEY_ID, signer.keyId());
+        object.putBytes(frameBytes + MAC, signer.signObject(name, object, frameBytes).bytes());
+        store.put(name, object, frameBytes + TRAILER_BYTES);
+        readBack = readBack == null ? memory.allocate(geometry.strideBytes()) : readBack;
+        if (!read(piece, readBack)) {
+            // A restore would take a damaged piece for a sign that messages are missing.
+            store.delete(name);
+            String message = name + " did not read back from " + store.location() + " as it was written";
+            throw new UncheckedIOException(message, new IOException(message));
+        }
+        return piece;
+    }
+
+    /**
+     * Deletes the listed pieces that are of no more use, given that the store has every segment before {@code segment}, and this
+     * history's pieces from there up to {@code end}.
+     *
+     * @param ownsStore whether the pieces of earlier histories may go too
+     */
+    public void deleteReplaced(long segment, long end, boolean ownsStore) {
+        for (Piece piece : pieces) {
+            boolean isReplaced = piece.end <= segment || piece.end < Math.min(end, geometry.strideEnd(strideOf(piece)));
+            if (isReplaced && (ownsStore || piece.history == history.id())) {
+                store.delete(piece.name);
+            }
+        }
+    }
+
+    /** A piece of another key is believed, as such an index is: the key may have been lost with the site. */
+private boolean readListed(long stride, int bytes, UnsafeBuffer into) {
+        return piecesOf(stride).stream().anyMatch(piece -> piece.end >= stride + bytes && (read(piece, into) || read(piece, into, true)));
+    }
+
+    private boolean read(Store copy, Piece piece, UnsafeBuffer into, boolean takesOtherKey) {
+        int length = copy.get(piece.name, 0, object(), object.capacity());
+        int frameBytes = length - TRAILER_BYTES;
+        boolean isDecoded = frameBytes > 0
+                && (signer == null || isBelieved(piece, frameBytes, takesOtherKey))
+                && codec.decompress(object, 0, frameBytes, into);
+        Chain chain = new Chain(geometry);
+        chain.startAt(strideOf(piece));
+        return isDecoded && chain.extendThrough(into, 0, (int) (piece.end - strideOf(piece)));
+    }
+
+    private boolean isBelieved(Piece piece, int frameBytes, boolean takesOtherKey) {
+if (object.getLong(frameBytes + KEY_ID) == signer.keyId()) {
+return signer.signObject(piece.name, object, frameBytes).equals(Hash.read(object, frameBytes + MAC));
+}
+if (takesOtherKey) {
+LOG.warn("{} was not signed under this node.key, so only its checksums vouch for it; confirm a head that you have kept with `kestrel verify --head`", piece.name);
+}
+return takesOtherKey;
+}
+
+private boolean isOfHistory(Piece piece) {
+        boolean isOfLineage = piece.history == 0 || history.jumps().stream().anyMatch(jump -> jump.position() == piece.history);
+        return isOfLineage && piece.end > 0 && history.idAt(piece.end - 1) <= piece.history;
+    }
+
+    private long strideOf(Piece piece) {
+        return geometry.strideStart(piece.end - 1);
+    }
+
+    private UnsafeBuffer object() {
+        if (object == null) {
+            object = memory.allocate(Codec.bound(geometry.strideBytes()) + TRAILER_BYTES);
+        }
+        return object;
+    }
+
+    private static void zeroFrom(int offset, UnsafeBuffer stride) {
+        if (offset < stride.capacity()) {
+            stride.setMemory(offset, stride.capacity() - offset, (byte) 0);
+        }
+    }
+
+    private static long number(Matcher name, int group) {
+        return HexFormat.fromHexDigitsToLong(name.group(group));
+    }
+}

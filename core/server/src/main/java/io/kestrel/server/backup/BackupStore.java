@@ -1,0 +1,62 @@
+package io.kestrel.server.backup;
+
+import io.kestrel.server.audit.Audit;
+import io.kestrel.client.Cluster;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.log.Geometry;
+import io.kestrel.server.audit.Head;
+import io.kestrel.archive.cold.HistoryStore;
+import io.kestrel.archive.cold.IndexSigner;
+import io.kestrel.client.KestrelException;
+import io.kestrel.log.Memory;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.server.audit.StoredStream;
+import io.kestrel.archive.cold.StoredTail;
+/** The place that holds one cluster's backup: segments as in a cold store, the unfinished segment's pieces, and a {@link Manifest}. */
+public record BackupStore(Store store, Cluster cluster, Memory memory) {
+    /** Not a cold store's name for it, because a copy of a backup may become a cold store, and no node has signed these pieces. */
+    private static final String TAIL_FOLDER = "unfinished/";
+
+    /** The last backup that has finished. Throws if there is none. */
+    public Manifest requireFinished() {
+        Manifest manifest = Manifest.readFrom(store, cluster, memory);
+        if (manifest == null) {
+            throw new KestrelException("There is no backup of this cluster in " + store.location() + ", as it lacks "
+                    + "%016x/%s; name the folder that `kestrel backup --to` was given, and that cluster's file.".formatted(cluster.id(), Manifest.NAME));
+        }
+        if (!manifest.isFinished()) {
+            throw new KestrelException("The first backup to " + store.location() + " never finished; run `kestrel backup` again, or use another backup.");
+        }
+        return manifest;
+    }
+
+    /**
+     * Checks every byte from that position's segment on, and that the manifest's head stands for them.
+     *
+     * @param kept may be null
+     */
+    public Audit.Result verify(long from, Head kept, Audit.Progress progress) {
+        Manifest manifest = requireFinished();
+        StoredStream stream = stream(manifest);
+        Audit.Result result = stream.verify(memory, from, kept, progress);
+        stream.confirm(memory, manifest.head());
+        return new Audit.Result(result.start(), result.end(), manifest.head(), result.copies(), result.ranges());
+    }
+
+    StoredStream stream(Manifest manifest) {
+        Cut cut = manifest.cut();
+        return new StoredStream("the backup", geometry(), segments(cut), tail(cut, null), cut.history(), manifest.start(), cut.end());
+    }
+
+    ColdReader segments(Cut cut) {
+        return HistoryStore.reader(store, geometry(), memory, cut.history());
+    }
+
+    StoredTail tail(Cut cut, IndexSigner signer) {
+        return new StoredTail(store, TAIL_FOLDER, geometry(), memory, signer).list(cut.streamId(), cut.history());
+    }
+
+    private Geometry geometry() {
+        return cluster.settings().geometry();
+    }
+}

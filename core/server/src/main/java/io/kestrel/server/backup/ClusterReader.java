@@ -1,0 +1,229 @@
+package io.kestrel.server.backup;
+
+import io.kestrel.server.retention.ArchiveStatus;
+import io.kestrel.server.integrity.ArchiveStatusClient;
+import java.util.function.BooleanSupplier;
+import io.kestrel.log.Chain;
+import io.kestrel.client.Cluster;
+import io.kestrel.log.From;
+import io.kestrel.log.Geometry;
+import io.kestrel.archive.Hash;
+import io.kestrel.server.audit.Head;
+import io.kestrel.log.History;
+import io.kestrel.transport.Host;
+import io.kestrel.client.KestrelException;
+import io.kestrel.transport.Key;
+import java.util.List;
+import java.util.Map;
+import io.kestrel.transport.Network;
+import io.kestrel.client.status.NodeState;
+import java.util.Optional;
+import io.kestrel.log.Place;
+import java.util.function.Predicate;
+import io.kestrel.log.Ring;
+import io.kestrel.archive.SegmentDigest;
+import io.kestrel.client.status.StatusClient;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+import org.agrona.concurrent.UnsafeBuffer;
+import io.kestrel.client.feed.Upstream;
+/**
+ * Reads a running cluster's log and seals for a tool. It reads as any subscriber does, so the nodes serve it only with what the live
+ * stream leaves, and it moves to another node if one fails. Its methods block, and it belongs to one thread.
+ */
+final class ClusterReader implements AutoCloseable {
+    private static final long ASK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** The nodes have let go of what was asked for. */
+    static final class Expired extends KestrelException {
+        private static final long serialVersionUID = 1;
+
+        Expired(long offset) {
+            super("Position " + offset + " expired before it was read; back up to a new folder, and do so more often than the retention.");
+        }
+    }
+
+    private final Host host;
+    private final Cluster cluster;
+    private final Geometry geometry;
+    private final Key key;
+    private final long timeoutNs;
+    private final Network network;
+    private final ArchiveStatusClient archives;
+    private final Upstream upstream;
+    private final Ring ring;
+    private final UnsafeBuffer scratch;
+    private final Map<Integer, ArchiveStatus> answers = new TreeMap<>();
+
+    private Cut cut;
+    private long readLimit = -1;
+
+    /** @param timeoutNs how long any step may make no progress */
+    ClusterReader(Host host, Cluster cluster, Key key, long timeoutNs) {
+        if (!key.grant().mayReadEverything()) {
+            throw new KestrelException("This key may not read the whole stream; pass one that may with --key.");
+        }
+        this.host = host;
+        this.cluster = cluster;
+        this.geometry = cluster.settings().geometry();
+        this.key = key;
+        this.timeoutNs = timeoutNs;
+        this.network = host.networks().get();
+        this.archives = new ArchiveStatusClient(host, network, cluster, key, status -> answers.put(status.node(), status));
+        // No commit waits for a standby, so those are asked first.
+        List<Long> feeds = Stream.of(cluster.memberList().standbyIds(), cluster.memberList().voterIds())
+                .flatMap(List::stream)
+                .map(cluster::feedAddress)
+                .toList();
+        this.upstream = new Upstream(host, network, cluster.settings(), key.asClient(), feeds, false);
+        this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
+        this.scratch = host.memory().allocate(geometry.strideBytes());
+    }
+
+    /** Asks a leader, which a majority confirms, how far the stream is committed. From then on it {@linkplain #keepTo keeps to} that. */
+    Cut cut() {
+        NodeState leader;
+        try (StatusClient status = new StatusClient(host, network, cluster, key)) {
+            require(await(() -> status.confirmedLeader().isPresent(), status::poll), "No leader answered");
+            leader = status.confirmedLeader().orElseThrow();
+        }
+        upstream.keepToStream(leader.streamId());
+        upstream.keepTo(leader.history());
+        Place _ = seek(From.LIVE);
+        require(await(() -> upstream.latestHistory().id() == leader.history(), () -> {}), "No node supplies the stream");
+        History history = upstream.latestHistory();
+        cut = new Cut(leader.streamId(), history, history.offsetOf(leader.commit()));
+        return cut;
+    }
+
+    /** From now on it reads only that stream and history, and only up to that end. */
+    void keepTo(Cut wanted) {
+        cut = wanted;
+        upstream.keepToStream(cut.streamId());
+        upstream.keepTo(cut.history().id());
+    }
+
+    /** The oldest segment that has not expired. */
+    long start() {
+        return geometry.segmentStart(seek(From.START).batch());
+    }
+
+    /** The seal of a full segment, from a node that knows a majority to have the same. */
+    SegmentDigest seal(long segment) {
+        return ask(node -> hasSeal(node, segment), () -> archives.ask(segment, -1, cut.streamId()))
+                .orElseThrow(() -> failure("No node has a majority's seal of the segment at position " + segment))
+                .imprint();
+    }
+
+    /** As {@link #seal}, but empty as soon as a majority has answered without it. */
+Optional<SegmentDigest> findSeal(long segment) {
+BooleanSupplier hasMajorityAnswered = () -> 2 * answers.values().stream().filter(node -> node.asked() == segment).count() > cluster.memberList().voterIds().size();
+Optional<ArchiveStatus> _ = ask(node -> hasSeal(node, segment) || hasMajorityAnswered.getAsBoolean(), () -> archives.ask(segment, -1, cut.streamId()));
+return answers.values().stream().filter(node -> hasSeal(node, segment)).findFirst().map(ArchiveStatus::imprint);
+}
+
+/** The hash that stands for every byte before that offset, given the one at the start of its segment. */
+    Hash hashAt(long offset, Hash previous) {
+        return Head.hashAt(offset, previous, geometry, scratch, this::read);
+    }
+
+    /** The hash that stands for every byte before the cut's last, unfinished segment. */
+    Hash hashOfFullSegments() {
+        long unfinished = geometry.segmentStart(cut.end());
+        return unfinished == 0 ? Hash.ORIGIN : seal(unfinished - geometry.segmentBytes()).head();
+    }
+
+    /** Fills the buffer with as much of that stride as lies before the cut's end, verified, and returns how many bytes that is. */
+    int read(long stride, UnsafeBuffer into) {
+        int bytes = (int) Math.min(geometry.strideBytes(), cut.end() - stride);
+        if (stride != readLimit) {
+            upstream.follow(ring, stride, nowNs());
+        }
+        readLimit = stride + bytes;
+        for (int attempt = 0; attempt < cluster.ids().size(); attempt++) {
+            await(() -> upstream.received() >= readLimit || upstream.expiredBefore() >= 0 || upstream.isMissing(), () -> {});
+            upstream.requireSameStrides();
+            if (upstream.received() < readLimit) {
+                break;
+            }
+            ring.get(stride, into, 0, bytes);
+            Chain chain = new Chain(geometry);
+            chain.startAt(stride);
+            if (chain.extendThrough(into, 0, bytes)) {
+                return bytes;
+            }
+            upstream.distrust(stride, nowNs());
+        }
+        readLimit = -1;
+        throw upstream.expiredBefore() >= 0 ? new Expired(stride) : failure("No node supplies position " + stride);
+    }
+
+    /** Whether the nodes have a cold tier, whatever this tool's cluster file says. */
+    boolean hasColdTier() {
+        ArchiveStatus any = ask(_ -> true, () -> archives.ask(-1, -1, cut.streamId())).orElseThrow(() -> failure("No node answered"));
+        return cluster.settings().cold().exists() || any.storeGeneration() > 0;
+    }
+
+    /** Has the nodes upload all of the cut now. Returns whether one of them saw it in every cold store in time. */
+    boolean awaitColdTier() {
+        return ask(node -> node.coldEnd() >= cut.end(), () -> archives.askToStore(cut.streamId(), cut.history().id(), cut.end())).isPresent();
+    }
+
+    @Override
+    public void close() {
+        upstream.close();
+        network.close();
+    }
+
+    private boolean hasSeal(ArchiveStatus node, long segment) {
+return node.history() == cut.history().id() && node.agreedEnd() > segment && node.imprint() != null && node.imprint().segment() == segment;
+}
+
+private Place seek(From from) {
+        readLimit = -1;
+        upstream.seek(from, nowNs());
+        await(() -> upstream.place() != null, () -> {});
+        Place place = upstream.place();
+        require(place != null && place.result() == Place.Result.FOUND, "No node supplies the stream");
+        return place;
+    }
+
+    /** The first fresh answer, from a node of the cut's history, that passes the test. */
+    private Optional<ArchiveStatus> ask(Predicate<ArchiveStatus> test, Runnable question) {
+        Predicate<ArchiveStatus> counts = test.and(node -> node.history() == cut.history().id());
+        answers.clear();
+        await(() -> answers.values().stream().anyMatch(counts), question);
+        return answers.values().stream().filter(counts).findFirst();
+    }
+
+    private boolean await(BooleanSupplier condition, Runnable question) {
+        long startNs = nowNs();
+        for (long askDueNs = startNs; !condition.getAsBoolean() && nowNs() - startNs < timeoutNs; ) {
+            if (nowNs() >= askDueNs) {
+                askDueNs = nowNs() + ASK_GAP_NS;
+                question.run();
+            }
+            archives.poll();
+            if (upstream.poll(Math.max(0, readLimit), nowNs()) == 0 && !condition.getAsBoolean()) {
+                network.await(NAP_NS);
+            }
+        }
+        return condition.getAsBoolean();
+    }
+
+    private static void require(boolean condition, String whatFailed) {
+        if (!condition) {
+            throw failure(whatFailed);
+        }
+    }
+
+    private static KestrelException failure(String what) {
+        return new KestrelException(what + "; see `kestrel status`, check that this key is still valid, and run this again.");
+    }
+
+    private long nowNs() {
+        return host.clock().nanoTime();
+    }
+}

@@ -1,0 +1,71 @@
+package io.kestrel.server.backup;
+
+import io.kestrel.archive.Checksum;
+import io.kestrel.client.Cluster;
+import io.kestrel.archive.Fields;
+import io.kestrel.archive.Hash;
+import io.kestrel.server.audit.Head;
+import io.kestrel.log.History;
+import io.kestrel.client.KestrelException;
+import io.kestrel.log.Memory;
+import io.kestrel.archive.cold.Store;
+import org.agrona.concurrent.UnsafeBuffer;
+/**
+ * Says what a backup holds. A backup replaces this object last, so one that is interrupted leaves the one before it whole.
+ *
+ * @param cut its end is 0 until the first backup to that place has finished
+ * @param start the first segment
+ * @param hash stands for every byte before the cut's end
+ * @param timeNs when the cut was made, in nanoseconds since 1970
+ */
+public record Manifest(long clusterId, int segmentBytes, Cut cut, long start, Hash hash, long timeNs) {
+    static final String NAME = "manifest";
+
+    private static final long MAGIC = 0x4B45_5354_424B_0001L;
+    private static final int MAX_BYTES = 4096;
+
+    /** Null if the store has none. Throws if it is damaged, or does not fit that cluster. */
+    static Manifest readFrom(Store store, Cluster cluster, Memory memory) {
+        UnsafeBuffer buffer = memory.allocate(MAX_BYTES);
+        int length = store.get(NAME, 0, buffer, MAX_BYTES);
+        if (length == Store.MISSING) {
+            return null;
+        }
+        Fields in = new Fields(buffer);
+        if (new Checksum().checkedBytes(buffer, 0, length) < 0 || in.nextLong() != MAGIC) {
+            throw new KestrelException("The file named " + NAME + " in " + store.location()
+                    + " is damaged; put back a sound copy, or use another backup.");
+        }
+        Manifest found = new Manifest(
+                in.nextLong(),
+                in.nextInt(),
+                new Cut(in.nextLong(), History.fromWords(in.nextLongs()), in.nextLong()),
+                in.nextLong(),
+                new Hash(in.nextLong(), in.nextLong(), in.nextLong(), in.nextLong()),
+                in.nextLong());
+        if (found.clusterId != cluster.id()) {
+            throw new KestrelException(store.location() + " holds another cluster's backup; pass that cluster's file, or another folder.");
+        }
+        if (found.segmentBytes != cluster.settings().segmentBytes()) {
+            throw new KestrelException("The backup has segments of " + found.segmentBytes
+                    + " bytes; put that size back in the cluster file, as it cannot change.");
+        }
+        return found;
+    }
+
+    public Head head() {
+        return new Head(cut.position(), hash);
+    }
+
+    boolean isFinished() {
+        return cut.end() > 0;
+    }
+
+    void writeTo(Store store, Memory memory) {
+        UnsafeBuffer buffer = memory.allocate(MAX_BYTES);
+        Fields out = new Fields(buffer).putLong(MAGIC).putLong(clusterId).putInt(segmentBytes);
+        out.putLong(cut.streamId()).putLongs(cut.history().toWords()).putLong(cut.end()).putLong(start);
+        out.putLong(hash.first()).putLong(hash.second()).putLong(hash.third()).putLong(hash.fourth());
+        store.put(NAME, buffer, new Checksum().append(buffer, 0, out.putLong(timeNs).written().length));
+    }
+}

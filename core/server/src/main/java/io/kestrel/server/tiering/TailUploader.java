@@ -1,0 +1,163 @@
+package io.kestrel.server.tiering;
+
+import java.util.function.BooleanSupplier;
+import io.kestrel.archive.cold.Failover;
+import java.util.HashSet;
+import io.kestrel.log.History;
+import java.io.IOException;
+import java.util.List;
+import io.kestrel.transport.Network;
+import io.kestrel.server.runtime.NodeContext;
+import java.util.Objects;
+import java.util.Set;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoredHistories;
+import io.kestrel.archive.cold.StoredTail;
+import io.kestrel.archive.StreamReader;
+import java.util.concurrent.TimeUnit;
+import java.io.UncheckedIOException;
+import org.agrona.concurrent.UnsafeBuffer;
+/**
+ * Gives every cold store the committed part of the unfinished segment, whenever the {@link TailSchedule} says so. Each round starts
+ * from the store's own listing, so any node can carry on from any other, and two at once only repeat work. It belongs to one thread.
+ */
+public final class TailUploader {
+    /** A piece is read again after this long, as the scrub reads only whole segments. */
+    private static final long REREAD_GAP_NS = TimeUnit.HOURS.toNanos(1);
+
+    /** One store, and the names of its pieces that this node has found equal to its own log. */
+    private record Target(Store store, StoredTail tail, Set<String> checked) {}
+
+    private final NodeContext node;
+    private final TieringContext parts;
+    private final TailSchedule schedule;
+    private final BooleanSupplier owesComparison;
+    private final StreamReader log;
+    private final ColdJob job;
+    private final UnsafeBuffer ours;
+    private final UnsafeBuffer theirs;
+
+    private List<Target> targets = List.of();
+    private StoreIdentity identity;
+    private long keyId;
+    private long rereadDueNs = Long.MIN_VALUE;
+
+    /** @param owesComparison true while the cluster may be running on old copies of its disks */
+    public TailUploader(NodeContext node, Network network, TieringContext parts, TailSchedule schedule, BooleanSupplier owesComparison) {
+        this.node = node;
+        this.parts = parts;
+        this.schedule = schedule;
+        this.owesComparison = owesComparison;
+        this.log = parts.readers().apply(network);
+        this.job = new ColdJob(node, parts.tier(), this::uploadIfDue);
+        this.ours = node.host().memory().allocate(node.geometry().strideBytes());
+        this.theirs = node.host().memory().allocate(node.geometry().strideBytes());
+    }
+
+    /** Takes a step, and returns whether there was one. */
+    public boolean advance() {
+        return job.run();
+    }
+
+    private boolean uploadIfDue() {
+        StoreIdentity earlier = identity;
+        identity = parts.guard().identity();
+        if (schedule.storedEnd() > 0 && !Objects.equals(earlier, identity)) {
+            schedule.forget();
+            rereadDueNs = Long.MIN_VALUE;
+        }
+        long beganNs = node.nowNs();
+        History history = parts.guard().history();
+        // A node publishes no commit position while it recovers, nor one beyond bytes that it has yet to prove.
+        long commit = parts.terms().commit();
+        long segment = node.geometry().segmentStart(commit);
+        // A tail is of use only behind the segment before it, so a backlog of whole segments goes first.
+        boolean mayUpload = identity != null
+                && commit > 0
+                && parts.tier().storedEnd() == segment
+                && node.isVoter()
+                && history.isBegunBy(commit)
+                && parts.guard().mayWrite()
+                && !owesComparison.getAsBoolean();
+        if (!mayUpload || !schedule.isDue(parts.lease().mayUpload(), segment)) {
+            return false;
+        }
+        job.backOff();
+        openTargets(schedule.isRequested(segment));
+        parts.guard().confirm();
+        new Failover<>(targets).each(target -> upload(target, history, commit));
+        // A server that has come back with an empty bucket takes uploads too.
+        parts.guard().confirm();
+        schedule.onStored(history.id(), commit, beganNs);
+        return true;
+    }
+
+    /** Forgets which pieces were found sound, if that is long ago, the key has changed, or an operator will rely on the result. */
+    private void openTargets(boolean isRequested) {
+        long presentKey = parts.access().newSigner().keyId();
+        if (targets.isEmpty() || presentKey != keyId) {
+            keyId = presentKey;
+            targets = parts.store().copies().stream()
+                    .map(store -> new Target(store, parts.access().newTail(store), new HashSet<>()))
+                    .toList();
+        }
+        if (isRequested || node.nowNs() >= rereadDueNs) {
+            rereadDueNs = node.nowNs() + REREAD_GAP_NS;
+            targets.forEach(target -> target.checked.clear());
+        }
+    }
+
+    private void upload(Target target, History history, long commit) {
+        // Without its record, no restore would look for this history's pieces.
+        new StoredHistories(target.store, node.geometry(), node.host().memory()).record(history);
+        target.tail.list(identity.streamId(), history);
+        long segment = node.geometry().segmentStart(commit);
+        for (long stride = segment; stride < commit; stride += ours.capacity()) {
+            uploadStride(target, history, stride, Math.min(commit, stride + ours.capacity()));
+        }
+        try {
+            target.tail.deleteReplaced(segment, commit, identity.owner() == history.id());
+        } catch (UncheckedIOException e) {
+            // A store that deletes nothing, such as a write-once mount, has the tail all the same.
+            parts.tier().onFailure(e.getMessage());
+        }
+    }
+
+    /** An earlier history's piece is not relied on, as hosts that were given up may still delete it. */
+    private void uploadStride(Target target, History history, long stride, long end) {
+        List<StoredTail.Piece> present = target.tail.piecesOf(stride).stream()
+                .filter(piece -> piece.history() == history.id())
+                .toList();
+        if (present.stream().anyMatch(piece -> piece.end() == end && target.checked.contains(piece.name()))) {
+            return;
+        }
+        if (log.read(stride, ours) < end - stride || !history.equals(parts.guard().history())) {
+            throw failure("position " + stride + " cannot be read on this node");
+        }
+        for (StoredTail.Piece piece : present) {
+            boolean isEqual = target.checked.contains(piece.name()) || compare(target, piece, (int) (Math.min(end, piece.end()) - stride));
+            if (isEqual && piece.end() <= end) {
+                target.checked.add(piece.name());
+            }
+            if (isEqual && piece.end() >= end) {
+                return;
+            }
+        }
+        target.checked.add(target.tail.write(end, ours).name());
+    }
+
+    /** Returns whether the piece is sound. One that is sound and has other bytes may be all that is left of the true stream, so this throws. */
+    private boolean compare(Target target, StoredTail.Piece piece, int bytes) {
+        boolean isSound = target.tail.read(piece, theirs);
+        if (isSound && !new UnsafeBuffer(ours, 0, bytes).equals(new UnsafeBuffer(theirs, 0, bytes))) {
+            throw failure(piece.name() + " holds other messages than this node's log, as when old copies of the disks have gone on;"
+                    + " keep that folder of " + target.store.location() + " aside");
+        }
+        return isSound;
+    }
+
+    private static UncheckedIOException failure(String message) {
+        return new UncheckedIOException(message, new IOException(message));
+    }
+}

@@ -1,0 +1,78 @@
+package io.kestrel.checks;
+
+import io.kestrel.server.audit.Audit;
+import io.kestrel.server.audit.ClusterAudit;
+import io.kestrel.log.From;
+import io.kestrel.transport.Grant;
+import io.kestrel.server.audit.Head;
+import io.kestrel.transport.Host;
+import java.util.List;
+import java.util.NavigableMap;
+import io.kestrel.sim.world.Program;
+import io.kestrel.server.backup.Sealing;
+import io.kestrel.server.replica.StartMode;
+import io.kestrel.archive.cold.Store;
+import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.checks.Disaster.Reader;
+
+/** What an operator does to a {@link Disaster} to seal, back up and restore it, and the checks that follow. */
+record Recoveries(Disaster cluster) {
+    static final long TIMEOUT_NS = 20 * SECOND;
+
+    Host toolHost(Program tool) {
+        return ExpiringAuditTest.blocking(tool, cluster.world);
+    }
+
+    Head seal() {
+        return Sealing.seal(toolHost(cluster.outside.start("seal")), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), TIMEOUT_NS).head();
+    }
+
+    Audit.Result verify(Head kept) {
+        Program tool = cluster.outside.start("verify");
+        try (ClusterAudit audit = new ClusterAudit(toolHost(tool), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0))) {
+            return audit.verify(coldTier(tool), 0, kept, Audit.Progress.NONE);
+        }
+    }
+
+    /** Null if the cluster has none. */
+    Store coldTier(Program tool) {
+        return cluster.cluster.settings().cold().exists() ? cluster.bucket.connect(tool) : null;
+    }
+
+    /** Starts every node, and node 0 with the flag. */
+    void startAcceptingLoss() {
+        cluster.sites.stream().skip(1).forEach(Site::start);
+        cluster.sites.getFirst().start(cluster.cluster, StartMode.ACCEPT_LOSS);
+    }
+
+    void acceptLoss() {
+        startAcceptingLoss();
+        cluster.world.runUntil(cluster::hasLeader, TIMEOUT_NS);
+        assertThat(cluster.sites).extracting(site -> site.lastWords).containsOnlyNulls();
+        cluster.awaitHealthy();
+    }
+
+    void loseEveryDiskAndGoOn() {
+        cluster.sites.forEach(Site::wipe);
+        acceptLoss();
+    }
+
+    /** Publishes one more message as that new client, and returns all before it, which every node must deliver alike. */
+    NavigableMap<Long, String> replay(int client) {
+        long last = cluster.writer(client).publish(1).acknowledged.lastKey();
+        List<Reader> readers = cluster.sites.stream()
+                .map(site -> cluster.new Reader(cluster.outside, From.START, List.of(cluster.cluster.feedAddress(site.id))).awaitOrError(last))
+                .toList();
+        for (Reader reader : readers) {
+            reader.program.kill();
+            assertThat(reader.error).isNull();
+            assertThat(reader.delivered).isEqualTo(readers.getFirst().delivered);
+        }
+        return readers.getFirst().delivered.headMap(last, false);
+    }
+}
