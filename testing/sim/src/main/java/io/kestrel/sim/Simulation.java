@@ -93,6 +93,7 @@ public final class Simulation {
         MemberChanges changes = new MemberChanges(venue);
         changes.startInSomeRuns();
         venue.keyChanges.start();
+Runnable requireSealed = Sealer.startInSomeRuns(venue);
         world.runFor(faultsNs);
         nemesis.stop();
         changes.stop();
@@ -109,5 +110,6 @@ public final class Simulation {
         }
         aftermath.requireFullRecovery();
         aftermath.requireEvents();
+requireSealed.run();
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.server.ownership;
 
+import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoreProbe;
@@ -173,7 +174,7 @@ public final class StoreClaims {
     }
 
     private boolean isBlank(Store store) {
-        return StoreIdentity.readFrom(store, host.memory()) == null && !StoreIdentity.holdsStream(store);
+        return StoreIdentity.readFrom(store, host.memory()) == null && !StoreIdentity.holdsStream(store) && store.list(StoredTail.FOLDER, 1).stream().noneMatch(name -> name.startsWith(StoredTail.FOLDER));
     }
 
     private StoredHistories histories(Store store) {
