@@ -70,6 +70,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [The upload lease went to nodes that read the store slowly](upload-lease-and-slow-readers.md)
 - [Who may change the cold store](store-ownership.md)
 - [Signed indexes in the cold tier](signed-cold-indexes.md)
+- [Backups, restores, and the unfinished segment](backup-and-restore.md)
 - [An independent check of the cold tier](check-of-the-cold-tier.md)
 
 ## Clocks and expiry

@@ -1,8 +1,5 @@
 package io.kestrel.cli;
 
-import io.kestrel.cli.history.BackupCommand;
-import io.kestrel.cli.history.RestoreCommand;
-import io.kestrel.cli.history.SealCommand;
 import io.kestrel.cli.admin.FormatCommand;
 import io.kestrel.cli.admin.InitCommand;
 import io.kestrel.cli.admin.KeyCommand;
@@ -10,9 +7,12 @@ import io.kestrel.cli.admin.MemberCommand;
 import io.kestrel.cli.admin.RaiseVersionCommand;
 import io.kestrel.cli.admin.StepDownCommand;
 import io.kestrel.cli.doctor.DoctorCommand;
+import io.kestrel.cli.history.BackupCommand;
 import io.kestrel.cli.history.ClaimStoreCommand;
 import io.kestrel.cli.history.ExpireCommand;
 import io.kestrel.cli.history.LeaveStoreCommand;
+import io.kestrel.cli.history.RestoreCommand;
+import io.kestrel.cli.history.SealCommand;
 import io.kestrel.cli.history.VerifyCommand;
 import io.kestrel.cli.messages.PubCommand;
 import io.kestrel.cli.messages.SubCommand;
@@ -75,7 +75,10 @@ public final class Main {
             DoctorCommand.class,
             KeyCommand.class,
             VerifyCommand.class,
-            ExpireCommand.class, SealCommand.class, BackupCommand.class, RestoreCommand.class,
+            ExpireCommand.class,
+            SealCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             BenchCommand.class);
 
     @Option(

@@ -1,22 +1,23 @@
 package io.kestrel.cli;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import io.kestrel.archive.cold.Index;
-import org.agrona.IoUtil;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.kestrel.client.Kestrel;
-import java.util.List;
-import java.nio.file.Path;
-import io.kestrel.archive.Segments;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.kestrel.client.Via;
 import static io.kestrel.cli.Archives.SMALL_DISK;
 import static io.kestrel.cli.Archives.publish;
 import static io.kestrel.cli.Archives.verify;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.archive.Segments;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Via;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The procedures of docs/backup.md, with real processes. {@code BackupTest} and {@code StoredTailTest} have the rarer cases. */
 class BackupIT {
@@ -35,7 +36,9 @@ class BackupIT {
             Traffic traffic = Traffic.steady(kestrel);
             traffic.awaitMoreAcknowledged(2000);
 
-            killOnce(cluster.run("backup", "--to", folder, "--parallel=1"), inBackup(cluster, Index.name(Tampering.SEGMENT)));
+            killOnce(
+                    cluster.run("backup", "--to", folder, "--parallel=1"),
+                    inBackup(cluster, Index.name(Tampering.SEGMENT)));
             cluster.run("verify", "--backup", folder).failsWith(1, "never finished");
             Run second = cluster.run("backup", "--to", folder, "--parallel=1");
             int leader = cluster.leader();
@@ -45,7 +48,10 @@ class BackupIT {
             traffic.awaitMoreAcknowledged(2000);
             traffic.stop();
             traffic.assertAllSequenced();
-            JsonNode last = cluster.run("backup", "--to", folder, "--json").succeeds().json().getFirst();
+            JsonNode last = cluster.run("backup", "--to", folder, "--json")
+                    .succeeds()
+                    .json()
+                    .getFirst();
             assertThat(last.get("added_bytes").asLong()).isBetween(1L, 30L * Tampering.SEGMENT);
             verify(cluster, "--backup", folder, "--head", headOf(last));
 
@@ -54,18 +60,25 @@ class BackupIT {
             long lost = cluster.publish(1, "lost\n");
             cluster.loseEveryDisk();
             killOnce(restore(cluster, folder, 0), cluster.data(0).resolve(Segments.name(2L * Tampering.SEGMENT)));
-            cluster.run("node", "--id=0", "--data", cluster.data(0), "--accept-loss").failsWith(1, "has not finished");
+            cluster.run("node", "--id=0", "--data", cluster.data(0), "--accept-loss")
+                    .failsWith(1, "has not finished");
             restore(cluster, folder, 0).succeeds();
             assertThat(headOf(restoreAndAcceptLoss(cluster, folder))).isEqualTo(headOf(last));
 
-            traffic.assertHonouredBy(cluster.replay().stream().filter(entry -> entry.client() >= 100).toList());
-            JsonNode retry = cluster.pub("first\n", "--client=1", "--seq=1").succeeds().json().getFirst();
+            traffic.assertHonouredBy(cluster.replay().stream()
+                    .filter(entry -> entry.client() >= 100)
+                    .toList());
+            JsonNode retry = cluster.pub("first\n", "--client=1", "--seq=1")
+                    .succeeds()
+                    .json()
+                    .getFirst();
             assertThat(retry.get("duplicate").asBoolean()).isTrue();
             assertThat(retry.get("position").asLong()).isEqualTo(first);
             cluster.run("sub", "--from", lost).failsWith(1, "was lost");
             assertThat(cluster.publish(1, "next\n")).isGreaterThan(1L << 44);
             for (Path key : List.of(earlyKey, lateKey)) {
-                cluster.pub("order\n", "--client=3", "--timeout=3s", "--key", key).failsWith(1, "revoked");
+                cluster.pub("order\n", "--client=3", "--timeout=3s", "--key", key)
+                        .failsWith(1, "revoked");
             }
             verify(cluster, "--head", headOf(last));
         }
@@ -79,7 +92,10 @@ class BackupIT {
             Traffic traffic = Traffic.steady(kestrel);
             traffic.awaitMoreAcknowledged(25_000);
             Run sealing = cluster.run("seal", "--json");
-            cluster.kill(cluster.ids().stream().filter(id -> cluster.metric(id, "kestrel_upload_lease_held") == 1).limit(1).toList());
+            cluster.kill(cluster.ids().stream()
+                    .filter(id -> cluster.metric(id, "kestrel_upload_lease_held") == 1)
+                    .limit(1)
+                    .toList());
             String noon = headOf(sealing.succeeds().json().getFirst());
             traffic.stop();
             traffic.assertAllSequenced();
@@ -87,10 +103,14 @@ class BackupIT {
             cluster.publish(1, "close\n");
             cluster.run("seal", "--timeout=2s").failsWith(1, "cold tier does not yet have");
             s3.start();
-            String close = headOf(cluster.run("seal", "--json").succeeds().json().getFirst());
+            String close =
+                    headOf(cluster.run("seal", "--json").succeeds().json().getFirst());
 
             cluster.loseEveryDisk();
-            assertThat(restoreAndAcceptLoss(cluster, "s3://archive/orders").get("start").asLong()).isPositive();
+            assertThat(restoreAndAcceptLoss(cluster, "s3://archive/orders")
+                            .get("start")
+                            .asLong())
+                    .isPositive();
             List<Entry> stream = cluster.replay();
             assertThat(stream.getLast().payload()).isEqualTo("close");
             traffic.assertHonouredBy(stream.subList(0, stream.size() - 1));
@@ -107,13 +127,21 @@ class BackupIT {
             publish(cluster, 1, 25);
             List<Entry> stream = cluster.replay();
             cluster.run("backup", "--to", cold).failsWith(1, "is a cold store");
-            JsonNode taken = cluster.run("backup", "--to", backup, "--json").succeeds().json().getFirst();
+            JsonNode taken = cluster.run("backup", "--to", backup, "--json")
+                    .succeeds()
+                    .json()
+                    .getFirst();
             cluster.loseEveryDisk();
             IoUtil.delete(cold.toFile(), false);
 
-            assertThat(new ProcessBuilder("cp", "-r", backup.toString(), cold.toString()).start().waitFor()).isZero();
-            cluster.run("claim-store", "--history", taken.get("history").asText()).succeeds();
-            restore(cluster, backup, 0, "--start", taken.get("position").asText()).succeeds();
+            assertThat(new ProcessBuilder("cp", "-r", backup.toString(), cold.toString())
+                            .start()
+                            .waitFor())
+                    .isZero();
+            cluster.run("claim-store", "--history", taken.get("history").asText())
+                    .succeeds();
+            restore(cluster, backup, 0, "--start", taken.get("position").asText())
+                    .succeeds();
             acceptLoss(cluster);
             assertThat(cluster.replay()).isEqualTo(stream);
             publish(cluster, 2, 15);
@@ -149,7 +177,8 @@ class BackupIT {
 
     /** Returns what the first restore printed. The flags are for the node that accepts the loss. */
     static JsonNode restoreAndAcceptLoss(ProcessCluster cluster, Object from, String... flags) {
-        List<Run> runs = cluster.ids().stream().map(id -> restore(cluster, from, id)).toList();
+        List<Run> runs =
+                cluster.ids().stream().map(id -> restore(cluster, from, id)).toList();
         runs.forEach(Run::succeeds);
         acceptLoss(cluster, flags);
         return runs.getFirst().json().getFirst();
@@ -157,7 +186,8 @@ class BackupIT {
 
     private static void acceptLoss(ProcessCluster cluster, String... flags) {
         cluster.ids().stream().skip(1).forEach(cluster::start);
-        cluster.start(0, Stream.concat(Stream.of("--accept-loss"), Stream.of(flags)).toArray(String[]::new));
+        cluster.start(
+                0, Stream.concat(Stream.of("--accept-loss"), Stream.of(flags)).toArray(String[]::new));
         cluster.awaitHealthy();
     }
 

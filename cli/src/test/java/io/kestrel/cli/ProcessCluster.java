@@ -202,12 +202,12 @@ final class ProcessCluster implements AutoCloseable {
     }
 
     void loseEveryDisk() {
-kill(ids().stream().filter(id -> nodes[id] != null).toList());
-ids().forEach(id -> IoUtil.delete(data(id).toFile(), false));
-ids().forEach(this::forgetWitness);
-}
+        kill(ids().stream().filter(id -> nodes[id] != null).toList());
+        ids().forEach(id -> IoUtil.delete(data(id).toFile(), false));
+        ids().forEach(this::forgetWitness);
+    }
 
-/** What a reboot does to a stopped node. */
+    /** What a reboot does to a stopped node. */
     void forgetWitness(int id) {
         Hosts.of(cluster).memory().remove(Cluster.witnessName(id));
     }

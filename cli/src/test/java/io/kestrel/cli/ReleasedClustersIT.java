@@ -1,6 +1,5 @@
 package io.kestrel.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.kestrel.cli.Archives.verify;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens the data folders, cold stores and keys that each release has written; {@code verification/releases/make_fixtures.py} makes
@@ -145,41 +145,51 @@ class ReleasedClustersIT {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"8b953cb-cold", "9013643-expired", "6fb37ca6-loss"})
- void whatAReleaseHasStoredCanBeBackedUpAndRestored(String name) throws IOException { withCluster(unpack(Path.of("src/test/resources/releases", name + ".zip")), cluster -> {
-Path backup = cluster.folder.resolve("backup");
-cluster.ids().forEach(cluster::start);
-cluster.awaitHealthy();
-List<Entry> stream = cluster.replay();
-cluster.run("backup", "--to", backup).succeeds();
-cluster.loseEveryDisk();
-BackupIT.restoreAndAcceptLoss(cluster, backup, "--no-revocations");
-assertThat(inBrief(cluster.replay())).isEqualTo(inBrief(stream));
-cluster.pub("order\n", "--client=8", "--timeout=3s", "--key", cluster.folder.resolve("revoked.key")).failsWith(1, "revoked");
-});
-}
+    @ValueSource(strings = {"8b953cb-cold", "9013643-expired", "6fb37ca6-loss"})
+    void whatAReleaseHasStoredCanBeBackedUpAndRestored(String name) throws IOException {
+        withCluster(unpack(Path.of("src/test/resources/releases", name + ".zip")), cluster -> {
+            Path backup = cluster.folder.resolve("backup");
+            cluster.ids().forEach(cluster::start);
+            cluster.awaitHealthy();
+            List<Entry> stream = cluster.replay();
+            cluster.run("backup", "--to", backup).succeeds();
+            cluster.loseEveryDisk();
+            BackupIT.restoreAndAcceptLoss(cluster, backup, "--no-revocations");
+            assertThat(inBrief(cluster.replay())).isEqualTo(inBrief(stream));
+            cluster.pub("order\n", "--client=8", "--timeout=3s", "--key", cluster.folder.resolve("revoked.key"))
+                    .failsWith(1, "revoked");
+        });
+    }
 
-static List<Path> releasesWithColdTier() throws IOException {
-return releases().stream().filter(archive -> archive.toString().contains("cold")).toList();
-}
+    static List<Path> releasesWithColdTier() throws IOException {
+        return releases().stream()
+                .filter(archive -> archive.toString().contains("cold"))
+                .toList();
+    }
 
-@ParameterizedTest
-@MethodSource("releasesWithColdTier")
-void coldTierOfAReleaseCanBeRestoredFromAlone(Path archive) throws IOException {
-withCluster(unpack(archive), cluster -> {
-JsonNode verified = JSON.readTree(cluster.folder.resolve("verified.json").toFile());
-cluster.loseEveryDisk();
-JsonNode restored = BackupIT.restoreAndAcceptLoss(cluster, cluster.folder.resolve("cold"));
-assertThat(inBrief(cluster.replay())).isNotEmpty().isEqualTo(inBrief(recordedStream(cluster).subList(0, restored.get("messages").asInt())));
-verify(cluster, "--head", verified.get("head").asText());
-});
-}
+    @ParameterizedTest
+    @MethodSource("releasesWithColdTier")
+    void coldTierOfAReleaseCanBeRestoredFromAlone(Path archive) throws IOException {
+        withCluster(unpack(archive), cluster -> {
+            JsonNode verified =
+                    JSON.readTree(cluster.folder.resolve("verified.json").toFile());
+            cluster.loseEveryDisk();
+            JsonNode restored = BackupIT.restoreAndAcceptLoss(cluster, cluster.folder.resolve("cold"));
+            assertThat(inBrief(cluster.replay()))
+                    .isNotEmpty()
+                    .isEqualTo(inBrief(recordedStream(cluster)
+                            .subList(0, restored.get("messages").asInt())));
+            verify(cluster, "--head", verified.get("head").asText());
+        });
+    }
 
-private static List<Entry> recordedStream(ProcessCluster cluster) throws IOException {
-return Entry.all(JSON.readerFor(JsonNode.class).<JsonNode>readValues(cluster.folder.resolve("stream.jsonl").toFile()).readAll());
-}
+    private static List<Entry> recordedStream(ProcessCluster cluster) throws IOException {
+        return Entry.all(JSON.readerFor(JsonNode.class)
+                .<JsonNode>readValues(cluster.folder.resolve("stream.jsonl").toFile())
+                .readAll());
+    }
 
-private static Path unpackColdCluster(String retention) throws IOException {
+    private static Path unpackColdCluster(String retention) throws IOException {
         Path folder = unpack(Path.of("src/test/resources/releases/6fb37ca6-cold.zip"));
         Path file = folder.resolve(ClusterFile.NAME);
         Files.writeString(file, Files.readString(file) + "\nretention = \"" + retention + "\"\n");

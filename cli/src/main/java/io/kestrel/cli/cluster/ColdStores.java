@@ -1,6 +1,5 @@
 package io.kestrel.cli.cluster;
 
-
 import io.kestrel.archive.cold.Codec;
 import io.kestrel.archive.cold.MirroredStore;
 import io.kestrel.archive.cold.Store;
@@ -23,18 +22,20 @@ public final class ColdStores {
      */
     public static Store open(Cluster cluster, int node) {
         Settings.Cold cold = cluster.settings().cold();
-        
+
         return MirroredStore.of(
                 cold.stores().stream().map(store -> open(cluster, store, node)).toList());
     }
 
     /** For a tool: a folder that has a cold store's layout, such as a backup. */
-public static Store openFolder(Cluster cluster, Path folder) { return open(cluster, new Settings.ColdStore(folder.toString(), "", ""), -1); }
+    public static Store openFolder(Cluster cluster, Path folder) {
+        return open(cluster, new Settings.ColdStore(folder.toString(), "", ""), -1);
+    }
 
-public static Store open(Cluster cluster, Settings.ColdStore store, int node) {
-// Otherwise every node would start, and then stop at its first upload.
-compression().require();
-String prefix = HexFormat.of().toHexDigits(cluster.id());
+    public static Store open(Cluster cluster, Settings.ColdStore store, int node) {
+        // Otherwise every node would start, and then stop at its first upload.
+        compression().require();
+        String prefix = HexFormat.of().toHexDigits(cluster.id());
         if (!store.location().startsWith("s3://")) {
             return new FolderStore(Path.of(store.location()), prefix, node);
         }

@@ -1,34 +1,36 @@
 package io.kestrel.cli.history;
 
+import io.kestrel.archive.cold.Store;
+import io.kestrel.cli.cluster.ClientOptions;
+import io.kestrel.cli.cluster.ColdStores;
+import io.kestrel.cli.process.Output;
+import io.kestrel.cli.process.ProgressLine;
+import io.kestrel.cli.process.UsageException;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.server.audit.Finding;
 import io.kestrel.server.backup.Backup;
 import io.kestrel.server.backup.BackupStore;
-import io.kestrel.cli.cluster.ClientOptions;
-import io.kestrel.client.Cluster;
-import io.kestrel.cli.cluster.ColdStores;
-import picocli.CommandLine.Command;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.time.Duration;
+import io.kestrel.server.backup.Manifest;
+import io.kestrel.transport.Host;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import io.kestrel.server.audit.Finding;
-import io.kestrel.transport.Host;
-import io.kestrel.client.os.Hosts;
-import java.io.IOException;
-import io.kestrel.client.KestrelException;
-import io.kestrel.server.backup.Manifest;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import io.kestrel.cli.process.Output;
-import java.nio.file.Path;
-import io.kestrel.cli.process.ProgressLine;
-import java.nio.file.StandardOpenOption;
-import io.kestrel.archive.cold.Store;
-import java.util.stream.Stream;
-import io.kestrel.cli.process.UsageException;
+
 @Command(
         name = "backup",
-        description = "Copy a running cluster's committed stream to a folder, or add what is new to an earlier backup there.",
+        description =
+                "Copy a running cluster's committed stream to a folder, or add what is new to an earlier backup there.",
         footer = {
             "",
             "It reads as a subscriber does, and from the cold tier if this host can reach",
@@ -47,10 +49,17 @@ public final class BackupCommand implements Runnable {
     @Option(names = "--to", required = true, paramLabel = "DIR", description = "The folder; made if its parent exists.")
     Path to;
 
-    @Option(names = "--parallel", paramLabel = "N", description = "Segments that are copied at once, each on a core (default: 2).")
+    @Option(
+            names = "--parallel",
+            paramLabel = "N",
+            description = "Segments that are copied at once, each on a core (default: 2).")
     int parallel = 2;
 
-    @Option(names = "--timeout", paramLabel = "TIME", defaultValue = "30s", description = "How long to wait for the nodes. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--timeout",
+            paramLabel = "TIME",
+            defaultValue = "30s",
+            description = "How long to wait for the nodes. Default: ${DEFAULT-VALUE}.")
     Duration timeout;
 
     @Mixin
@@ -69,12 +78,19 @@ public final class BackupCommand implements Runnable {
         long start = manifest.cut().history().positionOf(manifest.start());
         output.print(
                 "The backup in %s holds positions %d to %d of history %d, of which %.1f MB are new.%nhead %s"
-                        .formatted(to, start, manifest.head().position(), manifest.cut().history().id(), result.addedBytes() / 1e6, manifest.head()),
+                        .formatted(
+                                to,
+                                start,
+                                manifest.head().position(),
+                                manifest.cut().history().id(),
+                                result.addedBytes() / 1e6,
+                                manifest.head()),
                 Output.object()
                         .put("start", start)
                         .put("position", manifest.head().position())
                         .put("head", manifest.hash().toString())
-                        .put("history", manifest.cut().history().id()).put("added_bytes", result.addedBytes()));
+                        .put("history", manifest.cut().history().id())
+                        .put("added_bytes", result.addedBytes()));
     }
 
     private Backup.Result backUp(Cluster cluster) {
@@ -83,13 +99,22 @@ public final class BackupCommand implements Runnable {
                 Store target = ColdStores.openFolder(cluster, to);
                 Store coldTier = ColdStores.open(cluster, -1);
                 ProgressLine line = ProgressLine.alsoInLogs()) {
-            Backup backup = new Backup(() -> Hosts.of(cluster), client.key(), new BackupStore(target, cluster, host.memory()), coldTier, timeout.toNanos());
+            Backup backup = new Backup(
+                    () -> Hosts.of(cluster),
+                    client.key(),
+                    new BackupStore(target, cluster, host.memory()),
+                    coldTier,
+                    timeout.toNanos());
             return backup.run(this::inParallel, new AuditProgress(line, "position"));
         } catch (Finding finding) {
-            throw new KestrelException("The backup fails its check at position " + finding.position() + ": " + finding.getMessage()
-                    + "; run `kestrel verify`, and back up to a new folder.", finding);
+            throw new KestrelException(
+                    "The backup fails its check at position " + finding.position() + ": " + finding.getMessage()
+                            + "; run `kestrel verify`, and back up to a new folder.",
+                    finding);
         } catch (IOException e) {
-            throw new KestrelException("Cannot write to " + to + "; mount it, or make its parent folder and let this user write there.", e);
+            throw new KestrelException(
+                    "Cannot write to " + to + "; mount it, or make its parent folder and let this user write there.",
+                    e);
         }
     }
 
@@ -98,7 +123,8 @@ public final class BackupCommand implements Runnable {
         if (!Files.isDirectory(to)) {
             Files.createDirectory(to);
         }
-        FileChannel channel = FileChannel.open(to.resolve("%016x.lock".formatted(cluster.id())), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel channel = FileChannel.open(
+                to.resolve("%016x.lock".formatted(cluster.id())), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock() == null) {
             channel.close();
             throw new KestrelException("Another backup to " + to + " is running; wait for it to end.");
@@ -107,7 +133,8 @@ public final class BackupCommand implements Runnable {
     }
 
     private void inParallel(Runnable work) {
-        CompletableFuture<?>[] threads = Stream.generate(() -> CompletableFuture.runAsync(work, Thread.ofPlatform().daemon()::start))
+        CompletableFuture<?>[] threads = Stream.generate(() ->
+                        CompletableFuture.runAsync(work, Thread.ofPlatform().daemon()::start))
                 .limit(parallel)
                 .toArray(CompletableFuture<?>[]::new);
         try {

@@ -1,31 +1,32 @@
 package io.kestrel.cli.history;
 
-import java.util.Arrays;
-import io.kestrel.client.Cluster;
-import io.kestrel.cli.cluster.ClusterOption;
-import io.kestrel.cli.cluster.ColdStores;
-import picocli.CommandLine.Command;
-import java.nio.file.Files;
-import io.kestrel.server.audit.Finding;
-import io.kestrel.archive.os.FolderDisk;
-import io.kestrel.server.audit.Head;
-import io.kestrel.transport.Host;
-import io.kestrel.client.os.Hosts;
-import io.kestrel.client.KestrelException;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import java.util.Objects;
-import picocli.CommandLine.Option;
-import java.util.Optional;
-import io.kestrel.cli.process.Output;
-import java.nio.file.Path;
-import io.kestrel.cli.process.ProgressLine;
-import io.kestrel.server.backup.Restore;
-import io.kestrel.server.backup.RestoreSource;
-import io.kestrel.cli.cluster.RevokedKeysFile;
-import io.kestrel.client.Settings;
 import io.kestrel.archive.SmallFiles;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.os.FolderDisk;
+import io.kestrel.cli.cluster.ClusterOption;
+import io.kestrel.cli.cluster.ColdStores;
+import io.kestrel.cli.cluster.RevokedKeysFile;
+import io.kestrel.cli.process.Output;
+import io.kestrel.cli.process.ProgressLine;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Settings;
+import io.kestrel.client.os.Hosts;
+import io.kestrel.server.audit.Finding;
+import io.kestrel.server.audit.Head;
+import io.kestrel.server.backup.Restore;
+import io.kestrel.server.backup.RestoreSource;
+import io.kestrel.transport.Host;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
 @Command(
         name = "restore",
         description = "Make a node's data folder from a backup or a cold store, and verify it.",
@@ -42,7 +43,11 @@ public final class RestoreCommand implements Runnable {
     @Mixin
     ClusterOption options;
 
-    @Option(names = "--from", required = true, paramLabel = "DIR", description = "A backup, a cold store's folder, or a bucket that cold_store names.")
+    @Option(
+            names = "--from",
+            required = true,
+            paramLabel = "DIR",
+            description = "A backup, a cold store's folder, or a bucket that cold_store names.")
     String from;
 
     @Option(names = "--id", required = true, paramLabel = "N", description = "The node's id, counted from 0.")
@@ -51,13 +56,23 @@ public final class RestoreCommand implements Runnable {
     @Option(names = "--data", required = true, paramLabel = "D", description = "The folder; made if it is missing.")
     Path data;
 
-    @Option(names = "--start", paramLabel = "POSITION", description = "Leave out the segments before that. Default: none, or all but the newest five if --from is this cluster's cold_store.")
+    @Option(
+            names = "--start",
+            paramLabel = "POSITION",
+            description =
+                    "Leave out the segments before that. Default: none, or all but the newest five if --from is this cluster's cold_store.")
     Long start;
 
-    @Option(names = "--head", paramLabel = "POSITION:HASH", description = "A head that `backup` or `seal` printed, and that the source must bear out.")
+    @Option(
+            names = "--head",
+            paramLabel = "POSITION:HASH",
+            description = "A head that `backup` or `seal` printed, and that the source must bear out.")
     Head kept;
 
-    @Option(names = "--key", paramLabel = "FILE", description = "The nodes' key, to check a cold store's signatures. Default: beside the cluster file.")
+    @Option(
+            names = "--key",
+            paramLabel = "FILE",
+            description = "The nodes' key, to check a cold store's signatures. Default: beside the cluster file.")
     Path keyFile;
 
     @Mixin
@@ -70,13 +85,22 @@ public final class RestoreCommand implements Runnable {
         try {
             result = restore(options.cluster());
         } catch (Finding finding) {
-            throw new KestrelException("The restore fails at position " + finding.position() + ": " + finding.getMessage()
-                    + "; put back a sound copy of that part, leave it out with --start, or restore from another backup.", finding);
+            throw new KestrelException(
+                    "The restore fails at position " + finding.position() + ": " + finding.getMessage()
+                            + "; put back a sound copy of that part, leave it out with --start, or restore from another backup.",
+                    finding);
         }
         Head head = result.head();
         output.print(
                 "%s %s positions %d to %d, verified. The stream has %d messages, and ends at %s.%nhead %s%n"
-                        .formatted(data, result.wasPresent() ? "already holds" : "now holds", result.start(), head.position(), result.messages(), result.lastTime(), head)
+                                .formatted(
+                                        data,
+                                        result.wasPresent() ? "already holds" : "now holds",
+                                        result.start(),
+                                        head.position(),
+                                        result.messages(),
+                                        result.lastTime(),
+                                        head)
                         + "Start every node, and one of them with --accept-loss to give up whatever came later.",
                 Output.object()
                         .put("start", result.start())
@@ -92,10 +116,13 @@ public final class RestoreCommand implements Runnable {
                 .filter(store -> normalized(store.location()).equals(normalized(from)))
                 .findFirst();
         if (own.isEmpty() && !Files.isDirectory(Path.of(from))) {
-            throw new KestrelException("There is no folder " + from + "; mount it, or name a backup or a store that cold_store lists.");
+            throw new KestrelException(
+                    "There is no folder " + from + "; mount it, or name a backup or a store that cold_store lists.");
         }
-        try (Store store = own.map(it -> ColdStores.open(cluster, it, -1)).orElseGet(() -> ColdStores.openFolder(cluster, Path.of(from)))) {
-            RestoreSource source = RestoreSource.open(host, cluster, store, own.isPresent(), () -> options.nodeKey(keyFile));
+        try (Store store = own.map(it -> ColdStores.open(cluster, it, -1))
+                .orElseGet(() -> ColdStores.openFolder(cluster, Path.of(from)))) {
+            RestoreSource source =
+                    RestoreSource.open(host, cluster, store, own.isPresent(), () -> options.nodeKey(keyFile));
             if (own.isEmpty()) {
                 noteRevocations(source.revokedKeys());
             }
@@ -104,7 +131,11 @@ public final class RestoreCommand implements Runnable {
             try (FolderDisk disk = new FolderDisk(data);
                     ProgressLine line = ProgressLine.alsoInLogs()) {
                 return new Restore(cluster, source, new SmallFiles(disk, host.memory(), cluster.id(), id))
-                        .run(first, kept, new AuditProgress(line, "position"), new AuditProgress(line, "the check of position"));
+                        .run(
+                                first,
+                                kept,
+                                new AuditProgress(line, "position"),
+                                new AuditProgress(line, "the check of position"));
             }
         }
     }

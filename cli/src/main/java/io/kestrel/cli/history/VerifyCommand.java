@@ -1,7 +1,5 @@
 package io.kestrel.cli.history;
 
-import io.kestrel.server.backup.BackupStore;
-import io.kestrel.server.replica.RestoreMark;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.archive.cold.Store;
@@ -21,6 +19,8 @@ import io.kestrel.server.audit.ClusterAudit;
 import io.kestrel.server.audit.Finding;
 import io.kestrel.server.audit.FolderCopy;
 import io.kestrel.server.audit.Head;
+import io.kestrel.server.backup.BackupStore;
+import io.kestrel.server.replica.RestoreMark;
 import io.kestrel.transport.Host;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,9 +55,9 @@ public final class VerifyCommand implements Runnable {
     Path data;
 
     @Option(names = "--backup", paramLabel = "DIR", description = "A backup of the cluster, instead of the cluster.")
-Path backup;
+    Path backup;
 
-@Option(names = "--head", paramLabel = "POSITION:HASH", description = "A head that was printed earlier.")
+    @Option(names = "--head", paramLabel = "POSITION:HASH", description = "A head that was printed earlier.")
     Head kept;
 
     @Option(names = "--from", paramLabel = "POSITION", description = "Read no segment that ends before that.")
@@ -74,8 +74,10 @@ Path backup;
         if (data != null && options.given != null) {
             throw new UsageException("Give either --data or --cluster, not both.");
         }
-        if (data != null && backup != null) { throw new UsageException("Give either --data or --backup, not both."); }
-if (parallel < 1 || parallel > MAX_PARALLEL) {
+        if (data != null && backup != null) {
+            throw new UsageException("Give either --data or --backup, not both.");
+        }
+        if (parallel < 1 || parallel > MAX_PARALLEL) {
             throw new UsageException("Give --parallel a number from 1 to " + MAX_PARALLEL + ".");
         }
         try {
@@ -99,7 +101,9 @@ if (parallel < 1 || parallel > MAX_PARALLEL) {
     private Audit.Result verify() {
         try (ProgressLine line = ProgressLine.alsoInLogs()) {
             Audit.Progress progress = new AuditProgress(line, "position");
-return data != null ? verifyFolder(progress) : backup != null ? verifyBackup(progress) : verifyCluster(progress);
+            return data != null
+                    ? verifyFolder(progress)
+                    : backup != null ? verifyBackup(progress) : verifyCluster(progress);
         }
     }
 
@@ -109,17 +113,17 @@ return data != null ? verifyFolder(progress) : backup != null ? verifyBackup(pro
         }
         try (FolderDisk disk = FolderDisk.forReading(data)) {
             RestoreMark.requireAbsent(disk);
-return FolderCopy.verify(disk, new HostMemory(data), from, kept, progress);
+            return FolderCopy.verify(disk, new HostMemory(data), from, kept, progress);
         }
     }
 
     private Audit.Result verifyBackup(Audit.Progress progress) {
-try (Store store = ColdStores.openFolder(options.cluster(), backup)) {
-return new BackupStore(store, options.cluster(), new HostMemory(backup)).verify(from, kept, progress);
-}
-}
+        try (Store store = ColdStores.openFolder(options.cluster(), backup)) {
+            return new BackupStore(store, options.cluster(), new HostMemory(backup)).verify(from, kept, progress);
+        }
+    }
 
-private Audit.Result verifyCluster(Audit.Progress progress) {
+    private Audit.Result verifyCluster(Audit.Progress progress) {
         Cluster cluster = options.learnMembers(options.key());
         Host host = Hosts.of(cluster);
         // Virtual threads keep no process alive, so a finding is reported without waiting for the reads beyond it.

@@ -40,9 +40,11 @@ public interface Disk {
     List<String> list();
 
     /** Whether it holds nothing, but for what a new file system has. */
-default boolean isEmpty() { return list().stream().allMatch("lost+found"::equals); }
+    default boolean isEmpty() {
+        return list().stream().allMatch("lost+found"::equals);
+    }
 
-/** Whether {@link #list} would name it. */
+    /** Whether {@link #list} would name it. */
     default boolean has(String name) {
         return list().contains(name);
     }

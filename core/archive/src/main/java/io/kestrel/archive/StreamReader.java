@@ -86,7 +86,7 @@ public final class StreamReader implements Strides {
 
     /** Returns how many of the stride's bytes are committed and now in the buffer, or a negative constant. */
     @Override
-public int read(long stride, UnsafeBuffer into) {
+    public int read(long stride, UnsafeBuffer into) {
         return read(stride, into, servesOthers);
     }
 

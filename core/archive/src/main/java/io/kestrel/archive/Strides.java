@@ -1,6 +1,7 @@
 package io.kestrel.archive;
 
 import org.agrona.concurrent.UnsafeBuffer;
+
 /** Supplies the stream a stride at a time. */
 @FunctionalInterface
 public interface Strides {

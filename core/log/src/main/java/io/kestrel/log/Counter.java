@@ -107,8 +107,10 @@ public enum Counter {
             "On a leader: how long ago it committed the oldest bytes that some standby has not reported synced; or 0."),
     CLUSTER_VERSION("The cluster's version, by this node's log."),
     NODE_VERSION("The newest version that this node's release has."),
-    COLD_TAIL_END("The position up to which the cold tier has the stream, with the unfinished segment; 0 without a cold tier."),
-    COLD_WAIT_NS("How long the oldest committed bytes that the cold tier lacks have been due for upload on this node; or 0."),
+    COLD_TAIL_END(
+            "The position up to which the cold tier has the stream, with the unfinished segment; 0 without a cold tier."),
+    COLD_WAIT_NS(
+            "How long the oldest committed bytes that the cold tier lacks have been due for upload on this node; or 0."),
     ;
 
     private final String help;

@@ -1,7 +1,5 @@
 package io.kestrel.server;
 
-import io.kestrel.server.tiering.TailSchedule;
-import io.kestrel.server.tiering.TailUploader;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.HashAhead;
 import io.kestrel.archive.ReadGate;
@@ -36,6 +34,8 @@ import io.kestrel.server.tiering.SetAsideRelease;
 import io.kestrel.server.tiering.StoreScrubber;
 import io.kestrel.server.tiering.StoreSurvey;
 import io.kestrel.server.tiering.StoredRevocations;
+import io.kestrel.server.tiering.TailSchedule;
+import io.kestrel.server.tiering.TailUploader;
 import io.kestrel.server.tiering.TieringContext;
 import io.kestrel.server.tiering.UploadAhead;
 import io.kestrel.server.tiering.UploadLease;
@@ -107,8 +107,9 @@ final class ArchiveServices implements Retention.Custody {
         UploadWindow window = new UploadWindow(
                 node.settings().cold().streams(), node.settings().backgroundTickNs());
         UploadLease lease = new UploadLease(node, peers, retention::isShort, window::isUploading);
-        TailSchedule tail = new TailSchedule(node, peers, () -> storage.history().id());
-DigestWorker.Parts parts = new DigestWorker.Parts(
+        TailSchedule tail =
+                new TailSchedule(node, peers, () -> storage.history().id());
+        DigestWorker.Parts parts = new DigestWorker.Parts(
                 storage, writer, digester, digestQuorum, peers, expiryRule, lease, leads, tier, scrub, tail);
         List<Worker> workers = new ArrayList<>(List.of(new DigestWorker(node, digestNetwork, parts)));
         Memory memory = node.host().memory();
@@ -161,8 +162,11 @@ DigestWorker.Parts parts = new DigestWorker.Parts(
                 workers.add(worker(
                         "disk-cold-ahead-" + i, network -> new UploadAhead(node, network, tiering, number)::advance));
             }
-            workers.add(worker("disk-cold-tail", network -> new TailUploader(node, network, tiering, tail, storage.witness::owesComparison)::advance));
-workers.add(worker("disk-cold-damage", _ -> tiering::reviewScrub));
+            workers.add(worker(
+                    "disk-cold-tail",
+                    network ->
+                            new TailUploader(node, network, tiering, tail, storage.witness::owesComparison)::advance));
+            workers.add(worker("disk-cold-damage", _ -> tiering::reviewScrub));
             workers.add(worker("disk-cold-survey", _ -> new StoreSurvey(node, tiering)::advance));
             for (int i = 0; i < Math.ceilDiv(node.settings().cold().streams(), 2); i++) {
                 workers.add(

@@ -1,8 +1,5 @@
 package io.kestrel.checks;
 
-import io.kestrel.log.History;
-import io.kestrel.archive.cold.Store;
-import io.kestrel.archive.cold.StoredTail;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,11 +9,14 @@ import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.ColdImport;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
 import io.kestrel.log.Counters;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Folder;
@@ -433,8 +433,9 @@ class AcceptLossKeepsTest extends LossScenario {
         Memory memory = program.host().memory();
         Segments segments = new Segments(site(0).smallFiles(program), Geometry.of(segmentBytes), new Counters());
         Store store = cluster.bucket.connect(program);
-StoredTail tail = new StoredTail(store, StoredTail.FOLDER, segments.geometry(), memory, null).list(History.ORIGINAL);
-return new ColdImport(new ColdReader(store, segments.geometry(), memory), tail, segments, memory, 0);
+        StoredTail tail =
+                new StoredTail(store, StoredTail.FOLDER, segments.geometry(), memory, null).list(History.ORIGINAL);
+        return new ColdImport(new ColdReader(store, segments.geometry(), memory), tail, segments, memory, 0);
     }
 
     private long storedEnd() {

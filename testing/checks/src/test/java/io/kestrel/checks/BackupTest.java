@@ -1,40 +1,41 @@
 package io.kestrel.checks;
 
-import java.util.Arrays;
-import io.kestrel.server.audit.Audit;
-import io.kestrel.server.backup.Backup;
-import io.kestrel.server.backup.BackupStore;
-import io.kestrel.sim.world.Bucket;
-import io.kestrel.server.audit.Finding;
-import io.kestrel.sim.world.Folder;
-import io.kestrel.log.From;
-import io.kestrel.transport.Grant;
-import io.kestrel.server.audit.Head;
-import io.kestrel.transport.Host;
-import io.kestrel.archive.cold.Index;
-import io.kestrel.client.KestrelException;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.kestrel.sim.world.Program;
-import io.kestrel.server.backup.Restore;
-import io.kestrel.server.backup.RestoreSource;
-import java.util.SplittableRandom;
-import io.kestrel.server.replica.StartMode;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import java.io.UncheckedIOException;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.kestrel.sim.world.World;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.archive.cold.Index;
+import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
-import io.kestrel.checks.Disaster.Reader;
+import io.kestrel.client.KestrelException;
+import io.kestrel.log.From;
+import io.kestrel.server.audit.Audit;
+import io.kestrel.server.audit.Finding;
+import io.kestrel.server.audit.Head;
+import io.kestrel.server.backup.Backup;
+import io.kestrel.server.backup.BackupStore;
+import io.kestrel.server.backup.Restore;
+import io.kestrel.server.backup.RestoreSource;
+import io.kestrel.server.replica.StartMode;
+import io.kestrel.sim.world.Bucket;
+import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code backup} and {@code restore}, on a simulated cluster. */
 class BackupTest {
@@ -124,7 +125,8 @@ class BackupTest {
         backUp();
         cluster.sites.forEach(Site::wipe);
         Site site = cluster.sites.getFirst();
-        assertThatThrownBy(() -> restore(site, vault, interruptAt(3 * SEGMENT_BYTES))).hasMessage("interrupted");
+        assertThatThrownBy(() -> restore(site, vault, interruptAt(3 * SEGMENT_BYTES)))
+                .hasMessage("interrupted");
         site.start(cluster.cluster, StartMode.ACCEPT_LOSS);
         assertThat(site.lastWords).contains("has not finished");
         restore(site, vault, (start, _, _) -> assertThat(start).isEqualTo(3 * SEGMENT_BYTES));
@@ -146,7 +148,8 @@ class BackupTest {
             for (byte[] damaged : Arrays.asList(null, flipped, Arrays.copyOf(object.getValue(), flipped.length - 1))) {
                 vault.objects().compute(object.getKey(), (_, _) -> damaged);
                 site.wipe();
-                assertThatThrownBy(() -> restore(site), object.getKey()).isInstanceOfAny(Finding.class, KestrelException.class);
+                assertThatThrownBy(() -> restore(site), object.getKey())
+                        .isInstanceOfAny(Finding.class, KestrelException.class);
             }
             vault.objects().put(object.getKey(), object.getValue());
         }
@@ -205,7 +208,9 @@ class BackupTest {
         begin(9, true).publish(1500);
         operator.seal();
         cluster.sites.forEach(Site::wipe);
-        cluster.sites.forEach(site -> assertThat(restore(site, cluster.bucket, Audit.Progress.NONE).start()).isPositive());
+        cluster.sites.forEach(site -> assertThat(
+                        restore(site, cluster.bucket, Audit.Progress.NONE).start())
+                .isPositive());
         operator.acceptLoss();
         assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
         assertThat(backUp().manifest().start()).isZero();
@@ -261,7 +266,13 @@ class BackupTest {
         Program tool = cluster.outside.start("backup");
         Host host = operator.toolHost(tool);
         BackupStore target = new BackupStore(vault.connect(tool), cluster.cluster, host.memory());
-        return new Backup(() -> host, cluster.key(Grant.Role.SUBSCRIBE, 0), target, operator.coldTier(tool), Recoveries.TIMEOUT_NS).run(Runnable::run, progress);
+        return new Backup(
+                        () -> host,
+                        cluster.key(Grant.Role.SUBSCRIBE, 0),
+                        target,
+                        operator.coldTier(tool),
+                        Recoveries.TIMEOUT_NS)
+                .run(Runnable::run, progress);
     }
 
     private void restoreEveryNode() {
@@ -287,9 +298,11 @@ class BackupTest {
     private Restore.Result restore(Site site, Bucket from, Audit.Progress copying) {
         Program tool = site.host.start("restore");
         try {
-            RestoreSource source = RestoreSource.open(tool.host(), cluster.cluster, from.connect(tool), false, cluster::nodeKey);
+            RestoreSource source =
+                    RestoreSource.open(tool.host(), cluster.cluster, from.connect(tool), false, cluster::nodeKey);
             long start = from.equals(vault) ? 0 : Long.MAX_VALUE;
-            return new Restore(cluster.cluster, source, site.smallFiles(tool)).run(start, null, copying, Audit.Progress.NONE);
+            return new Restore(cluster.cluster, source, site.smallFiles(tool))
+                    .run(start, null, copying, Audit.Progress.NONE);
         } finally {
             tool.kill();
         }

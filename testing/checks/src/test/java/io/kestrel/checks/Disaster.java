@@ -494,9 +494,11 @@ final class Disaster {
         relay.kill();
     }
 
-    Key nodeKey() { return nodeKey; }
+    Key nodeKey() {
+        return nodeKey;
+    }
 
-Key key(Grant grant) {
+    Key key(Grant grant) {
         return nodeKey.issue(grant);
     }
 

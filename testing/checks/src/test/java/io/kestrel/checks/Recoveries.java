@@ -1,24 +1,22 @@
 package io.kestrel.checks;
 
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.cold.Store;
+import io.kestrel.checks.Disaster.Reader;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.log.From;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.ClusterAudit;
-import io.kestrel.log.From;
-import io.kestrel.transport.Grant;
 import io.kestrel.server.audit.Head;
+import io.kestrel.server.backup.Sealing;
+import io.kestrel.server.replica.StartMode;
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import java.util.List;
 import java.util.NavigableMap;
-import io.kestrel.sim.world.Program;
-import io.kestrel.server.backup.Sealing;
-import io.kestrel.server.replica.StartMode;
-import io.kestrel.archive.cold.Store;
-import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
-import static io.kestrel.sim.world.World.SECOND;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.kestrel.checks.Disaster.Site;
-import io.kestrel.checks.Disaster.Writer;
-import io.kestrel.checks.Disaster.Reader;
 
 /** What an operator does to a {@link Disaster} to seal, back up and restore it, and the checks that follow. */
 record Recoveries(Disaster cluster) {
@@ -29,7 +27,12 @@ record Recoveries(Disaster cluster) {
     }
 
     Head seal() {
-        return Sealing.seal(toolHost(cluster.outside.start("seal")), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), TIMEOUT_NS).head();
+        return Sealing.seal(
+                        toolHost(cluster.outside.start("seal")),
+                        cluster.cluster,
+                        cluster.key(Grant.Role.ADMIN, 0),
+                        TIMEOUT_NS)
+                .head();
     }
 
     Audit.Result verify(Head kept) {
@@ -66,7 +69,9 @@ record Recoveries(Disaster cluster) {
     NavigableMap<Long, String> replay(int client) {
         long last = cluster.writer(client).publish(1).acknowledged.lastKey();
         List<Reader> readers = cluster.sites.stream()
-                .map(site -> cluster.new Reader(cluster.outside, From.START, List.of(cluster.cluster.feedAddress(site.id))).awaitOrError(last))
+                .map(site -> cluster
+                        .new Reader(cluster.outside, From.START, List.of(cluster.cluster.feedAddress(site.id)))
+                        .awaitOrError(last))
                 .toList();
         for (Reader reader : readers) {
             reader.program.kill();

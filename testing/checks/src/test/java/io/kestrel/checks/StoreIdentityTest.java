@@ -768,9 +768,12 @@ class StoreIdentityTest {
     }
 
     /** From then on the real cluster has nothing to upload, so any change is the drill's. */
-private Map<String, byte[]> objectsOnceAllIsStored() { new Recoveries(cluster).seal(); return Map.copyOf(visible); }
+    private Map<String, byte[]> objectsOnceAllIsStored() {
+        new Recoveries(cluster).seal();
+        return Map.copyOf(visible);
+    }
 
-private Map<String, byte[]> withoutRollCall() {
+    private Map<String, byte[]> withoutRollCall() {
         Map<String, byte[]> objects = new TreeMap<>(visible);
         objects.remove(StoreInUseCheck.NAME);
         return objects;

@@ -1,28 +1,28 @@
 package io.kestrel.checks;
 
-import io.kestrel.log.Counter;
-import io.kestrel.sim.world.Folder;
-import io.kestrel.archive.Hash;
-import io.kestrel.server.audit.Head;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.NavigableMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.SplittableRandom;
-import io.kestrel.archive.cold.StoredTail;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.kestrel.sim.world.World;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.archive.Hash;
+import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
-import io.kestrel.checks.Disaster.Reader;
+import io.kestrel.log.Counter;
+import io.kestrel.server.audit.Head;
+import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.World;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cold tier's copy of the unfinished segment, and {@code seal}. */
 class StoredTailTest {
@@ -46,7 +46,9 @@ class StoredTailTest {
         operator.seal();
         writer.program.kill();
         operator.loseEveryDiskAndGoOn();
-        Writer again = cluster.writer(1).publish(1).retry(71, writer.acknowledged.lastEntry().getValue());
+        Writer again = cluster.writer(1)
+                .publish(1)
+                .retry(71, writer.acknowledged.lastEntry().getValue());
         assertThat(again.acknowledged).hasSize(2).contains(writer.acknowledged.lastEntry());
     }
 
@@ -62,7 +64,9 @@ class StoredTailTest {
         long bytes = site(0).state().commit() % SEGMENT_BYTES;
         assertThat(before).hasSize((int) Math.ceilDiv(bytes, SEGMENT_BYTES / 4));
         cluster.world.runFor(65 * SECOND);
-        assertThat(pieces()).hasSameSizeAs(before).allSatisfy((name, object) -> assertThat(object).isSameAs(before.get(name)));
+        assertThat(pieces())
+                .hasSameSizeAs(before)
+                .allSatisfy((name, object) -> assertThat(object).isSameAs(before.get(name)));
     }
 
     @Test
@@ -93,7 +97,11 @@ class StoredTailTest {
     void otherNodeUploadsWithinAMinuteIfTheHolderOfTheLeaseIsStuck() {
         begin(6).publish(5);
         operator.seal();
-        cluster.sites.stream().filter(site -> site.counter(Counter.UPLOAD_LEASE_HELD) == 1).findFirst().orElseThrow().hold("disk-cold-tail", 600 * SECOND);
+        cluster.sites.stream()
+                .filter(site -> site.counter(Counter.UPLOAD_LEASE_HELD) == 1)
+                .findFirst()
+                .orElseThrow()
+                .hold("disk-cold-tail", 600 * SECOND);
         writer.publish(5);
         cluster.world.runFor(60 * SECOND);
         operator.loseEveryDiskAndGoOn();
@@ -119,7 +127,8 @@ class StoredTailTest {
         Head first = operator.seal();
         assertThat(first.position()).isGreaterThan(writer.acknowledged.lastKey());
         assertThat(operator.verify(first).ranges().getFirst().end()).isGreaterThanOrEqualTo(first.position());
-        assertThatThrownBy(() -> operator.verify(new Head(first.position(), Hash.ORIGIN))).hasMessageContaining("not what the kept head");
+        assertThatThrownBy(() -> operator.verify(new Head(first.position(), Hash.ORIGIN)))
+                .hasMessageContaining("not what the kept head");
         writer.publish(1200);
         operator.seal();
         operator.loseEveryDiskAndGoOn();
@@ -128,7 +137,8 @@ class StoredTailTest {
         assertThat(second.position()).isGreaterThan(last);
         operator.verify(first);
         operator.verify(second);
-        assertThatThrownBy(() -> operator.verify(new Head(second.position(), first.hash()))).hasMessageContaining("not what the kept head");
+        assertThatThrownBy(() -> operator.verify(new Head(second.position(), first.hash())))
+                .hasMessageContaining("not what the kept head");
     }
 
     @ParameterizedTest
@@ -144,7 +154,7 @@ class StoredTailTest {
             pieces().put(first.getKey(), changed);
         }
         site(0).diskMayFail = true;
-operator.startAcceptingLoss();
+        operator.startAcceptingLoss();
         cluster.await("the node stops", () -> !site(0).runs() && site(0).lastWords != null);
         assertThat(site(0).lastWords).contains("position 0 is missing or damaged");
         pieces().put(first.getKey(), first.getValue());
@@ -153,17 +163,17 @@ operator.startAcceptingLoss();
     }
 
     @Test
-void restoreUnderANewNodeKeyKeepsTheTailAndWarns() {
-begin(13).publish(70);
-Head head = operator.seal();
-cluster.replaceNodeKey();
-operator.loseEveryDiskAndGoOn();
-assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
-assertThat(cluster.trace).anyMatch(line -> line.contains("was not signed under this node.key"));
-operator.verify(head);
-}
+    void restoreUnderANewNodeKeyKeepsTheTailAndWarns() {
+        begin(13).publish(70);
+        Head head = operator.seal();
+        cluster.replaceNodeKey();
+        operator.loseEveryDiskAndGoOn();
+        assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
+        assertThat(cluster.trace).anyMatch(line -> line.contains("was not signed under this node.key"));
+        operator.verify(head);
+    }
 
-@Test
+    @Test
     void sealReplacesAPieceThatTheStoreHasDamaged() {
         begin(10).publish(30);
         operator.seal();
@@ -183,11 +193,14 @@ operator.verify(head);
         cluster.sites.forEach(site -> site.comeBackWith(snapshots.get(site.id)));
         cluster.sites.forEach(Site::start);
         Writer early = cluster.writer(2);
-early.sendAs(1, "early");
-        cluster.await("a leader stops", () -> cluster.sites.stream().anyMatch(site -> String.valueOf(site.lastWords).contains("cold tier")));
-cluster.world.runFor(3 * SECOND);
-assertThat(early.acknowledged).isEmpty();
-early.program.kill();
+        early.sendAs(1, "early");
+        cluster.await(
+                "a leader stops",
+                () -> cluster.sites.stream()
+                        .anyMatch(site -> String.valueOf(site.lastWords).contains("cold tier")));
+        cluster.world.runFor(3 * SECOND);
+        assertThat(early.acknowledged).isEmpty();
+        early.program.kill();
         cluster.sites.forEach(Site::kill);
         operator.acceptLoss();
         assertThat(operator.replay(3)).isEqualTo(writer.acknowledged);

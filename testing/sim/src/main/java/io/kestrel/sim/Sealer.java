@@ -1,12 +1,13 @@
 package io.kestrel.sim;
 
-import io.kestrel.server.retention.ArchiveStatus;
-import io.kestrel.server.integrity.ArchiveStatusClient;
-import io.kestrel.transport.Grant;
-import io.kestrel.sim.world.Mark;
 import io.kestrel.log.StreamId;
+import io.kestrel.server.integrity.ArchiveStatusClient;
+import io.kestrel.server.retention.ArchiveStatus;
+import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+
 /**
  * Keeps asking the nodes to upload the unfinished segment, as {@code kestrel seal} does, since a run is too short for them to do so by
  * themselves. Whenever a node says that it has, every store must hold those bytes.
@@ -22,13 +23,19 @@ final class Sealer extends Actor {
 
     private Sealer(Venue venue) {
         super(venue, venue.clientHosts.getFirst(), "seal");
-        this.nodes = new ArchiveStatusClient(program.host(), network(), venue.cluster, venue.key(Grant.Role.ADMIN, 0, Integer.MAX_VALUE), this::onAnswer);
+        this.nodes = new ArchiveStatusClient(
+                program.host(),
+                network(),
+                venue.cluster,
+                venue.key(Grant.Role.ADMIN, 0, Integer.MAX_VALUE),
+                this::onAnswer);
         program.run(this);
     }
 
     /** Starts one in half of the runs that have a cold tier. Returns the check for the end of the run, when all faults have healed. */
     static Runnable startInSomeRuns(Venue venue) {
-        if (!venue.plan.settings().cold().exists() || venue.world.stream("seals").chance(0.5)) {
+        if (!venue.plan.settings().cold().exists()
+                || venue.world.stream("seals").chance(0.5)) {
             return () -> {};
         }
         Sealer duringFaults = new Sealer(venue);
@@ -61,7 +68,9 @@ final class Sealer extends Actor {
         if (node.tailEnd() > 0) {
             venue.chronicle.claim(node.tailEnd(), program);
             if (!venue.chronicle.isTailStored(node.tailEnd())) {
-                throw new Violation("node %d says that the cold tier has the stream up to %d, but a store lacks it", node.node(), node.tailEnd());
+                throw new Violation(
+                        "node %d says that the cold tier has the stream up to %d, but a store lacks it",
+                        node.node(), node.tailEnd());
             }
             world.mark(Mark.TAIL_REPORTED_STORED);
         }

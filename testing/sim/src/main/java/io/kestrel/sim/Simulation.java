@@ -93,7 +93,7 @@ public final class Simulation {
         MemberChanges changes = new MemberChanges(venue);
         changes.startInSomeRuns();
         venue.keyChanges.start();
-Runnable requireSealed = Sealer.startInSomeRuns(venue);
+        Runnable requireSealed = Sealer.startInSomeRuns(venue);
         world.runFor(faultsNs);
         nemesis.stop();
         changes.stop();
@@ -110,6 +110,6 @@ Runnable requireSealed = Sealer.startInSomeRuns(venue);
         }
         aftermath.requireFullRecovery();
         aftermath.requireEvents();
-requireSealed.run();
+        requireSealed.run();
     }
 }

@@ -7,8 +7,6 @@ import io.kestrel.archive.StreamReader;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -33,20 +31,20 @@ public final class ColdImport {
     private final long onlyOnDisk;
 
     /** The whole segments from here to {@link #end} are copied, and then the tail. */
-private final long start;
+    private final long start;
 
-private final long end;
+    private final long end;
 
     /** Waits for the store. The disk's log is committed up to {@code commit}, and the tail has been listed. */
- public ColdImport(ColdReader cold, StoredTail tail, Segments segments, Memory memory, long commit) {
+    public ColdImport(ColdReader cold, StoredTail tail, Segments segments, Memory memory, long commit) {
         this.segments = segments;
         this.geometry = segments.geometry();
         this.memory = memory;
         this.cold = cold;
         this.committed = geometry.segmentStart(commit);
         this.stored = new StoredEnd(cold, tail, geometry, committed);
-long lowest = stored.lowest;
-this.end = stored.segmentsEnd;
+        long lowest = stored.lowest;
+        this.end = stored.segmentsEnd;
         boolean isFarBehind = end - committed > bytes(ColdTier.WINDOW_SEGMENTS + SEGMENTS_COPIED_AFRESH);
         this.onlyOnDisk = end > committed ? firstMissing(Math.max(segments.oldest(), cold.first()), commit) : -1;
         long first = Math.max(end, committed);
@@ -58,7 +56,8 @@ this.end = stored.segmentsEnd;
     }
 
     /** Where the stream ends in the store; 0 if that is before the segment of the disk's commit. */
-public long end() { return stored.end();
+    public long end() {
+        return stored.end();
     }
 
     /** How far the store shows the stream to have reached, even if objects are missing. */
@@ -69,7 +68,9 @@ public long end() { return stored.end();
     /** The epoch of the batch that ends at {@link #end}, which must not be 0. */
     public int lastEpoch() {
         UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
-        int bytes = stored.read(geometry.strideStart(end() - 1), stride); Batch batch = new Batch(); for (int offset = 0; offset < bytes; offset += batch.length()) {
+        int bytes = stored.read(geometry.strideStart(end() - 1), stride);
+        Batch batch = new Batch();
+        for (int offset = 0; offset < bytes; offset += batch.length()) {
             batch.wrap(stride, offset);
         }
         return batch.epoch();
@@ -99,9 +100,9 @@ public long end() { return stored.end();
         UnsafeBuffer theirs = memory.allocate(geometry.strideBytes());
         for (long at = committed; !differs && at < Math.min(disk.commit(), end()); at += ours.capacity()) {
             long onDisk = Math.min(disk.read(at, ours), disk.commit() - at);
-// Messages may follow in strides that the store lacks, so then the markers must match too.
-boolean goesOn = end() <= at + ours.capacity() && end() > end && disk.commit() > at + ours.capacity();
-int bytes = (int) Math.min(goesOn ? onDisk : endOfMessages(ours, onDisk), end() - at);
+            // Messages may follow in strides that the store lacks, so then the markers must match too.
+            boolean goesOn = end() <= at + ours.capacity() && end() > end && disk.commit() > at + ours.capacity();
+            int bytes = (int) Math.min(goesOn ? onDisk : endOfMessages(ours, onDisk), end() - at);
             differs = bytes > 0
                     && stored.tryRead(at, theirs)
                     && !new UnsafeBuffer(ours, 0, bytes).equals(new UnsafeBuffer(theirs, 0, bytes));
@@ -155,10 +156,16 @@ int bytes = (int) Math.min(goesOn ? onDisk : endOfMessages(ours, onDisk), end() 
         for (long segment = start; segment < end(); segment += bytes(1)) {
             segments.forgetHashesOf(segment);
             for (long at = segment; at < segment + bytes(1); at += stride.capacity()) {
-                if (at < end()) { stored.read(at, stride); } else { stride.setMemory(0, stride.capacity(), (byte) 0); }
- segments.overwrite(at, stride);
+                if (at < end()) {
+                    stored.read(at, stride);
+                } else {
+                    stride.setMemory(0, stride.capacity(), (byte) 0);
+                }
+                segments.overwrite(at, stride);
             }
-            if (segment < end) { segments.catalog(memory).put(cold.seal(segment)); }
+            if (segment < end) {
+                segments.catalog(memory).put(cold.seal(segment));
+            }
         }
     }
 

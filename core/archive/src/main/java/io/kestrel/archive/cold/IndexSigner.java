@@ -1,10 +1,10 @@
 package io.kestrel.archive.cold;
 
-import java.nio.charset.StandardCharsets;
 import io.kestrel.archive.Checksum;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
 import io.kestrel.log.StreamId;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;

@@ -1,10 +1,10 @@
 package io.kestrel.archive.cold;
 
-import io.kestrel.archive.Strides;
 import io.kestrel.archive.Checksum;
 import io.kestrel.archive.Hasher;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.Strides;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;

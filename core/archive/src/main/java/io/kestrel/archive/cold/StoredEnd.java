@@ -1,10 +1,10 @@
 package io.kestrel.archive.cold;
 
 import io.kestrel.log.Geometry;
-import java.util.HexFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.agrona.concurrent.UnsafeBuffer;
+
 /** Finds where the stream ends in a store, and reads up to there: whole segments, and then the {@link StoredTail}. It belongs to one thread. */
 public final class StoredEnd {
     private final ColdReader cold;
@@ -39,8 +39,9 @@ public final class StoredEnd {
         long unfinished = Math.max(segmentsEnd, committed);
         this.end = tail.end() > unfinished ? tail.end() : segmentsEnd;
         if (geometry.segmentStart(end) > unfinished) {
-            throw failure("the cold tier lacks " + Index.name(geometry.segmentStart(end) - geometry.segmentBytes()) + " or its object; put that back, or"
-                    + " move the store's folder " + StoredTail.FOLDER + " aside to give up the messages that follow it");
+            throw failure("the cold tier lacks " + Index.name(geometry.segmentStart(end) - geometry.segmentBytes())
+                    + " or its object; put that back, or" + " move the store's folder " + StoredTail.FOLDER
+                    + " aside to give up the messages that follow it");
         }
     }
 
@@ -57,9 +58,7 @@ public final class StoredEnd {
     /** As {@link #tryRead}, but it throws. Returns how many of the stride's bytes are part of the stream. */
     int read(long stride, UnsafeBuffer into) {
         if (!tryRead(stride, into)) {
-            throw stride < geometry.segmentStart(end)
-                    ? damageAt(stride)
-                    : damageInTail(stride);
+            throw stride < geometry.segmentStart(end) ? damageAt(stride) : damageInTail(stride);
         }
         return (int) Math.min(into.capacity(), end - stride);
     }
@@ -94,16 +93,17 @@ public final class StoredEnd {
         return found;
     }
 
-
     private UncheckedIOException damageInTail(long stride) {
-String next = tail.pieces().reversed().stream()
-.filter(piece -> piece.isFinished() && piece.end() >= Math.min(end, geometry.strideEnd(stride)))
-.map(StoredTail.Piece::name).findFirst().orElse(StoredTail.FOLDER);
-return failure("position " + stride + " is missing or damaged in the cold tier; put it"
-+ " back, or give up what follows by moving aside " + next + " and the objects after it");
-}
+        String next = tail.pieces().reversed().stream()
+                .filter(piece -> piece.isFinished() && piece.end() >= Math.min(end, geometry.strideEnd(stride)))
+                .map(StoredTail.Piece::name)
+                .findFirst()
+                .orElse(StoredTail.FOLDER);
+        return failure("position " + stride + " is missing or damaged in the cold tier; put it"
+                + " back, or give up what follows by moving aside " + next + " and the objects after it");
+    }
 
-private UncheckedIOException damageAt(long position) {
+    private UncheckedIOException damageAt(long position) {
         return failure("position " + position + " is damaged in the cold tier; put back or remove "
                 + Index.name(geometry.segmentStart(position)) + ", and try again");
     }

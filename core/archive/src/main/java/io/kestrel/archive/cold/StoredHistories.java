@@ -143,15 +143,21 @@ public final class StoredHistories {
         long parting = later.startAfter(earlier);
         ColdReader cold = HistoryStore.reader(store, geometry, memory, earlier);
         long keptEnd = parting < later.start() ? parting : later.end();
-Index beyond = cold.nextFrom(geometry.segmentStart(keptEnd));
+        Index beyond = cold.nextFrom(geometry.segmentStart(keptEnd));
         while (beyond != null && !cold.hasObject(beyond)) {
             beyond = cold.nextFrom(beyond.imprint().end());
         }
         if (beyond != null) {
-return HistoryStore.nameIn(earlier.idAt(beyond.imprint().end() - 1), Index.name(beyond.imprint().segment()));
-}
-return new StoredTail(store, StoredTail.FOLDER, geometry, memory, null).list(earlier).pieces().reversed().stream()
-.filter(piece -> piece.isFinished() && piece.end() > keptEnd).map(StoredTail.Piece::name).findFirst().orElse(null);
+            return HistoryStore.nameIn(
+                    earlier.idAt(beyond.imprint().end() - 1),
+                    Index.name(beyond.imprint().segment()));
+        }
+        return new StoredTail(store, StoredTail.FOLDER, geometry, memory, null)
+                .list(earlier).pieces().reversed().stream()
+                        .filter(piece -> piece.isFinished() && piece.end() > keptEnd)
+                        .map(StoredTail.Piece::name)
+                        .findFirst()
+                        .orElse(null);
     }
 
     private void recordInOneStore(History own) {

@@ -1,21 +1,22 @@
 package io.kestrel.archive.cold;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.kestrel.log.Chain;
-import java.util.Comparator;
-import io.kestrel.log.Geometry;
 import io.kestrel.archive.Hash;
-import java.util.HexFormat;
+import io.kestrel.log.Chain;
+import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
+import io.kestrel.log.Memory;
+import io.kestrel.log.StreamId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
-import io.kestrel.log.Memory;
 import java.util.regex.Pattern;
-import io.kestrel.log.StreamId;
-import java.io.UncheckedIOException;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The committed part of the unfinished segment in a store. It is kept as one <i>piece</i> for each stride: an object with that
  * stride's batches from its start.
@@ -29,15 +30,16 @@ public final class StoredTail {
 
     private static final Logger LOG = LoggerFactory.getLogger(StoredTail.class);
 
-/** The stream, the history and the end. {@link HistoryStore} would take a hyphen for the start of its own suffix. */
-    private static final Pattern NAME = Pattern.compile("[a-z]+/(\\p{XDigit}{16})_(\\p{XDigit}{16})_([0-7]\\p{XDigit}{15})\\..*");
+    /** The stream, the history and the end. {@link HistoryStore} would take a hyphen for the start of its own suffix. */
+    private static final Pattern NAME =
+            Pattern.compile("[a-z]+/(\\p{XDigit}{16})_(\\p{XDigit}{16})_([0-7]\\p{XDigit}{15})\\..*");
 
     /** The signature follows the data as a skippable frame, so that {@code zstd -d} can read a piece. */
     private static final int SKIPPABLE_FRAME = 0x184D2A50;
 
     private static final int KEY_ID = 2 * Integer.BYTES;
-private static final int MAC = KEY_ID + Long.BYTES;
-private static final int TRAILER_BYTES = MAC + Hash.BYTES;
+    private static final int MAC = KEY_ID + Long.BYTES;
+    private static final int TRAILER_BYTES = MAC + Hash.BYTES;
 
     /** One object, or what a crash has left of its upload. {@code history} is the ID of the history that wrote it. */
     public record Piece(String name, long history, long end) {
@@ -100,12 +102,18 @@ private static final int TRAILER_BYTES = MAC + Hash.BYTES;
 
     /** The finished pieces of one stride, longest first. */
     public List<Piece> piecesOf(long stride) {
-        return pieces.stream().filter(piece -> piece.isFinished() && strideOf(piece) == stride).toList();
+        return pieces.stream()
+                .filter(piece -> piece.isFinished() && strideOf(piece) == stride)
+                .toList();
     }
 
     /** Where the last piece ends, whether or not it is sound; 0 if there is none. */
     public long end() {
-        return pieces.stream().filter(Piece::isFinished).mapToLong(Piece::end).max().orElse(0);
+        return pieces.stream()
+                .filter(Piece::isFinished)
+                .mapToLong(Piece::end)
+                .max()
+                .orElse(0);
     }
 
     /**
@@ -123,9 +131,13 @@ private static final int TRAILER_BYTES = MAC + Hash.BYTES;
     }
 
     /** Fills the buffer with that piece. Returns false if it is missing or damaged, or if this reader's signer did not sign it. */
-    public boolean read(Piece piece, UnsafeBuffer into) { return read(piece, into, false); }
+    public boolean read(Piece piece, UnsafeBuffer into) {
+        return read(piece, into, false);
+    }
 
-private boolean read(Piece piece, UnsafeBuffer into, boolean takesOtherKey) { return new Failover<>(store.copies()).first(copy -> read(copy, piece, into, takesOtherKey) ? copy : null) != null;
+    private boolean read(Piece piece, UnsafeBuffer into, boolean takesOtherKey) {
+        return new Failover<>(store.copies()).first(copy -> read(copy, piece, into, takesOtherKey) ? copy : null)
+                != null;
     }
 
     /** Uploads the buffer's stride up to that end, for the stream and history of the last listing, and reads it back. */
@@ -136,8 +148,9 @@ private boolean read(Piece piece, UnsafeBuffer into, boolean takesOtherKey) { re
         int frameBytes = codec.compress(stride, object(), 0);
         object.putInt(frameBytes, SKIPPABLE_FRAME);
         object.putInt(frameBytes + Integer.BYTES, TRAILER_BYTES - KEY_ID);
-object.putLong(frameBytes + KEY_ID, signer.keyId());
-        object.putBytes(frameBytes + MAC, signer.signObject(name, object, frameBytes).bytes());
+        object.putLong(frameBytes + KEY_ID, signer.keyId());
+        object.putBytes(
+                frameBytes + MAC, signer.signObject(name, object, frameBytes).bytes());
         store.put(name, object, frameBytes + TRAILER_BYTES);
         readBack = readBack == null ? memory.allocate(geometry.strideBytes()) : readBack;
         if (!read(piece, readBack)) {
@@ -165,8 +178,9 @@ object.putLong(frameBytes + KEY_ID, signer.keyId());
     }
 
     /** A piece of another key is believed, as such an index is: the key may have been lost with the site. */
-private boolean readListed(long stride, int bytes, UnsafeBuffer into) {
-        return piecesOf(stride).stream().anyMatch(piece -> piece.end >= stride + bytes && (read(piece, into) || read(piece, into, true)));
+    private boolean readListed(long stride, int bytes, UnsafeBuffer into) {
+        return piecesOf(stride).stream()
+                .anyMatch(piece -> piece.end >= stride + bytes && (read(piece, into) || read(piece, into, true)));
     }
 
     private boolean read(Store copy, Piece piece, UnsafeBuffer into, boolean takesOtherKey) {
@@ -181,17 +195,20 @@ private boolean readListed(long stride, int bytes, UnsafeBuffer into) {
     }
 
     private boolean isBelieved(Piece piece, int frameBytes, boolean takesOtherKey) {
-if (object.getLong(frameBytes + KEY_ID) == signer.keyId()) {
-return signer.signObject(piece.name, object, frameBytes).equals(Hash.read(object, frameBytes + MAC));
-}
-if (takesOtherKey) {
-LOG.warn("{} was not signed under this node.key, so only its checksums vouch for it; confirm a head that you have kept with `kestrel verify --head`", piece.name);
-}
-return takesOtherKey;
-}
+        if (object.getLong(frameBytes + KEY_ID) == signer.keyId()) {
+            return signer.signObject(piece.name, object, frameBytes).equals(Hash.read(object, frameBytes + MAC));
+        }
+        if (takesOtherKey) {
+            LOG.warn(
+                    "{} was not signed under this node.key, so only its checksums vouch for it; confirm a head that you have kept with `kestrel verify --head`",
+                    piece.name);
+        }
+        return takesOtherKey;
+    }
 
-private boolean isOfHistory(Piece piece) {
-        boolean isOfLineage = piece.history == 0 || history.jumps().stream().anyMatch(jump -> jump.position() == piece.history);
+    private boolean isOfHistory(Piece piece) {
+        boolean isOfLineage =
+                piece.history == 0 || history.jumps().stream().anyMatch(jump -> jump.position() == piece.history);
         return isOfLineage && piece.end > 0 && history.idAt(piece.end - 1) <= piece.history;
     }
 

@@ -39,7 +39,7 @@ public final class Audit {
     public interface Progress {
         Progress NONE = (_, _, _) -> {};
 
-void at(long start, long position, long end);
+        void at(long start, long position, long end);
     }
 
     private final Geometry geometry;
@@ -68,9 +68,9 @@ void at(long start, long position, long end);
 
     private Head sealed;
     /** The offset that the kept head stands for, or -1. */
-private long keptAt;
+    private long keptAt;
 
-private boolean keptWasMet;
+    private boolean keptWasMet;
     private int lastCrc;
     private int lastEpoch;
 
@@ -93,11 +93,13 @@ private boolean keptWasMet;
      */
     Result run(long position, History history, long owedFrom, Progress progress) {
         long from = offsetOf(position, history);
-keptAt = kept == null ? -1 : offsetOf(kept.position(), history);
+        keptAt = kept == null ? -1 : offsetOf(kept.position(), history);
         long oldest = copies.stream().mapToLong(Copy::start).min().orElseThrow();
         requireNoGapFrom(Math.max(owedFrom, geometry.segmentStart(from)), from);
         long start = Math.max(oldest, geometry.segmentStart(from));
-        long segment = kept == null ? start : Math.min(start, Math.max(0, geometry.segmentStart(keptAt) - geometry.segmentBytes()));
+        long segment = kept == null
+                ? start
+                : Math.min(start, Math.max(0, geometry.segmentStart(keptAt) - geometry.segmentBytes()));
         readFrom = start;
         readTo = start;
         previous = segment == 0 ? Hash.ORIGIN : null;
@@ -111,7 +113,10 @@ keptAt = kept == null ? -1 : offsetOf(kept.position(), history);
         }
         if (kept != null && !keptWasMet) {
             throw new Finding(
-                    kept.position(), "the kept head cannot be confirmed, as " + (keptAt > end() ? "the stream here ends before" : "no hash is known for") + " its position");
+                    kept.position(),
+                    "the kept head cannot be confirmed, as "
+                            + (keptAt > end() ? "the stream here ends before" : "no hash is known for")
+                            + " its position");
         }
         return new Result(
                 readTo < end() ? end() : Math.min(readFrom, end()),
@@ -127,9 +132,11 @@ keptAt = kept == null ? -1 : offsetOf(kept.position(), history);
     }
 
     /** A position as clients are shown it in that history, or else an offset already. */
-public static long offsetOf(long position, History history) { return history.offsetOf(position) == History.LOST ? position : history.offsetOf(position); }
+    public static long offsetOf(long position, History history) {
+        return history.offsetOf(position) == History.LOST ? position : history.offsetOf(position);
+    }
 
-/** A trailing node's end and the others' start may leave a gap too. One that ends by {@code wantedFrom} does not matter. */
+    /** A trailing node's end and the others' start may leave a gap too. One that ends by {@code wantedFrom} does not matter. */
     private void requireNoGapFrom(long position, long wantedFrom) {
         long held = position;
         for (Copy copy :
@@ -158,8 +165,10 @@ public static long offsetOf(long position, History history) { return history.off
             digest = agreedDigest(segment, digest);
         }
         long end = segment + geometry.segmentBytes();
-if (keptAt > segment && keptAt < end && previous != null) { meetKeptWithin(segment); }
-if (end > end()) {
+        if (keptAt > segment && keptAt < end && previous != null) {
+            meetKeptWithin(segment);
+        }
+        if (end > end()) {
             // A running node may have filled and sealed it since, but those bytes were not read.
             return;
         }
@@ -204,14 +213,19 @@ if (end > end()) {
     }
 
     /** No seal covers a head within a segment, so each copy's own bytes are hashed up to it. */
-private void meetKeptWithin(long segment) {
-for (Copy copy : copies) {
-Hash found = copy.start() <= segment && keptAt <= ends.get(copy) ? Head.hashAt(keptAt, previous, geometry, stride, copy) : null;
-if (found != null) { meetKept(keptAt, found); }
-}
-}
+    private void meetKeptWithin(long segment) {
+        for (Copy copy : copies) {
+            Hash found = copy.start() <= segment && keptAt <= ends.get(copy)
+                    ? Head.hashAt(keptAt, previous, geometry, stride, copy)
+                    : null;
+            if (found != null) {
+                meetKept(keptAt, found);
+            }
+        }
+    }
 
-private void meetKept(long position, Hash hash) { if (keptAt == position) {
+    private void meetKept(long position, Hash hash) {
+        if (keptAt == position) {
             if (!kept.hash().equals(hash)) {
                 throw new Finding(position, "the stream before this position is not what the kept head stands for");
             }

@@ -1,6 +1,5 @@
 package io.kestrel.server.audit;
 
-import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdSource;
 import io.kestrel.archive.cold.HistoryStore;
@@ -10,6 +9,7 @@ import io.kestrel.archive.cold.OwnObjectsStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoredHistories;
+import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.feed.Upstream;
@@ -104,19 +104,23 @@ public final class ClusterAudit implements AutoCloseable {
             ColdReader reader = new ColdReader(viewOf(store, history, owner, nodes), geometry, host.memory());
             requireLogReaches(reader, Objects.requireNonNullElse(histories.find(owner), history), nodes);
             coldEnd = Math.max(end, onDisks);
-            long tailEnd = nodes.stream().mapToLong(ArchiveStatus::tailEnd).max().orElseThrow();
-List<Store> stores = reader.store().copies();
+            long tailEnd =
+                    nodes.stream().mapToLong(ArchiveStatus::tailEnd).max().orElseThrow();
+            List<Store> stores = reader.store().copies();
             for (Store each : stores) {
                 String name = "the cold tier" + (stores.size() > 1 ? " at " + each.location() : "");
                 copies.add(new ColdCopy(
-                        name,
-                        new ColdReader(each, geometry, host.memory()),
-                        coldSources.open(each, coldEnd),
-                        geometry.segmentBytes(),
-                        onDisks,
-                        coldEnd,
-                        this::expiredEnd,
-                        this::hasExpired).withTail(new StoredTail(each, StoredTail.FOLDER, geometry, host.memory(), null).list(history), tailEnd));
+                                name,
+                                new ColdReader(each, geometry, host.memory()),
+                                coldSources.open(each, coldEnd),
+                                geometry.segmentBytes(),
+                                onDisks,
+                                coldEnd,
+                                this::expiredEnd,
+                                this::hasExpired)
+                        .withTail(
+                                new StoredTail(each, StoredTail.FOLDER, geometry, host.memory(), null).list(history),
+                                tailEnd));
             }
         }
         for (ArchiveStatus node : nodes) {
@@ -128,8 +132,10 @@ List<Store> stores = reader.store().copies();
         }
         // The cold copy starts at the record of expiry itself.
         long owedFrom = store == null ? expiredEnd() : Long.MAX_VALUE;
-        boolean areOffsets = from == 0 && (kept == null || nodes.stream().anyMatch(node -> node.commit() >= kept.position()));
-return new Audit(geometry, host.memory(), copies, kept).run(from, areOffsets ? History.ORIGINAL : historyOf(nodes), owedFrom, progress);
+        boolean areOffsets =
+                from == 0 && (kept == null || nodes.stream().anyMatch(node -> node.commit() >= kept.position()));
+        return new Audit(geometry, host.memory(), copies, kept)
+                .run(from, areOffsets ? History.ORIGINAL : historyOf(nodes), owedFrom, progress);
     }
 
     @Override

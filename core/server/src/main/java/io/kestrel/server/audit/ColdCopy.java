@@ -1,10 +1,10 @@
 package io.kestrel.server.audit;
 
-import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdSource;
 import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.StoredTail;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -15,8 +15,8 @@ final class ColdCopy implements Copy {
     private final ColdReader reader;
     private final ColdSource ahead;
     private StoredTail tail;
-private long tailEnd;
-private final long firstAtStart;
+    private long tailEnd;
+    private final long firstAtStart;
     private final long start;
     private final long end;
     private final long expiredEnd;
@@ -55,19 +55,27 @@ private final long firstAtStart;
     }
 
     /** A run of segments in which nothing expires. */
-ColdCopy(String name, ColdReader reader, int segmentBytes, long start, long end) {
-this.name = name; this.reader = reader; this.ahead = reader; this.segmentBytes = segmentBytes; this.start = start; this.end = end;
-this.firstAtStart = start; this.expiredEnd = 0; this.latestExpiredEnd = () -> 0; this.hasExpired = _ -> false;
-}
+    ColdCopy(String name, ColdReader reader, int segmentBytes, long start, long end) {
+        this.name = name;
+        this.reader = reader;
+        this.ahead = reader;
+        this.segmentBytes = segmentBytes;
+        this.start = start;
+        this.end = end;
+        this.firstAtStart = start;
+        this.expiredEnd = 0;
+        this.latestExpiredEnd = () -> 0;
+        this.hasExpired = _ -> false;
+    }
 
-/** Has it hold the stream up to that end too, if that is in the segment after its last whole one. */
-ColdCopy withTail(StoredTail pieces, long piecesEnd) {
-tail = pieces;
-tailEnd = piecesEnd < end + segmentBytes ? piecesEnd : 0;
-return this;
-}
+    /** Has it hold the stream up to that end too, if that is in the segment after its last whole one. */
+    ColdCopy withTail(StoredTail pieces, long piecesEnd) {
+        tail = pieces;
+        tailEnd = piecesEnd < end + segmentBytes ? piecesEnd : 0;
+        return this;
+    }
 
-@Override
+    @Override
     public String name() {
         return name;
     }
@@ -78,7 +86,9 @@ return this;
     }
 
     @Override
-    public long end() { return Math.max(end, tailEnd); }
+    public long end() {
+        return Math.max(end, tailEnd);
+    }
 
     @Override
     public SegmentDigest imprint(long segment) {
@@ -88,8 +98,10 @@ return this;
 
     @Override
     public int read(long stride, UnsafeBuffer into) {
-        if (stride >= end) { return tail.read(stride, tailEnd, into, reader) ? (int) Math.min(into.capacity(), tailEnd - stride) : 0; }
-return ahead.read(stride, into) ? into.capacity() : 0;
+        if (stride >= end) {
+            return tail.read(stride, tailEnd, into, reader) ? (int) Math.min(into.capacity(), tailEnd - stride) : 0;
+        }
+        return ahead.read(stride, into) ? into.capacity() : 0;
     }
 
     /** Expiry is on record first. Then it deletes a segment's object, and its index a moment later. */

@@ -1,7 +1,7 @@
 package io.kestrel.server.audit;
 
-import io.kestrel.archive.Strides;
 import io.kestrel.archive.SegmentDigest;
+import io.kestrel.archive.Strides;
 import io.kestrel.log.Chain;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -20,7 +20,7 @@ interface Copy extends Strides {
 
     /** Fills the buffer from the stride's start, unverified, and returns with how many bytes. */
     @Override
-int read(long stride, UnsafeBuffer into);
+    int read(long stride, UnsafeBuffer into);
 
     /** Throws a {@link Finding} if reading up to that segment showed damage which the copy has made good by itself. */
     default void requireUnmended(long segment) {}

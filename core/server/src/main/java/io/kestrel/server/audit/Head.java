@@ -1,38 +1,40 @@
 package io.kestrel.server.audit;
 
-import io.kestrel.archive.Strides;
-import io.kestrel.log.Geometry;
+import io.kestrel.archive.Hash;
 import io.kestrel.archive.Hasher;
 import io.kestrel.archive.SegmentDigest;
-import org.agrona.concurrent.UnsafeBuffer;
-import io.kestrel.archive.Hash;
+import io.kestrel.archive.Strides;
 import io.kestrel.client.KestrelException;
+import io.kestrel.log.Geometry;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** What an auditor keeps: one hash that stands for every byte of the stream before a position. */
 public record Head(long position, Hash hash) {
-    
-/**
- * The hash of a head at any offset. Within a segment, it is the head that the segment would have if it ended there.
- *
- * @param previous the head at the start of that offset's segment
- * @return null if the bytes cannot all be read
- */
-public static Hash hashAt(long offset, Hash previous, Geometry geometry, UnsafeBuffer stride, Strides strides) {
-long segment = geometry.segmentStart(offset);
-Hasher hasher = new Hasher();
-for (long at = segment; at < offset; at += stride.capacity()) {
-int bytes = (int) Math.min(stride.capacity(), offset - at);
-if (strides.read(at, stride) < bytes) { return null; }
-hasher.add(stride, bytes);
-}
-return offset == segment ? previous : new SegmentDigest(segment, offset, previous, hasher.finish()).head();
-}
 
-/** Reads what {@link #toString} writes. */
+    /**
+     * The hash of a head at any offset. Within a segment, it is the head that the segment would have if it ended there.
+     *
+     * @param previous the head at the start of that offset's segment
+     * @return null if the bytes cannot all be read
+     */
+    public static Hash hashAt(long offset, Hash previous, Geometry geometry, UnsafeBuffer stride, Strides strides) {
+        long segment = geometry.segmentStart(offset);
+        Hasher hasher = new Hasher();
+        for (long at = segment; at < offset; at += stride.capacity()) {
+            int bytes = (int) Math.min(stride.capacity(), offset - at);
+            if (strides.read(at, stride) < bytes) {
+                return null;
+            }
+            hasher.add(stride, bytes);
+        }
+        return offset == segment ? previous : new SegmentDigest(segment, offset, previous, hasher.finish()).head();
+    }
+
+    /** Reads what {@link #toString} writes. */
     public static Head parse(String text) {
         if (!text.matches("\\d{1,18}:\\p{XDigit}{64}")) {
-            throw new KestrelException(
-                    "'" + text + "' is not a head; pass the POSITION:HASH that `kestrel verify` or `kestrel seal` printed.");
+            throw new KestrelException("'" + text
+                    + "' is not a head; pass the POSITION:HASH that `kestrel verify` or `kestrel seal` printed.");
         }
         int colon = text.indexOf(':');
         return new Head(Long.parseLong(text.substring(0, colon)), Hash.parse(text.substring(colon + 1)));

@@ -1,14 +1,15 @@
 package io.kestrel.server.audit;
 
+import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
-import io.kestrel.archive.cold.Index;
-import java.util.List;
 import io.kestrel.log.Memory;
-import io.kestrel.archive.SegmentDigest;
-import io.kestrel.archive.cold.StoredTail;
+import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
+
 /**
  * A run of the stream in a backup or a cold store, for a tool that reads it with no node running. It belongs to one thread.
  *
@@ -16,9 +17,15 @@ import org.agrona.concurrent.UnsafeBuffer;
  * @param start the first segment
  * @param end the offset at which it ends
  */
-public record StoredStream(String name, Geometry geometry, ColdReader segments, StoredTail tail, History history, long start, long end) {
+public record StoredStream(
+        String name, Geometry geometry, ColdReader segments, StoredTail tail, History history, long start, long end) {
     /** Fills the buffer with that stride, and with zeros beyond the end, and returns its length. Throws a {@link Finding} if it is missing or damaged. */
-public int read(long stride, UnsafeBuffer into) { int bytes = copy().read(stride, into); if (bytes == 0) { throw lack(stride); } return bytes;
+    public int read(long stride, UnsafeBuffer into) {
+        int bytes = copy().read(stride, into);
+        if (bytes == 0) {
+            throw lack(stride);
+        }
+        return bytes;
     }
 
     /** The seal in a full segment's index. Throws a {@link Finding} if that is missing or damaged. */
@@ -50,6 +57,7 @@ public int read(long stride, UnsafeBuffer into) { int bytes = copy().read(stride
     }
 
     private Copy copy() {
-        return new ColdCopy(name, segments, geometry.segmentBytes(), start, geometry.segmentStart(end)).withTail(tail, end);
+        return new ColdCopy(name, segments, geometry.segmentBytes(), start, geometry.segmentStart(end))
+                .withTail(tail, end);
     }
 }

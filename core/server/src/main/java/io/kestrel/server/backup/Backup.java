@@ -1,37 +1,38 @@
 package io.kestrel.server.backup;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.kestrel.server.audit.Audit;
-import io.kestrel.client.Cluster;
-import io.kestrel.server.tiering.ColdAccess;
-import io.kestrel.archive.cold.ColdReader;
-import java.util.function.Consumer;
-import io.kestrel.archive.cold.Failover;
-import java.util.function.Function;
-import io.kestrel.log.Geometry;
 import io.kestrel.archive.Hash;
-import io.kestrel.server.audit.Head;
+import io.kestrel.archive.SegmentDigest;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.Failover;
 import io.kestrel.archive.cold.HistoryStore;
-import io.kestrel.transport.Host;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.IndexSigner;
-import io.kestrel.client.KestrelException;
-import io.kestrel.transport.Key;
-import java.util.List;
-import org.slf4j.LoggerFactory;
-import java.util.function.LongConsumer;
-import java.util.Optional;
 import io.kestrel.archive.cold.Packer;
-import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoreReader;
 import io.kestrel.archive.cold.StoredHistories;
-import io.kestrel.server.audit.StoredStream;
 import io.kestrel.archive.cold.StoredTail;
-import java.util.function.Supplier;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.log.Geometry;
+import io.kestrel.server.audit.Audit;
+import io.kestrel.server.audit.Head;
+import io.kestrel.server.audit.StoredStream;
+import io.kestrel.server.tiering.ColdAccess;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.LoggerFactory;
+
 /**
  * Copies a running cluster's committed stream to a {@link BackupStore}, or adds what is new to an earlier backup there.
  *
@@ -46,7 +47,7 @@ public final class Backup {
     private static final int UPLOADER = 99;
 
     private final Supplier<Host> hosts;
-private final Host host;
+    private final Host host;
     private final Cluster cluster;
     private final Geometry geometry;
     private final Key key;
@@ -57,11 +58,12 @@ private final Host host;
     private volatile Store coldTier;
 
     /**
- * @param hosts gives each thread a host of its own
- * @param coldTier spares the nodes the segments that it has; may be null
- */
-public Backup(Supplier<Host> hosts, Key key, BackupStore target, Store coldTier, long timeoutNs) {
-        this.hosts = hosts; this.host = hosts.get();
+     * @param hosts gives each thread a host of its own
+     * @param coldTier spares the nodes the segments that it has; may be null
+     */
+    public Backup(Supplier<Host> hosts, Key key, BackupStore target, Store coldTier, long timeoutNs) {
+        this.hosts = hosts;
+        this.host = hosts.get();
         this.cluster = target.cluster();
         this.geometry = cluster.settings().geometry();
         this.key = key;
@@ -81,7 +83,8 @@ public Backup(Supplier<Host> hosts, Key key, BackupStore target, Store coldTier,
      */
     public Result run(Consumer<Runnable> inParallel, Audit.Progress progress) {
         if (StoreIdentity.readFrom(target.store(), host.memory()) != null) {
-            throw new KestrelException(target.store().location() + " is a cold store, from which the nodes delete; back up to a folder of its own.");
+            throw new KestrelException(target.store().location()
+                    + " is a cold store, from which the nodes delete; back up to a folder of its own.");
         }
         for (int attempt = 1; ; attempt++) {
             Manifest earlier = Manifest.readFrom(target.store(), cluster, host.memory());
@@ -99,39 +102,56 @@ public Backup(Supplier<Host> hosts, Key key, BackupStore target, Store coldTier,
     }
 
     private void requireSameHistory(Manifest earlier, Cut cut) {
-        if (earlier != null && (earlier.cut().streamId() != cut.streamId() || earlier.cut().history().id() != cut.history().id())) {
+        if (earlier != null
+                && (earlier.cut().streamId() != cut.streamId()
+                        || earlier.cut().history().id() != cut.history().id())) {
             throw refusal("is of another stream or history, as after an accepted loss");
         }
     }
 
     /** Reserves the place for this stream and history, before any segment goes there. */
     private Manifest begin(Cut cut, long start) {
-        Manifest empty = new Manifest(cluster.id(), geometry.segmentBytes(), new Cut(cut.streamId(), cut.history(), 0), start, Hash.ORIGIN, 0);
+        Manifest empty = new Manifest(
+                cluster.id(),
+                geometry.segmentBytes(),
+                new Cut(cut.streamId(), cut.history(), 0),
+                start,
+                Hash.ORIGIN,
+                0);
         empty.writeTo(target.store(), host.memory());
         new StoredHistories(target.store(), geometry, host.memory()).record(cut.history());
         return empty;
     }
 
-    private Result extend(Manifest earlier, Cut cut, ClusterReader nodes, Consumer<Runnable> inParallel, Audit.Progress progress) {
+    private Result extend(
+            Manifest earlier, Cut cut, ClusterReader nodes, Consumer<Runnable> inParallel, Audit.Progress progress) {
         long timeNs = host.wallClock().nanoTime();
         long earlierEnd = Math.max(earlier.start(), earlier.cut().end());
         long firstNew = geometry.segmentStart(earlierEnd);
         long unfinished = geometry.segmentStart(cut.end());
         Hash ofFullSegments = nodes.hashOfFullSegments();
-        Hash beforeNew = firstNew < unfinished ? new SegmentSource(cut, nodes).seal(firstNew).previous() : ofFullSegments;
-        if (earlier.isFinished() && (earlierEnd > cut.end() || !nodes.hashAt(earlierEnd, beforeNew).equals(earlier.hash()))) {
-            throw refusal("holds messages that the cluster does not, as when the nodes run on old copies of their disks");
+        Hash beforeNew = firstNew < unfinished
+                ? new SegmentSource(cut, nodes).seal(firstNew).previous()
+                : ofFullSegments;
+        if (earlier.isFinished()
+                && (earlierEnd > cut.end()
+                        || !nodes.hashAt(earlierEnd, beforeNew).equals(earlier.hash()))) {
+            throw refusal(
+                    "holds messages that the cluster does not, as when the nodes run on old copies of their disks");
         }
 
         // The tail goes first, while the nodes still have it in memory.
         StoredTail tail = target.tail(cut, newSigner(cut));
         Hash hash = copyTail(cut, nodes, tail, ofFullSegments);
         AtomicLong next = new AtomicLong(earlier.start());
-        inParallel.accept(() -> copySegments(cut, next, segment -> progress.at(firstNew, Math.max(firstNew, segment), cut.end())));
+        inParallel.accept(() ->
+                copySegments(cut, next, segment -> progress.at(firstNew, Math.max(firstNew, segment), cut.end())));
 
         Manifest manifest = new Manifest(cluster.id(), geometry.segmentBytes(), cut, earlier.start(), hash, timeNs);
         StoredStream written = target.stream(manifest);
-        if (firstNew < unfinished) { written.confirm(host.memory(), new Head(firstNew, beforeNew)); }
+        if (firstNew < unfinished) {
+            written.confirm(host.memory(), new Head(firstNew, beforeNew));
+        }
         written.confirm(host.memory(), manifest.head());
         manifest.writeTo(target.store(), host.memory());
         tail.deleteReplaced(unfinished, cut.end(), true);
@@ -141,13 +161,15 @@ public Backup(Supplier<Host> hosts, Key key, BackupStore target, Store coldTier,
     /** Returns the hash at the cut's end. */
     private Hash copyTail(Cut cut, ClusterReader nodes, StoredTail tail, Hash previous) {
         UnsafeBuffer scratch = host.memory().allocate(geometry.strideBytes());
-        return Head.hashAt(cut.end(), previous, geometry, host.memory().allocate(geometry.strideBytes()), (stride, into) -> {
-            int bytes = nodes.read(stride, into);
-            if (tail.piecesOf(stride).stream().noneMatch(piece -> piece.end() == stride + bytes && tail.read(piece, scratch))) {
-                tail.write(stride + bytes, into);
-            }
-            return bytes;
-        });
+        return Head.hashAt(
+                cut.end(), previous, geometry, host.memory().allocate(geometry.strideBytes()), (stride, into) -> {
+                    int bytes = nodes.read(stride, into);
+                    if (tail.piecesOf(stride).stream()
+                            .noneMatch(piece -> piece.end() == stride + bytes && tail.read(piece, scratch))) {
+                        tail.write(stride + bytes, into);
+                    }
+                    return bytes;
+                });
     }
 
     /** Every segment is looked for, so that one which the place has lost is copied again. */
@@ -178,7 +200,10 @@ public Backup(Supplier<Host> hosts, Key key, BackupStore target, Store coldTier,
         SegmentSource(Cut cut, ClusterReader nodes) {
             Store cold = coldTier;
             this.nodes = nodes;
-            this.stores = cold == null ? List.of() : HistoryStore.reader(cold, geometry, host.memory(), cut.history()).copies();
+            this.stores = cold == null
+                    ? List.of()
+                    : HistoryStore.reader(cold, geometry, host.memory(), cut.history())
+                            .copies();
         }
 
         /** A node whose folder was made after the segment has no seal of it. The final check ties the store's to the nodes' chain. */
@@ -201,9 +226,12 @@ public Backup(Supplier<Host> hosts, Key key, BackupStore target, Store coldTier,
 
         private Optional<Index> fromColdTier(Function<StoreReader, Index> question) {
             try {
-                return coldTier == null || stores.isEmpty() ? Optional.empty() : Optional.ofNullable(new Failover<>(stores).first(question));
+                return coldTier == null || stores.isEmpty()
+                        ? Optional.empty()
+                        : Optional.ofNullable(new Failover<>(stores).first(question));
             } catch (UncheckedIOException e) {
-                LoggerFactory.getLogger(Backup.class).warn("The nodes supply everything, as the cold tier cannot be read: {}", e.getMessage());
+                LoggerFactory.getLogger(Backup.class)
+                        .warn("The nodes supply everything, as the cold tier cannot be read: {}", e.getMessage());
                 coldTier = null;
                 return Optional.empty();
             }
@@ -220,6 +248,7 @@ public Backup(Supplier<Host> hosts, Key key, BackupStore target, Store coldTier,
     }
 
     private KestrelException refusal(String why) {
-        return new KestrelException("The backup in " + target.store().location() + " " + why + "; keep it as it is, and back up to a new folder.");
+        return new KestrelException("The backup in " + target.store().location() + " " + why
+                + "; keep it as it is, and back up to a new folder.");
     }
 }

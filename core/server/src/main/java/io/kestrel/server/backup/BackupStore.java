@@ -1,17 +1,18 @@
 package io.kestrel.server.backup;
 
-import io.kestrel.server.audit.Audit;
-import io.kestrel.client.Cluster;
 import io.kestrel.archive.cold.ColdReader;
-import io.kestrel.log.Geometry;
-import io.kestrel.server.audit.Head;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.IndexSigner;
-import io.kestrel.client.KestrelException;
-import io.kestrel.log.Memory;
 import io.kestrel.archive.cold.Store;
-import io.kestrel.server.audit.StoredStream;
 import io.kestrel.archive.cold.StoredTail;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
+import io.kestrel.server.audit.Audit;
+import io.kestrel.server.audit.Head;
+import io.kestrel.server.audit.StoredStream;
+
 /** The place that holds one cluster's backup: segments as in a cold store, the unfinished segment's pieces, and a {@link Manifest}. */
 public record BackupStore(Store store, Cluster cluster, Memory memory) {
     /** Not a cold store's name for it, because a copy of a backup may become a cold store, and no node has signed these pieces. */
@@ -22,10 +23,12 @@ public record BackupStore(Store store, Cluster cluster, Memory memory) {
         Manifest manifest = Manifest.readFrom(store, cluster, memory);
         if (manifest == null) {
             throw new KestrelException("There is no backup of this cluster in " + store.location() + ", as it lacks "
-                    + "%016x/%s; name the folder that `kestrel backup --to` was given, and that cluster's file.".formatted(cluster.id(), Manifest.NAME));
+                    + "%016x/%s; name the folder that `kestrel backup --to` was given, and that cluster's file."
+                            .formatted(cluster.id(), Manifest.NAME));
         }
         if (!manifest.isFinished()) {
-            throw new KestrelException("The first backup to " + store.location() + " never finished; run `kestrel backup` again, or use another backup.");
+            throw new KestrelException("The first backup to " + store.location()
+                    + " never finished; run `kestrel backup` again, or use another backup.");
         }
         return manifest;
     }
@@ -45,7 +48,8 @@ public record BackupStore(Store store, Cluster cluster, Memory memory) {
 
     StoredStream stream(Manifest manifest) {
         Cut cut = manifest.cut();
-        return new StoredStream("the backup", geometry(), segments(cut), tail(cut, null), cut.history(), manifest.start(), cut.end());
+        return new StoredStream(
+                "the backup", geometry(), segments(cut), tail(cut, null), cut.history(), manifest.start(), cut.end());
     }
 
     ColdReader segments(Cut cut) {

@@ -1,33 +1,34 @@
 package io.kestrel.server.backup;
 
-import io.kestrel.server.retention.ArchiveStatus;
-import io.kestrel.server.integrity.ArchiveStatusClient;
-import java.util.function.BooleanSupplier;
-import io.kestrel.log.Chain;
+import io.kestrel.archive.Hash;
+import io.kestrel.archive.SegmentDigest;
 import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.feed.Upstream;
+import io.kestrel.client.status.NodeState;
+import io.kestrel.client.status.StatusClient;
+import io.kestrel.log.Chain;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
-import io.kestrel.archive.Hash;
-import io.kestrel.server.audit.Head;
 import io.kestrel.log.History;
+import io.kestrel.log.Place;
+import io.kestrel.log.Ring;
+import io.kestrel.server.audit.Head;
+import io.kestrel.server.integrity.ArchiveStatusClient;
+import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.transport.Host;
-import io.kestrel.client.KestrelException;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
 import java.util.List;
 import java.util.Map;
-import io.kestrel.transport.Network;
-import io.kestrel.client.status.NodeState;
 import java.util.Optional;
-import io.kestrel.log.Place;
-import java.util.function.Predicate;
-import io.kestrel.log.Ring;
-import io.kestrel.archive.SegmentDigest;
-import io.kestrel.client.status.StatusClient;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
-import io.kestrel.client.feed.Upstream;
+
 /**
  * Reads a running cluster's log and seals for a tool. It reads as any subscriber does, so the nodes serve it only with what the live
  * stream leaves, and it moves to another node if one fails. Its methods block, and it belongs to one thread.
@@ -36,12 +37,16 @@ final class ClusterReader implements AutoCloseable {
     private static final long ASK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** So that the nodes go on sending while the caller works on a stride. */
+    private static final int STRIDES_AHEAD = 8;
+
     /** The nodes have let go of what was asked for. */
     static final class Expired extends KestrelException {
         private static final long serialVersionUID = 1;
 
         Expired(long offset) {
-            super("Position " + offset + " expired before it was read; back up to a new folder, and do so more often than the retention.");
+            super("Position " + offset
+                    + " expired before it was read; back up to a new folder, and do so more often than the retention.");
         }
     }
 
@@ -58,7 +63,10 @@ final class ClusterReader implements AutoCloseable {
     private final Map<Integer, ArchiveStatus> answers = new TreeMap<>();
 
     private Cut cut;
-    private long readLimit = -1;
+    /** The stride that the present flow supplies next, or -1. */
+    private long nextStride = -1;
+
+    private long readLimit;
 
     /** @param timeoutNs how long any step may make no progress */
     ClusterReader(Host host, Cluster cluster, Key key, long timeoutNs) {
@@ -71,14 +79,16 @@ final class ClusterReader implements AutoCloseable {
         this.key = key;
         this.timeoutNs = timeoutNs;
         this.network = host.networks().get();
-        this.archives = new ArchiveStatusClient(host, network, cluster, key, status -> answers.put(status.node(), status));
+        this.archives =
+                new ArchiveStatusClient(host, network, cluster, key, status -> answers.put(status.node(), status));
         // No commit waits for a standby, so those are asked first.
-        List<Long> feeds = Stream.of(cluster.memberList().standbyIds(), cluster.memberList().voterIds())
+        List<Long> feeds = Stream.of(
+                        cluster.memberList().standbyIds(), cluster.memberList().voterIds())
                 .flatMap(List::stream)
                 .map(cluster::feedAddress)
                 .toList();
         this.upstream = new Upstream(host, network, cluster.settings(), key.asClient(), feeds, false);
-        this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
+        this.ring = new Ring(host.memory().allocate(STRIDES_AHEAD * geometry.strideBytes()));
         this.scratch = host.memory().allocate(geometry.strideBytes());
     }
 
@@ -92,7 +102,9 @@ final class ClusterReader implements AutoCloseable {
         upstream.keepToStream(leader.streamId());
         upstream.keepTo(leader.history());
         Place _ = seek(From.LIVE);
-        require(await(() -> upstream.latestHistory().id() == leader.history(), () -> {}), "No node supplies the stream");
+        require(
+                await(() -> upstream.latestHistory().id() == leader.history(), () -> {}),
+                "No node supplies the stream");
         History history = upstream.latestHistory();
         cut = new Cut(leader.streamId(), history, history.offsetOf(leader.commit()));
         return cut;
@@ -118,13 +130,25 @@ final class ClusterReader implements AutoCloseable {
     }
 
     /** As {@link #seal}, but empty as soon as a majority has answered without it. */
-Optional<SegmentDigest> findSeal(long segment) {
-BooleanSupplier hasMajorityAnswered = () -> 2 * answers.values().stream().filter(node -> node.asked() == segment).count() > cluster.memberList().voterIds().size();
-Optional<ArchiveStatus> _ = ask(node -> hasSeal(node, segment) || hasMajorityAnswered.getAsBoolean(), () -> archives.ask(segment, -1, cut.streamId()));
-return answers.values().stream().filter(node -> hasSeal(node, segment)).findFirst().map(ArchiveStatus::imprint);
-}
+    Optional<SegmentDigest> findSeal(long segment) {
+        BooleanSupplier hasMajorityAnswered = () -> 2
+                        * answers.values().stream()
+                                .filter(node -> node.asked() == segment)
+                                .count()
+                > cluster.memberList().voterIds().size();
+        require(
+                ask(
+                                node -> hasSeal(node, segment) || hasMajorityAnswered.getAsBoolean(),
+                                () -> archives.ask(segment, -1, cut.streamId()))
+                        .isPresent(),
+                "No majority answered");
+        return answers.values().stream()
+                .filter(node -> hasSeal(node, segment))
+                .findFirst()
+                .map(ArchiveStatus::imprint);
+    }
 
-/** The hash that stands for every byte before that offset, given the one at the start of its segment. */
+    /** The hash that stands for every byte before that offset, given the one at the start of its segment. */
     Hash hashAt(long offset, Hash previous) {
         return Head.hashAt(offset, previous, geometry, scratch, this::read);
     }
@@ -132,20 +156,26 @@ return answers.values().stream().filter(node -> hasSeal(node, segment)).findFirs
     /** The hash that stands for every byte before the cut's last, unfinished segment. */
     Hash hashOfFullSegments() {
         long unfinished = geometry.segmentStart(cut.end());
-        return unfinished == 0 ? Hash.ORIGIN : seal(unfinished - geometry.segmentBytes()).head();
+        return unfinished == 0
+                ? Hash.ORIGIN
+                : seal(unfinished - geometry.segmentBytes()).head();
     }
 
     /** Fills the buffer with as much of that stride as lies before the cut's end, verified, and returns how many bytes that is. */
     int read(long stride, UnsafeBuffer into) {
         int bytes = (int) Math.min(geometry.strideBytes(), cut.end() - stride);
-        if (stride != readLimit) {
+        if (stride != nextStride) {
             upstream.follow(ring, stride, nowNs());
         }
-        readLimit = stride + bytes;
+        nextStride = stride + bytes;
+        long segmentEnd = geometry.segmentStart(stride) + geometry.segmentBytes();
+        readLimit = Math.min(stride + ring.capacity(), Math.min(segmentEnd, cut.end()));
         for (int attempt = 0; attempt < cluster.ids().size(); attempt++) {
-            await(() -> upstream.received() >= readLimit || upstream.expiredBefore() >= 0 || upstream.isMissing(), () -> {});
+            await(
+                    () -> upstream.received() >= nextStride || upstream.expiredBefore() >= 0 || upstream.isMissing(),
+                    () -> {});
             upstream.requireSameStrides();
-            if (upstream.received() < readLimit) {
+            if (upstream.received() < nextStride) {
                 break;
             }
             ring.get(stride, into, 0, bytes);
@@ -156,19 +186,23 @@ return answers.values().stream().filter(node -> hasSeal(node, segment)).findFirs
             }
             upstream.distrust(stride, nowNs());
         }
-        readLimit = -1;
+        nextStride = -1;
         throw upstream.expiredBefore() >= 0 ? new Expired(stride) : failure("No node supplies position " + stride);
     }
 
     /** Whether the nodes have a cold tier, whatever this tool's cluster file says. */
     boolean hasColdTier() {
-        ArchiveStatus any = ask(_ -> true, () -> archives.ask(-1, -1, cut.streamId())).orElseThrow(() -> failure("No node answered"));
+        ArchiveStatus any = ask(_ -> true, () -> archives.ask(-1, -1, cut.streamId()))
+                .orElseThrow(() -> failure("No node answered"));
         return cluster.settings().cold().exists() || any.storeGeneration() > 0;
     }
 
     /** Has the nodes upload all of the cut now. Returns whether one of them saw it in every cold store in time. */
     boolean awaitColdTier() {
-        return ask(node -> node.coldEnd() >= cut.end(), () -> archives.askToStore(cut.streamId(), cut.history().id(), cut.end())).isPresent();
+        return ask(
+                        node -> node.coldEnd() >= cut.end(),
+                        () -> archives.askToStore(cut.streamId(), cut.history().id(), cut.end()))
+                .isPresent();
     }
 
     @Override
@@ -178,11 +212,14 @@ return answers.values().stream().filter(node -> hasSeal(node, segment)).findFirs
     }
 
     private boolean hasSeal(ArchiveStatus node, long segment) {
-return node.history() == cut.history().id() && node.agreedEnd() > segment && node.imprint() != null && node.imprint().segment() == segment;
-}
+        return node.history() == cut.history().id()
+                && node.agreedEnd() > segment
+                && node.imprint() != null
+                && node.imprint().segment() == segment;
+    }
 
-private Place seek(From from) {
-        readLimit = -1;
+    private Place seek(From from) {
+        nextStride = -1;
         upstream.seek(from, nowNs());
         await(() -> upstream.place() != null, () -> {});
         Place place = upstream.place();
@@ -192,7 +229,8 @@ private Place seek(From from) {
 
     /** The first fresh answer, from a node of the cut's history, that passes the test. */
     private Optional<ArchiveStatus> ask(Predicate<ArchiveStatus> test, Runnable question) {
-        Predicate<ArchiveStatus> counts = test.and(node -> node.history() == cut.history().id());
+        Predicate<ArchiveStatus> counts =
+                test.and(node -> node.history() == cut.history().id());
         answers.clear();
         await(() -> answers.values().stream().anyMatch(counts), question);
         return answers.values().stream().filter(counts).findFirst();
@@ -206,7 +244,7 @@ private Place seek(From from) {
                 question.run();
             }
             archives.poll();
-            if (upstream.poll(Math.max(0, readLimit), nowNs()) == 0 && !condition.getAsBoolean()) {
+            if (upstream.poll(readLimit, nowNs()) == 0 && !condition.getAsBoolean()) {
                 network.await(NAP_NS);
             }
         }
@@ -220,7 +258,8 @@ private Place seek(From from) {
     }
 
     private static KestrelException failure(String what) {
-        return new KestrelException(what + "; see `kestrel status`, check that this key is still valid, and run this again.");
+        return new KestrelException(
+                what + "; see `kestrel status`, check that this key is still valid, and run this again.");
     }
 
     private long nowNs() {

@@ -1,6 +1,7 @@
 package io.kestrel.server.backup;
 
 import io.kestrel.log.History;
+
 /**
  * All that a stream had committed at one moment.
  *

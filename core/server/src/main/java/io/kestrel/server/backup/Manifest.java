@@ -1,15 +1,16 @@
 package io.kestrel.server.backup;
 
 import io.kestrel.archive.Checksum;
-import io.kestrel.client.Cluster;
 import io.kestrel.archive.Fields;
 import io.kestrel.archive.Hash;
-import io.kestrel.server.audit.Head;
-import io.kestrel.log.History;
-import io.kestrel.client.KestrelException;
-import io.kestrel.log.Memory;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.log.History;
+import io.kestrel.log.Memory;
+import io.kestrel.server.audit.Head;
 import org.agrona.concurrent.UnsafeBuffer;
+
 /**
  * Says what a backup holds. A backup replaces this object last, so one that is interrupted leaves the one before it whole.
  *
@@ -44,7 +45,8 @@ public record Manifest(long clusterId, int segmentBytes, Cut cut, long start, Ha
                 new Hash(in.nextLong(), in.nextLong(), in.nextLong(), in.nextLong()),
                 in.nextLong());
         if (found.clusterId != cluster.id()) {
-            throw new KestrelException(store.location() + " holds another cluster's backup; pass that cluster's file, or another folder.");
+            throw new KestrelException(
+                    store.location() + " holds another cluster's backup; pass that cluster's file, or another folder.");
         }
         if (found.segmentBytes != cluster.settings().segmentBytes()) {
             throw new KestrelException("The backup has segments of " + found.segmentBytes
@@ -64,8 +66,14 @@ public record Manifest(long clusterId, int segmentBytes, Cut cut, long start, Ha
     void writeTo(Store store, Memory memory) {
         UnsafeBuffer buffer = memory.allocate(MAX_BYTES);
         Fields out = new Fields(buffer).putLong(MAGIC).putLong(clusterId).putInt(segmentBytes);
-        out.putLong(cut.streamId()).putLongs(cut.history().toWords()).putLong(cut.end()).putLong(start);
+        out.putLong(cut.streamId())
+                .putLongs(cut.history().toWords())
+                .putLong(cut.end())
+                .putLong(start);
         out.putLong(hash.first()).putLong(hash.second()).putLong(hash.third()).putLong(hash.fourth());
-        store.put(NAME, buffer, new Checksum().append(buffer, 0, out.putLong(timeNs).written().length));
+        store.put(
+                NAME,
+                buffer,
+                new Checksum().append(buffer, 0, out.putLong(timeNs).written().length));
     }
 }

@@ -1,33 +1,34 @@
 package io.kestrel.server.backup;
 
-import io.kestrel.server.audit.Audit;
-import io.kestrel.log.Chain;
-import io.kestrel.client.Cluster;
 import io.kestrel.archive.CommitRecord;
 import io.kestrel.archive.DigestCatalog;
 import io.kestrel.archive.Disk;
-import io.kestrel.log.DiskState;
 import io.kestrel.archive.Expiry;
-import io.kestrel.server.audit.Finding;
-import io.kestrel.server.audit.FolderCopy;
-import io.kestrel.log.Geometry;
-import io.kestrel.consensus.HardState;
-import io.kestrel.server.replica.HardStateFile;
 import io.kestrel.archive.Hash;
-import io.kestrel.server.audit.Head;
-import java.time.Instant;
-import io.kestrel.client.KestrelException;
-import java.util.List;
-import java.util.Objects;
-import io.kestrel.server.replica.RestoreMark;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.Segments;
-import java.util.Set;
 import io.kestrel.archive.SmallFiles;
-import io.kestrel.server.audit.StoredStream;
 import io.kestrel.archive.TailHash;
 import io.kestrel.archive.TwoSlotFile;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.consensus.HardState;
+import io.kestrel.log.Chain;
+import io.kestrel.log.DiskState;
+import io.kestrel.log.Geometry;
+import io.kestrel.server.audit.Audit;
+import io.kestrel.server.audit.Finding;
+import io.kestrel.server.audit.FolderCopy;
+import io.kestrel.server.audit.Head;
+import io.kestrel.server.audit.StoredStream;
+import io.kestrel.server.replica.HardStateFile;
+import io.kestrel.server.replica.RestoreMark;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
+
 /**
  * Makes a node's data folder from a {@link RestoreSource}, and verifies it before any node may use it. The folder is marked as a lost
  * disk, so its node counts toward no majority until it has caught up with a running cluster, or a loss has been accepted.
@@ -68,7 +69,8 @@ public final class Restore {
      */
     public Result run(long from, Head kept, Audit.Progress copying, Audit.Progress verifying) {
         long latestStart = Math.max(stream.start(), Retention.expirableEnd(geometry, stream.end()));
-        long start = Math.clamp(geometry.segmentStart(Audit.offsetOf(from, stream.history())), stream.start(), latestStart);
+        long start =
+                Math.clamp(geometry.segmentStart(Audit.offsetOf(from, stream.history())), stream.start(), latestStart);
         if (kept != null) {
             stream.confirm(files.memory(), kept);
         }
@@ -85,29 +87,39 @@ public final class Restore {
             disk.delete(RestoreMark.TYPE.name());
             disk.syncFolder();
         }
-        return new Result(stream.history().positionOf(files.open(Segments.START).read()), head, last.messages(), Instant.EPOCH.plusNanos(last.timeNs()), isUsed);
+        return new Result(
+                stream.history().positionOf(files.open(Segments.START).read()),
+                head,
+                last.messages(),
+                Instant.EPOCH.plusNanos(last.timeNs()),
+                isUsed);
     }
 
     /** A node that has gone on from a restore has changed its ballot or its log, and its folder must never be replaced. */
     private void requireSameRestore(Head head, Audit.Progress progress) {
         HardStateFile.Contents ballot = files.open(HardStateFile.TYPE).read();
         try {
-            if (ballot != null && ballot.state().disk() == DiskState.LOST && ballot.state().history().equals(stream.history())
-                    && FolderCopy.verify(disk, files.memory(), 0, head, progress).end() == stream.end()) {
+            if (ballot != null
+                    && ballot.state().disk() == DiskState.LOST
+                    && ballot.state().history().equals(stream.history())
+                    && FolderCopy.verify(disk, files.memory(), 0, head, progress)
+                                    .end()
+                            == stream.end()) {
                 return;
             }
         } catch (Finding _) {
             // The folder holds something else, or is damaged. Either way the advice is the same.
         }
-        throw new KestrelException("The data folder is not empty, and may hold the only copy of later messages; keep it aside, and restore into an empty one.");
+        throw new KestrelException(
+                "The data folder is not empty, and may hold the only copy of later messages; keep it aside, and restore into an empty one.");
     }
 
     private void copy(long start, Audit.Progress progress) {
         long resumeAt = prepare(start);
         long neededBytes = geometry.segmentStart(stream.end()) + geometry.segmentBytes() - resumeAt;
         if (!disk.canCreate(neededBytes)) {
-            throw new KestrelException("The restore needs " + neededBytes + " bytes, and the disk has " + disk.freeBytes()
-                    + "; make room, or restore only the stream's end with --start.");
+            throw new KestrelException("The restore needs " + neededBytes + " bytes, and the disk has "
+                    + disk.freeBytes() + "; make room, or restore only the stream's end with --start.");
         }
         for (long segment = resumeAt; segment < stream.end(); segment += geometry.segmentBytes()) {
             long end = Math.min(stream.end(), segment + geometry.segmentBytes());
@@ -137,7 +149,10 @@ public final class Restore {
         Set<String> present = Set.copyOf(names);
         boolean resumes = Objects.equals(mark.read(), identity) && !present.contains(HardStateFile.FILE);
         long kept = start;
-        while (resumes && kept + geometry.segmentBytes() <= stream.end() && present.contains(Segments.name(kept)) && stream.seal(kept).equals(catalog.get(kept))) {
+        while (resumes
+                && kept + geometry.segmentBytes() <= stream.end()
+                && present.contains(Segments.name(kept))
+                && stream.seal(kept).equals(catalog.get(kept))) {
             kept += geometry.segmentBytes();
         }
         catalog.eraseFrom(resumes ? kept : 0);
@@ -157,7 +172,8 @@ public final class Restore {
     private void describe(long start, int epoch) {
         files.open(Segments.START).write(start);
         // Without a cold tier, what the operator has left out is gone on purpose.
-        files.open(Expiry.TYPE).write(cluster.settings().cold().exists() ? Math.min(start, source.expiredEnd()) : start);
+        files.open(Expiry.TYPE)
+                .write(cluster.settings().cold().exists() ? Math.min(start, source.expiredEnd()) : start);
         try (CommitRecord record = new CommitRecord(files)) {
             record.advance(stream.history().id(), epoch, stream.end(), new TailHash());
         }
@@ -166,8 +182,12 @@ public final class Restore {
 
     private Head computeHead() {
         long unfinished = geometry.segmentStart(stream.end());
-        Hash previous = unfinished == 0 ? Hash.ORIGIN : stream.seal(unfinished - geometry.segmentBytes()).head();
-        return new Head(stream.history().positionOf(stream.end()), Head.hashAt(stream.end(), previous, geometry, stride, stream::read));
+        Hash previous = unfinished == 0
+                ? Hash.ORIGIN
+                : stream.seal(unfinished - geometry.segmentBytes()).head();
+        return new Head(
+                stream.history().positionOf(stream.end()),
+                Head.hashAt(stream.end(), previous, geometry, stride, stream::read));
     }
 
     /** A chain that has just passed the source's last batch. */

@@ -1,33 +1,34 @@
 package io.kestrel.server.backup;
 
-import io.kestrel.log.StreamId;
-import org.agrona.concurrent.UnsafeBuffer;
-import java.util.Arrays;
-import io.kestrel.client.Cluster;
-import io.kestrel.server.tiering.ColdAccess;
 import io.kestrel.archive.cold.ColdReader;
-import io.kestrel.log.Geometry;
-import io.kestrel.server.audit.Head;
-import io.kestrel.log.History;
 import io.kestrel.archive.cold.HistoryStore;
-import io.kestrel.server.ownership.HistoryToRestore;
-import io.kestrel.transport.Host;
 import io.kestrel.archive.cold.IndexSigner;
-import io.kestrel.client.KestrelException;
-import io.kestrel.transport.Key;
-import java.util.List;
-import io.kestrel.log.Memory;
 import io.kestrel.archive.cold.OwnObjectsStore;
 import io.kestrel.archive.cold.ProvenObjects;
 import io.kestrel.archive.cold.SealCheck;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoredEnd;
+import io.kestrel.archive.cold.StoredTail;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
+import io.kestrel.log.Memory;
+import io.kestrel.log.StreamId;
+import io.kestrel.server.audit.Head;
+import io.kestrel.server.audit.StoredStream;
+import io.kestrel.server.ownership.HistoryToRestore;
+import io.kestrel.server.tiering.ColdAccess;
 import io.kestrel.server.tiering.StoredExpiry;
 import io.kestrel.server.tiering.StoredRevocations;
-import io.kestrel.server.audit.StoredStream;
-import io.kestrel.archive.cold.StoredTail;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
+import org.agrona.concurrent.UnsafeBuffer;
+
 /**
  * What a restore reads: a backup, or a cold store. Neither is changed.
  *
@@ -37,52 +38,64 @@ import java.util.function.Supplier;
  */
 public record RestoreSource(StoredStream stream, long streamId, Head head, long expiredEnd, List<Long> revokedKeys) {
     /**
- * @param isListed the cluster file names it as a cold store. Those of the first releases have no identity that would show that
- * @param nodeKey is asked for only if the store is a cold store
- */
+     * @param isListed the cluster file names it as a cold store. Those of the first releases have no identity that would show that
+     * @param nodeKey is asked for only if the store is a cold store
+     */
     public static RestoreSource open(Host host, Cluster cluster, Store store, boolean isListed, Supplier<Key> nodeKey) {
         StoreIdentity identity = StoreIdentity.readFrom(store, host.memory());
         if (identity != null || isListed) {
             return ofColdStore(host, cluster, store, identity, nodeKey.get());
         }
         if (Manifest.readFrom(store, cluster, host.memory()) == null && StoreIdentity.holdsStream(store)) {
-            throw new KestrelException(store.location() + " has segments but no manifest, so nothing says where they should end; use a whole"
+            throw new KestrelException(store.location()
+                    + " has segments but no manifest, so nothing says where they should end; use a whole"
                     + " copy of the backup, or name it as cold_store to restore its full segments.");
         }
         BackupStore backup = new BackupStore(store, cluster, host.memory());
         Manifest manifest = backup.requireFinished();
-        return new RestoreSource(backup.stream(manifest), manifest.cut().streamId(), manifest.head(), manifest.start(), List.of());
+        return new RestoreSource(
+                backup.stream(manifest), manifest.cut().streamId(), manifest.head(), manifest.start(), List.of());
     }
 
     /** Goes by the same rules as a node that accepts a loss on that store. */
-    private static RestoreSource ofColdStore(Host host, Cluster cluster, Store store, StoreIdentity identity, Key nodeKey) {
+    private static RestoreSource ofColdStore(
+            Host host, Cluster cluster, Store store, StoreIdentity identity, Key nodeKey) {
         if (identity != null && identity.clusterId() != cluster.id()) {
-            throw new KestrelException("The cold store " + store.location() + " has an identity that is damaged or another cluster's; if it is the right store, run `kestrel claim-store`.");
+            throw new KestrelException(
+                    "The cold store " + store.location()
+                            + " has an identity that is damaged or another cluster's; if it is the right store, run `kestrel claim-store`.");
         }
         Geometry geometry = cluster.settings().geometry();
         Memory memory = host.memory();
         HistoryToRestore histories = new HistoryToRestore(store, identity, geometry, memory);
         History history = histories.choose(History.ORIGINAL, false);
         Store view = new HistoryStore(
-                new OwnObjectsStore(store, geometry, memory, () -> history, history::id, () -> 0), geometry, memory, () -> history);
+                new OwnObjectsStore(store, geometry, memory, () -> history, history::id, () -> 0),
+                geometry,
+                memory,
+                () -> history);
 
         long streamId = identity == null ? StreamId.UNKNOWN : identity.streamId();
-IndexSigner signer = ColdAccess.signer(nodeKey.root(), () -> streamId);
+        IndexSigner signer = ColdAccess.signer(nodeKey.root(), () -> streamId);
         StoredTail tail = new StoredTail(store, StoredTail.FOLDER, geometry, memory, signer).list(streamId, history);
         SealCheck seals = new SealCheck(signer, new ProvenObjects(), _ -> null, _ -> false, host.clock(), () -> {});
         ColdReader segments = new ColdReader(view, geometry, memory, seals, _ -> {});
         long end = new StoredEnd(segments, tail, geometry, 0).end();
         if (end == 0) {
-            throw new KestrelException("The cold store " + store.location() + " holds none of the stream; restore from a backup.");
+            throw new KestrelException(
+                    "The cold store " + store.location() + " holds none of the stream; restore from a backup.");
         }
         histories.requireNoUnrecordedHistory(history, 0);
 
         UnsafeBuffer buffer = memory.allocate(geometry.strideBytes());
-long start = Math.min(segments.first(), geometry.segmentStart(end));
-long expiredEnd = Math.min(start, StoredExpiry.readFrom(view, buffer));
+        long start = Math.min(segments.first(), geometry.segmentStart(end));
+        long expiredEnd = Math.min(start, StoredExpiry.readFrom(view, buffer));
         long[] revoked = StoredRevocations.readAll(view, buffer);
         return new RestoreSource(
                 new StoredStream("the cold store", geometry, segments, tail, history, start, end),
-                streamId, null, expiredEnd, Arrays.stream(revoked).boxed().toList());
+                streamId,
+                null,
+                expiredEnd,
+                Arrays.stream(revoked).boxed().toList());
     }
 }

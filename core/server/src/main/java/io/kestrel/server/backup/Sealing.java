@@ -1,10 +1,11 @@
 package io.kestrel.server.backup;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
 import io.kestrel.server.audit.Head;
 import io.kestrel.transport.Host;
-import io.kestrel.client.KestrelException;
 import io.kestrel.transport.Key;
+
 /**
  * The operator's side of {@code kestrel seal}. It writes nothing to the log: the hash is computed here, from the last full segment's
  * seal and the bytes after it, so no publisher waits for it.
@@ -25,8 +26,9 @@ public final class Sealing {
             Head head = new Head(cut.position(), reader.hashAt(cut.end(), reader.hashOfFullSegments()));
             boolean hasColdTier = reader.hasColdTier();
             if (hasColdTier && !reader.awaitColdTier()) {
-                throw new KestrelException("The cold tier does not yet have the stream up to position " + cut.position()
-                        + "; the nodes' logs say if it is failing, so mend that or give a longer --timeout, and run this again.");
+                throw new KestrelException(
+                        "The cold tier does not yet have the stream up to position " + cut.position()
+                                + "; the nodes' logs say if it is failing, so mend that or give a longer --timeout, and run this again.");
             }
             return new Result(head, hasColdTier);
         }

@@ -89,10 +89,13 @@ public final class ArchiveStatusClient {
 
     /** Asks every node, and gives it that order, which only an admin key can. */
     public void order(ExpiryOrder order) {
-        send(-1, -1, order, 0); }
+        send(-1, -1, order, 0);
+    }
 
-/** Asks every node, and has the cold tier given all of that history before that offset, which only an admin key can. */
-public void askToStore(long streamId, long history, long end) { send(-1, -1, new ExpiryOrder(streamId, history, 0), end); }
+    /** Asks every node, and has the cold tier given all of that history before that offset, which only an admin key can. */
+    public void askToStore(long streamId, long history, long end) {
+        send(-1, -1, new ExpiryOrder(streamId, history, 0), end);
+    }
 
     private void send(long segment, int except, ExpiryOrder order, long storeBefore) {
         Grant grant = key.grant();
@@ -103,7 +106,8 @@ public void askToStore(long streamId, long history, long end) { send(-1, -1, new
                 .keyId(grant.keyId())
                 .segment(segment)
                 .orderedHistory(order.history())
-                .orderedEnd(order.end()).storeBefore(storeBefore)
+                .orderedEnd(order.end())
+                .storeBefore(storeBefore)
                 .role(grant.role().ordinal())
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient());
@@ -170,6 +174,7 @@ public void askToStore(long streamId, long history, long end) { send(-1, -1, new
                 account.storeGeneration(),
                 new ArchiveStatus.Span(account.latelyReadFrom(), account.latelyReadEnd()),
                 account.objectReadNs(),
-                account.retentionNs(), account.tailEnd()));
+                account.retentionNs(),
+                account.tailEnd()));
     }
 }

@@ -1,6 +1,5 @@
 package io.kestrel.server.integrity;
 
-import io.kestrel.server.tiering.TailSchedule;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.SegmentDigester;
@@ -14,6 +13,7 @@ import io.kestrel.server.retention.ExpiryOrder;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.ColdScrub;
+import io.kestrel.server.tiering.TailSchedule;
 import io.kestrel.server.tiering.UploadLease;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Network;
@@ -54,7 +54,8 @@ public final class DigestWorker implements Worker {
             UploadLease lease,
             BooleanSupplier leads,
             ColdTier tier,
-            ColdScrub scrub, TailSchedule tail) {
+            ColdScrub scrub,
+            TailSchedule tail) {
         /** For any thread: this node has all before this, and a majority has sealed it alike. */
         public long agreedEnd() {
             long here = Math.min(writer.durable(), storage.knownCommit());
@@ -124,7 +125,7 @@ public final class DigestWorker implements Worker {
         if (parts.tier != null) {
             long storedEnd = parts.storage.guard.mayExpire() ? parts.tier.storedEnd() : -1;
             parts.lease.review(parts.leads.getAsBoolean(), parts.agreedEnd(), storedEnd, parts.scrub.objectReadNs());
-parts.tail.review(parts.storage.terms.commit(), parts.tier.storedEnd());
+            parts.tail.review(parts.storage.terms.commit(), parts.tier.storedEnd());
         }
         // Readers are not told of this node's new start until the peers have said that they keep no more.
         if (nowNs >= queryDueNs
@@ -243,7 +244,11 @@ parts.tail.review(parts.storage.terms.commit(), parts.tier.storedEnd());
 
     /** A node that has not committed that far leaves the order to its peers, and then takes it from them. */
     private void takeOrder(Grant grant) {
-if (grant.mayAdminister() && query.orderedHistory() == history && query.storeBefore() <= parts.storage.terms.commit()) { parts.tail.request(query.storeBefore()); }
+        if (grant.mayAdminister()
+                && query.orderedHistory() == history
+                && query.storeBefore() <= parts.storage.terms.commit()) {
+            parts.tail.request(query.storeBefore());
+        }
 
         if (grant.mayAdminister() && query.orderedEnd() > 0 && query.orderedEnd() <= parts.storage.terms.commit()) {
             parts.expiryRule.take(new ExpiryOrder(
@@ -279,7 +284,7 @@ if (grant.mayAdminister() && query.orderedHistory() == history && query.storeBef
                 .expiredEnd(parts.storage.segments.expiry().end())
                 .storedEnd(tier == null ? -1 : tier.storedEnd())
                 .tailEnd(parts.tail.storedEnd())
-.uploadLease(parts.lease.number())
+                .uploadLease(parts.lease.number())
                 .retentionNs(parts.peers.retentionInForceNs())
                 .streamId(order.streamId())
                 .orderedEnd(order.history() == history ? order.end() : 0)

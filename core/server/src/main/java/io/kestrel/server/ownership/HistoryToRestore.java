@@ -1,13 +1,13 @@
 package io.kestrel.server.ownership;
 
-import io.kestrel.log.Geometry;
-import io.kestrel.log.Memory;
 import io.kestrel.archive.cold.HistoryObject;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.client.KestrelException;
+import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
+import io.kestrel.log.Memory;
 import io.kestrel.server.runtime.NodeContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,19 +22,24 @@ public final class HistoryToRestore {
     private final StoreIdentity identity;
 
     /** Waits for the store, and throws unless a loss may be accepted on it. */
-    public static HistoryToRestore of(NodeContext node, StoreGuard guard) { guard.requireKnown();
-return new HistoryToRestore(guard.store(), guard.identity(), node.geometry(), node.host().memory()); }
+    public static HistoryToRestore of(NodeContext node, StoreGuard guard) {
+        guard.requireKnown();
+        return new HistoryToRestore(
+                guard.store(), guard.identity(), node.geometry(), node.host().memory());
+    }
 
-/** For a store whose identity the caller has checked. That may be null. */
-public HistoryToRestore(Store cold, StoreIdentity identity, Geometry geometry, Memory memory) { for (Store store : cold.copies()) { if (StoreClaims.isLeft(store, memory)) {
+    /** For a store whose identity the caller has checked. That may be null. */
+    public HistoryToRestore(Store cold, StoreIdentity identity, Geometry geometry, Memory memory) {
+        for (Store store : cold.copies()) {
+            if (StoreClaims.isLeft(store, memory)) {
                 throw new KestrelException(
                         "The cold store " + store.location() + " was marked by `kestrel leave-store`,"
                                 + " so another may hold more of the stream; mount or name that one, and only if there is none, run"
                                 + " `kestrel claim-store` on this one.");
             }
         }
-        this.histories =
-                new StoredHistories(cold, geometry, memory); this.identity = identity;
+        this.histories = new StoredHistories(cold, geometry, memory);
+        this.identity = identity;
     }
 
     /**

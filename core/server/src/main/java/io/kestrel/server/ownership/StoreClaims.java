@@ -1,10 +1,10 @@
 package io.kestrel.server.ownership;
 
-import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoreProbe;
 import io.kestrel.archive.cold.StoredHistories;
+import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.History;
@@ -174,7 +174,9 @@ public final class StoreClaims {
     }
 
     private boolean isBlank(Store store) {
-        return StoreIdentity.readFrom(store, host.memory()) == null && !StoreIdentity.holdsStream(store) && store.list(StoredTail.FOLDER, 1).stream().noneMatch(name -> name.startsWith(StoredTail.FOLDER));
+        return StoreIdentity.readFrom(store, host.memory()) == null
+                && !StoreIdentity.holdsStream(store)
+                && store.list(StoredTail.FOLDER, 1).stream().noneMatch(name -> name.startsWith(StoredTail.FOLDER));
     }
 
     private StoredHistories histories(Store store) {

@@ -1,12 +1,12 @@
 package io.kestrel.server.replica;
 
-import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.archive.DigestCatalog;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoredHistories;
+import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.History;
 import io.kestrel.log.StreamId;
@@ -55,7 +55,7 @@ public final class ColdTierCheck {
     private final NodeStorage storage;
     private final ColdReader cold;
     private final StoredTail tail;
-private final DigestCatalog catalog;
+    private final DigestCatalog catalog;
     private final AtomicLong wantedFrom;
 
     private volatile Evidence evidence = new Evidence(0, 0, 0);
@@ -76,8 +76,8 @@ private final DigestCatalog catalog;
         this.node = node;
         this.storage = storage;
         ColdAccess access = new ColdAccess(node, storage.segments, storage.replicatedState::streamId);
-this.cold = storage.store == null ? null : access.newReader(storage.store);
-this.tail = storage.store == null ? null : access.newTail(storage.store);
+        this.cold = storage.store == null ? null : access.newReader(storage.store);
+        this.tail = storage.store == null ? null : access.newTail(storage.store);
         this.catalog = storage.segments.catalog(node.host().memory());
         this.wantedFrom = new AtomicLong(storage.chain.position());
     }
@@ -225,9 +225,9 @@ this.tail = storage.store == null ? null : access.newTail(storage.store);
 
     private void look(long from) {
         History present = storage.history();
-long history = present.id();
-note(history, tail.list(present).end());
- Index index = cold.nextFrom(node.geometry().segmentStart(from));
+        long history = present.id();
+        note(history, tail.list(present).end());
+        Index index = cold.nextFrom(node.geometry().segmentStart(from));
         if (index != null) {
             // If the store was out until now, the log may have overtaken it with other messages.
             SegmentDigest own = catalog.get(index.imprint().segment());

@@ -48,7 +48,8 @@ public final class ForkCheck {
         }
         try {
             storage.guard.requireKnown();
-            ColdImport cold = new ColdAccess(node, storage.segments, storage.replicatedState::streamId).newImport(storage.store, storage.history(), asked.position());
+            ColdImport cold = new ColdAccess(node, storage.segments, storage.replicatedState::streamId)
+                    .newImport(storage.store, storage.history(), asked.position());
             if (cold.hasParted(new StreamReader(
                     storage.terms, storage.segments, node.geometry(), ReadGate.OPEN, asked::position))) {
                 forked = asked;

@@ -76,7 +76,7 @@ public final class NodeStorage implements AutoCloseable {
         this.mode = mode;
         SmallFiles files = new SmallFiles(disk, memory, node.cluster().id(), node.id());
         RestoreMark.requireAbsent(disk);
-Migration.run(node.cluster(), files);
+        Migration.run(node.cluster(), files);
         this.identity = new HardStateFile(node.cluster(), files);
         this.segments = new Segments(files, node.geometry(), node.counters());
         this.founders = files.open(Founding.Saved.TYPE);

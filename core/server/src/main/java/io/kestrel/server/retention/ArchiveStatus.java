@@ -48,9 +48,12 @@ public record ArchiveStatus(
         long storeGeneration,
         Span latelyRead,
         long objectReadNs,
-        long retentionNs, long tailEnd) {
-/** How far it knows the cold tier to have the stream. */
-public long coldEnd() { return Math.max(storedEnd, tailEnd); }
+        long retentionNs,
+        long tailEnd) {
+    /** How far it knows the cold tier to have the stream. */
+    public long coldEnd() {
+        return Math.max(storedEnd, tailEnd);
+    }
 
     public int slot() {
         return MemberList.slotOf(node);

@@ -1,16 +1,16 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.archive.cold.ColdImport;
-import io.kestrel.log.History;
-import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.cold.ColdImport;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.IndexSigner;
 import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.ProvenObjects;
 import io.kestrel.archive.cold.SealCheck;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoredTail;
+import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
@@ -73,13 +73,22 @@ public final class ColdAccess {
     }
 
     /** Waits for the store, and compares it with a log of that history which is committed so far. */
-public ColdImport newImport(Store store, History history, long commit) {
-return new ColdImport(newReader(store), newTail(store).list(history), segments, node.host().memory(), commit); }
+    public ColdImport newImport(Store store, History history, long commit) {
+        return new ColdImport(
+                newReader(store),
+                newTail(store).list(history),
+                segments,
+                node.host().memory(),
+                commit);
+    }
 
-/** It has yet to be listed. */
-public StoredTail newTail(Store store) { return new StoredTail(store, StoredTail.FOLDER, node.geometry(), node.host().memory(), newSigner()); }
+    /** It has yet to be listed. */
+    public StoredTail newTail(Store store) {
+        return new StoredTail(
+                store, StoredTail.FOLDER, node.geometry(), node.host().memory(), newSigner());
+    }
 
-public Packer newPacker(Runnable giveWay) {
+    public Packer newPacker(Runnable giveWay) {
         return newPacker(node.slot(), giveWay);
     }
 
@@ -88,10 +97,12 @@ public Packer newPacker(Runnable giveWay) {
         return new Packer(node.geometry(), node.host().memory(), uploader, newSigner(), giveWay);
     }
 
-    IndexSigner newSigner() { return signer(node.key().root(), streamId); }
+    IndexSigner newSigner() {
+        return signer(node.key().root(), streamId);
+    }
 
-/** Signs the objects of that stream under that secret. */
-public static IndexSigner signer(Secret root, LongSupplier streamId) {
+    /** Signs the objects of that stream under that secret. */
+    public static IndexSigner signer(Secret root, LongSupplier streamId) {
         return new IndexSigner(
                 hash -> Hash.parse(root.derive("cold-index", hash.first(), hash.second(), hash.third(), hash.fourth())
                         .toHex()),

@@ -43,10 +43,12 @@ public final class StoredExpiry {
     }
 
     /** What the store's object says; 0 if it is missing or damaged. */
-public static long readFrom(Store store, UnsafeBuffer buffer) {
-boolean isThere = store.get(NAME, 0, buffer, BYTES) == BYTES; return isThere && buffer.getLong(0) == ~buffer.getLong(Long.BYTES) ? buffer.getLong(0) : 0; }
+    public static long readFrom(Store store, UnsafeBuffer buffer) {
+        boolean isThere = store.get(NAME, 0, buffer, BYTES) == BYTES;
+        return isThere && buffer.getLong(0) == ~buffer.getLong(Long.BYTES) ? buffer.getLong(0) : 0;
+    }
 
-static List<StoredExpiry> ofEachStore(NodeContext node, TieringContext parts, SegmentAges ages) {
+    static List<StoredExpiry> ofEachStore(NodeContext node, TieringContext parts, SegmentAges ages) {
         return parts.store().copies().stream()
                 .map(copy -> new StoredExpiry(node, parts, copy, ages))
                 .toList();

@@ -1,6 +1,5 @@
 package io.kestrel.server.tiering;
 
-import java.util.stream.IntStream;
 import io.kestrel.archive.Checksum;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,11 +91,15 @@ public final class StoredRevocations {
     }
 
     /** For a tool: the keys that any node has recorded in that store. */
-public static long[] readAll(Store store, UnsafeBuffer buffer) {
-return IntStream.range(0, Membership.SLOTS).mapToObj(writer -> read(store, name(writer), buffer)).flatMapToLong(Arrays::stream).distinct().toArray();
-}
+    public static long[] readAll(Store store, UnsafeBuffer buffer) {
+        return IntStream.range(0, Membership.SLOTS)
+                .mapToObj(writer -> read(store, name(writer), buffer))
+                .flatMapToLong(Arrays::stream)
+                .distinct()
+                .toArray();
+    }
 
-private static long[] read(Store store, String name, UnsafeBuffer buffer) {
+    private static long[] read(Store store, String name, UnsafeBuffer buffer) {
         int length = store.get(name, 0, buffer, buffer.capacity());
         int listBytes = new Checksum().checkedBytes(buffer, 0, length);
         if (listBytes < 0 || listBytes % Long.BYTES != 0) {

@@ -1,11 +1,12 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.log.Counter;
-import java.util.function.LongSupplier;
-import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.PeerArchives;
+import io.kestrel.server.runtime.NodeContext;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
 /**
  * Decides when this node uploads the unfinished segment, and knows how far the cold tier has it.
  *

@@ -1,23 +1,24 @@
 package io.kestrel.server.tiering;
 
-import java.util.function.BooleanSupplier;
+import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.Failover;
-import java.util.HashSet;
-import io.kestrel.log.History;
-import java.io.IOException;
-import java.util.List;
-import io.kestrel.transport.Network;
-import io.kestrel.server.runtime.NodeContext;
-import java.util.Objects;
-import java.util.Set;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.archive.cold.StoredTail;
-import io.kestrel.archive.StreamReader;
-import java.util.concurrent.TimeUnit;
+import io.kestrel.log.History;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
+
 /**
  * Gives every cold store the committed part of the unfinished segment, whenever the {@link TailSchedule} says so. Each round starts
  * from the store's own listing, so any node can carry on from any other, and two at once only repeat work. It belongs to one thread.
@@ -44,7 +45,12 @@ public final class TailUploader {
     private long rereadDueNs = Long.MIN_VALUE;
 
     /** @param owesComparison true while the cluster may be running on old copies of its disks */
-    public TailUploader(NodeContext node, Network network, TieringContext parts, TailSchedule schedule, BooleanSupplier owesComparison) {
+    public TailUploader(
+            NodeContext node,
+            Network network,
+            TieringContext parts,
+            TailSchedule schedule,
+            BooleanSupplier owesComparison) {
         this.node = node;
         this.parts = parts;
         this.schedule = schedule;
@@ -132,11 +138,13 @@ public final class TailUploader {
         if (present.stream().anyMatch(piece -> piece.end() == end && target.checked.contains(piece.name()))) {
             return;
         }
-        if (log.read(stride, ours) < end - stride || !history.equals(parts.guard().history())) {
+        if (log.read(stride, ours) < end - stride
+                || !history.equals(parts.guard().history())) {
             throw failure("position " + stride + " cannot be read on this node");
         }
         for (StoredTail.Piece piece : present) {
-            boolean isEqual = target.checked.contains(piece.name()) || compare(target, piece, (int) (Math.min(end, piece.end()) - stride));
+            boolean isEqual = target.checked.contains(piece.name())
+                    || compare(target, piece, (int) (Math.min(end, piece.end()) - stride));
             if (isEqual && piece.end() <= end) {
                 target.checked.add(piece.name());
             }
@@ -151,7 +159,8 @@ public final class TailUploader {
     private boolean compare(Target target, StoredTail.Piece piece, int bytes) {
         boolean isSound = target.tail.read(piece, theirs);
         if (isSound && !new UnsafeBuffer(ours, 0, bytes).equals(new UnsafeBuffer(theirs, 0, bytes))) {
-            throw failure(piece.name() + " holds other messages than this node's log, as when old copies of the disks have gone on;"
+            throw failure(piece.name()
+                    + " holds other messages than this node's log, as when old copies of the disks have gone on;"
                     + " keep that folder of " + target.store.location() + " aside");
         }
         return isSound;

@@ -104,7 +104,8 @@ class DigestQuorumTest {
                 0,
                 ArchiveStatus.Span.NONE,
                 0,
-                0, 0));
+                0,
+                0));
     }
 
     private static SegmentDigest imprint(long index) {

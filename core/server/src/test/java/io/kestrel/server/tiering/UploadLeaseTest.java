@@ -80,7 +80,8 @@ class UploadLeaseTest {
                     0,
                     ArchiveStatus.Span.NONE,
                     objectReadNs,
-                    0, 0);
+                    0,
+                    0);
         }
     }
 

@@ -129,11 +129,14 @@ public final class Chronicle {
         return segment < end() && vault.holdsInEveryStore(batches.get(firstBatchFrom(segment)));
     }
 
-/** Whether every store has pieces with the unfinished segment up to that end. They may go once the segment is full, so then this is true. */
-public boolean isTailStored(long tailEnd) {
-long segment = end() - end() % segmentBytes;
-return tailEnd <= segment || batches.subList(firstBatchFrom(segment), batches.size()).stream().takeWhile(batch -> batch.end() <= tailEnd).allMatch(vault::hasPieceInEveryStore);
-}
+    /** Whether every store has pieces with the unfinished segment up to that end. They may go once the segment is full, so then this is true. */
+    public boolean isTailStored(long tailEnd) {
+        long segment = end() - end() % segmentBytes;
+        return tailEnd <= segment
+                || batches.subList(firstBatchFrom(segment), batches.size()).stream()
+                        .takeWhile(batch -> batch.end() <= tailEnd)
+                        .allMatch(vault::hasPieceInEveryStore);
+    }
 
     /** Whether no store lacks a sound copy of any full segment that must be kept. */
     public boolean isMirrored() {

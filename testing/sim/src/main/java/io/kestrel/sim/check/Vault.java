@@ -18,7 +18,7 @@ public final class Vault {
     private static final int IMPRINT_BYTES = 128;
     private static final int IMPRINT_PREVIOUS = 24;
     private static final int HASH_BYTES = 32;
-private static final int PIECE_TRAILER_BYTES = 48;
+    private static final int PIECE_TRAILER_BYTES = 48;
 
     private final List<Bucket> buckets;
     private final int segmentBytes;
@@ -41,22 +41,31 @@ private static final int PIECE_TRAILER_BYTES = 48;
     }
 
     /** A piece is named for its end, and holds one stride. */
-boolean hasPieceInEveryStore(StoredBatch batch) {
-int strideBytes = segmentBytes / 4;
-int offset = batch.offset() % strideBytes;
-int length = batch.bytes().length;
-return buckets.stream().allMatch(bucket -> bucket.objects().subMap("tails/", "tails0").entrySet().stream()
-.filter(piece -> (Long.parseLong(piece.getKey().replaceAll(".*_|\\.zst", ""), 16) - 1) / strideBytes == batch.position() / strideBytes)
-.map(piece -> decoded.computeIfAbsent(piece.getValue(), object -> decodePiece(object, strideBytes)))
-.anyMatch(stride -> stride.length == strideBytes && Arrays.equals(stride, offset, offset + length, batch.bytes(), 0, length)));
-}
+    boolean hasPieceInEveryStore(StoredBatch batch) {
+        int strideBytes = segmentBytes / 4;
+        int offset = batch.offset() % strideBytes;
+        int length = batch.bytes().length;
+        return buckets.stream()
+                .allMatch(bucket -> bucket.objects().subMap("tails/", "tails0").entrySet().stream()
+                        .filter(piece ->
+                                (Long.parseLong(piece.getKey().replaceAll(".*_|\\.zst", ""), 16) - 1) / strideBytes
+                                        == batch.position() / strideBytes)
+                        .map(piece ->
+                                decoded.computeIfAbsent(piece.getValue(), object -> decodePiece(object, strideBytes)))
+                        .anyMatch(stride -> stride.length == strideBytes
+                                && Arrays.equals(stride, offset, offset + length, batch.bytes(), 0, length)));
+    }
 
-/** Empty if the upload arrived damaged. */
-private static byte[] decodePiece(byte[] object, int strideBytes) {
-try { return Zstd.decompress(Arrays.copyOf(object, object.length - PIECE_TRAILER_BYTES), strideBytes); } catch (ZstdException _) { return new byte[0]; }
-}
+    /** Empty if the upload arrived damaged. */
+    private static byte[] decodePiece(byte[] object, int strideBytes) {
+        try {
+            return Zstd.decompress(Arrays.copyOf(object, object.length - PIECE_TRAILER_BYTES), strideBytes);
+        } catch (ZstdException _) {
+            return new byte[0];
+        }
+    }
 
-private static String stem(StoredBatch batch) {
+    private static String stem(StoredBatch batch) {
         return batch.file().substring(0, 7) + "/" + batch.file().substring(0, 16);
     }
 
