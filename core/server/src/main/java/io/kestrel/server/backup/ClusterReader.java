@@ -172,9 +172,11 @@ final class ClusterReader implements AutoCloseable {
         readLimit = Math.min(stride + ring.capacity(), Math.min(segmentEnd, cut.end()));
         for (int attempt = 0; attempt < cluster.ids().size(); attempt++) {
             await(
-                    () -> upstream.received() >= nextStride || upstream.expiredBefore() >= 0 || upstream.isMissing(),
+                    () -> upstream.received() >= nextStride
+                            || upstream.diagnosis().expiredBefore() >= 0
+                            || upstream.diagnosis().isMissing(),
                     () -> {});
-            upstream.requireSameStrides();
+            upstream.diagnosis().requireSameStrides();
             if (upstream.received() < nextStride) {
                 break;
             }
@@ -187,7 +189,9 @@ final class ClusterReader implements AutoCloseable {
             upstream.distrust(stride, nowNs());
         }
         nextStride = -1;
-        throw upstream.expiredBefore() >= 0 ? new Expired(stride) : failure("No node supplies position " + stride);
+        throw upstream.diagnosis().expiredBefore() >= 0
+                ? new Expired(stride)
+                : failure("No node supplies position " + stride);
     }
 
     /** Whether the nodes have a cold tier, whatever this tool's cluster file says. */
