@@ -3,12 +3,17 @@ package io.kestrel.log;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A power-of-two buffer addressed by ever-growing positions. Who may touch which part is its owner's business. */
 public final class Ring {
     private final UnsafeBuffer buffer;
     private final int mask;
+
+    // Where the buffer's bytes are. Going there directly saves each word a dependent load and most of its checks.
+    private final byte[] array;
+    private final long address;
     private long origin;
 
     public Ring(UnsafeBuffer buffer) {
@@ -17,6 +22,8 @@ public final class Ring {
         }
         this.buffer = buffer;
         this.mask = buffer.capacity() - 1;
+        this.array = buffer.byteArray();
+        this.address = buffer.addressOffset();
     }
 
     public int capacity() {
@@ -40,19 +47,19 @@ public final class Ring {
     }
 
     public int getInt(long position) {
-        return buffer.getInt(offset(position));
+        return UnsafeApi.getInt(array, addressOf(position, Integer.BYTES));
     }
 
     public long getLong(long position) {
-        return buffer.getLong(offset(position));
+        return UnsafeApi.getLong(array, addressOf(position, Long.BYTES));
     }
 
     public void putInt(long position, int value) {
-        buffer.putInt(offset(position), value);
+        UnsafeApi.putInt(array, addressOf(position, Integer.BYTES), value);
     }
 
     public void putLong(long position, long value) {
-        buffer.putLong(offset(position), value);
+        UnsafeApi.putLong(array, addressOf(position, Long.BYTES), value);
     }
 
     public void put(long position, DirectBuffer from, int at, int length) {
@@ -85,10 +92,22 @@ public final class Ring {
      */
     public int prefetch(long position, int length) {
         int sum = 0;
-        for (int at = 0; at < length; at += BitUtil.CACHE_LINE_LENGTH) {
-            sum += buffer.getByte(offset(position + at));
+        byte[] base = array;
+        long start = address;
+        int last = mask;
+        // The fewer instructions a load takes, the more of them the processor has in flight.
+        for (long at = offset(position), end = at + length; at < end; at += BitUtil.CACHE_LINE_LENGTH) {
+            sum += UnsafeApi.getByte(base, start + (at & last));
         }
         return sum;
+    }
+
+    private long addressOf(long position, int bytes) {
+        int offset = offset(position);
+        if (offset + bytes - 1 > mask) {
+            throw new IndexOutOfBoundsException(position);
+        }
+        return address + offset;
     }
 
     private int beforeWrap(long position, int length) {
