@@ -57,9 +57,13 @@ public final class ClientRecord {
     /** Before the line is used, so that a node whose memory has changed stops, and writes that into no checkpoint. */
     ClientRecord requireIntact() {
         if (parity != computeParity()) {
-            throw ReplicatedState.changedInMemory("The line of client " + id);
+            throw changedInMemory();
         }
         return this;
+    }
+
+    private IllegalStateException changedInMemory() {
+        return ReplicatedState.changedInMemory("The line of client " + id);
     }
 
     private long computeParity() {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -61,10 +62,13 @@ public final class ClientTable implements LogState {
     /** Null for an ID that has never been opened. */
     public ClientRecord get(int id) {
         ClientRecord client = cache[id & CACHE_SLOTS - 1];
-        if (client == null || client.id != id) {
-            client = byId.get(id);
-            cache[id & CACHE_SLOTS - 1] = client;
-        }
+        return client != null && client.id == id ? client.requireIntact() : getUncached(id);
+    }
+
+    /** The rare cases of a message's path are methods of their own, so that the rest is small enough to be inlined. */
+    private ClientRecord getUncached(int id) {
+        ClientRecord client = byId.get(id);
+        cache[id & CACHE_SLOTS - 1] = client;
         return client == null ? null : client.requireIntact();
     }
 
@@ -87,19 +91,46 @@ public final class ClientTable implements LogState {
     /** The leader calls this for each message as it appends it, because each request depends on those before. */
     public void onMessage(ClientRecord client, long seq, long position) {
         if (client == null || seq != client.lastSeq + 1) {
-            throw new IllegalStateException("the message at position " + position + " is out of its client's order");
+            throw outOfOrder(position);
         }
         if (client.isRecentFull()) {
-            if (client.recent.length < MAX_RECENT && recentInAll < MAX_RECENT_IN_ALL) {
-                client.growRecent();
-                recentInAll += client.recent.length;
-            } else {
-                client.firstRecent++;
-            }
+        if (client.recent.length < MAX_RECENT && recentInAll < MAX_RECENT_IN_ALL) {
+            client.growRecent();
+            recentInAll += client.recent.length;
+        } else {
+            client.firstRecent++;
+        }
         }
         client.remember(seq, position);
         client.lastSeq = seq;
         client.onChanged();
+    }
+
+    /**
+     * Applies the batch's current message, and those right behind it that have the same type and length. The batch is left at the last
+     * of them. Within such a run no address depends on a load, so the messages' cache misses overlap.
+     */
+    void applyMessages(Batch batch) {
+        byte[] array = batch.buffer().byteArray();
+        long position = batch.framePosition();
+        long origin = batch.buffer().addressOffset() + batch.payloadOffset() - Frame.HEADER_BYTES - position;
+        int frameBytes = Frame.bytes(batch.payloadBytes());
+        long last = batch.end() - frameBytes;
+        int word = Frame.word(batch.type(), batch.payloadBytes());
+        int count = 0;
+        // A verified batch lies within its buffer.
+        do {
+            int id = UnsafeApi.getInt(array, origin + position + Frame.CLIENT);
+            long seq = UnsafeApi.getLong(array, origin + position + Frame.SEQ);
+            onMessage(get(id), seq, position);
+            position += frameBytes;
+            count++;
+        } while (position <= last && UnsafeApi.getInt(array, origin + position) == word);
+        batch.skipEqualFrames(count - 1);
+    }
+
+    private static IllegalStateException outOfOrder(long position) {
+        return new IllegalStateException("the message at position " + position + " is out of its client's order");
     }
 
     /**

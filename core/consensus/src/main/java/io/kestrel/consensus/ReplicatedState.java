@@ -159,7 +159,7 @@ public final class ReplicatedState implements Appender.Checkpoints {
     public void apply(Batch batch) {
         while (batch.nextFrame()) {
             if (batch.isMessage()) {
-                clients.onMessage(clients.get(batch.client()), batch.seq(), batch.framePosition());
+                clients.applyMessages(batch);
             } else {
                 applyRecord(batch);
             }

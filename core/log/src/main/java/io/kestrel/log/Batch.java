@@ -91,6 +91,13 @@ public final class Batch {
         return this;
     }
 
+    /** Moves on by that many frames, which the caller has seen to have the current one's type and length. */
+    public void skipEqualFrames(int count) {
+        int bytes = count * (nextFrame - frame);
+        frame += bytes;
+        nextFrame += bytes;
+    }
+
     /** Moves to the next frame that is a message, and returns whether there is one. */
     public boolean skipToMessage() {
         while (nextFrame()) {

@@ -63,8 +63,8 @@ public final class Frame {
      */
     public static final int SKIPPED = 255;
 
-    static final int CLIENT = 4;
-    static final int SEQ = 8;
+    public static final int CLIENT = 4;
+    public static final int SEQ = 8;
     private static final int LENGTH_BITS = 24;
 
     private Frame() {}

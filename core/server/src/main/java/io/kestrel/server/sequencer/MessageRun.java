@@ -6,6 +6,7 @@ import io.kestrel.log.Appender;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Request;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -38,28 +39,46 @@ final class MessageRun {
         long roomBytes = Math.min(appender.roomInBatch(), Math.max(first, roomEnd) - first);
         int at = in.offset(start);
         int stop = at + (int) Math.min(roomBytes, Math.min(end - start, in.capacity() - at));
-        int frame = firstFrame;
+        requests.boundsCheck(at, stop - at);
+        terms.boundsCheck(firstFrame, stop - at);
+
+        // With the launcher's flags the compiler would check the bounds, and load these four, for every word.
+        byte[] requestArray = requests.byteArray();
+        byte[] termArray = terms.byteArray();
+        long request = requests.addressOffset() + at;
+        long frames = terms.addressOffset() + firstFrame;
+        int leftBytes = stop - at;
+        int placedBytes = 0;
         int count = 0;
-        while (at + Request.HEADER_BYTES <= stop) {
-            int word = requests.getInt(at);
+        while (leftBytes >= Request.HEADER_BYTES) {
+            int word = UnsafeApi.getInt(requestArray, request);
             int payloadBytes = Frame.payloadBytesOf(word);
-            int id = Frame.client(requests, at);
-            long seq = Frame.seq(requests, at);
+            int frameBytes = Frame.bytes(payloadBytes);
+            int requestBytes = frameBytes + Request.HEADER_BYTES - Frame.HEADER_BYTES;
+            int id = UnsafeApi.getInt(requestArray, request + Frame.CLIENT);
+            long seq = UnsafeApi.getLong(requestArray, request + Frame.SEQ);
+            long token = UnsafeApi.getLong(requestArray, request + Request.TOKEN);
             ClientRecord client = clients.get(id);
             if (!Request.isMessage(Frame.typeOf(word))
-                    || at + Request.bytes(payloadBytes) > stop
+                    || requestBytes > leftBytes
                     || client == null
-                    || !client.isNextOfSoleHolder(seq, requests.getLong(at + Request.TOKEN), history)) {
+                    || !client.isNextOfSoleHolder(seq, token, history)) {
                 break;
             }
-            Frame.putHeader(terms, frame, Request.frameType(Frame.typeOf(word)), id, seq, payloadBytes);
-            terms.putBytes(frame + Frame.HEADER_BYTES, requests, at + Request.HEADER_BYTES, payloadBytes);
-            clients.onMessage(client, seq, first + frame - firstFrame);
-            at += Request.bytes(payloadBytes);
-            frame += Frame.bytes(payloadBytes);
+            clients.onMessage(client, seq, first + placedBytes);
+            long frame = frames + placedBytes;
+            UnsafeApi.putLong(termArray, frame + frameBytes - Long.BYTES, 0);
+            UnsafeApi.putInt(termArray, frame, Frame.word(Request.frameType(Frame.typeOf(word)), payloadBytes));
+            UnsafeApi.putInt(termArray, frame + Frame.CLIENT, id);
+            UnsafeApi.putLong(termArray, frame + Frame.SEQ, seq);
+            UnsafeApi.copyMemory(
+                    requestArray, request + Request.HEADER_BYTES, termArray, frame + Frame.HEADER_BYTES, payloadBytes);
+            request += requestBytes;
+            leftBytes -= requestBytes;
+            placedBytes += frameBytes;
             count++;
         }
-        appender.onMessagesPlaced(count, frame - firstFrame);
+        appender.onMessagesPlaced(count, placedBytes);
         return count;
     }
 }
