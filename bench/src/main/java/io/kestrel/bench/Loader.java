@@ -94,7 +94,9 @@ final class Loader implements Worker {
             link.offeredTo = false;
             work += poll(link);
         }
-        network.select();
+        if (links.length > 1) {
+            network.select();
+        }
         for (Link link : links) {
             work += poll(link);
         }

@@ -14,12 +14,17 @@ record Payloads(long seed) {
 
     private static final long GOLDEN = 0x9E3779B97F4A7C15L;
 
+    /** The words are a Weyl sequence with a random start and step. That costs one addition each, and zstd still finds nothing to compress. */
     void fill(UnsafeBuffer buffer, int length, int client, long seq, long dueNs) {
         long state = key(client, seq);
+        long step = mix(state);
+        buffer.boundsCheck(0, length + SLACK_BYTES);
         buffer.putLong(0, state ^ dueNs);
-        for (int at = Long.BYTES; at < length; at += Long.BYTES) {
-            state += GOLDEN;
-            buffer.putLong(at, mix(state));
+        byte[] array = buffer.byteArray();
+        long end = buffer.addressOffset() + length;
+        for (long at = buffer.addressOffset() + Long.BYTES; at < end; at += Long.BYTES) {
+            state += step;
+            UnsafeApi.putLong(array, at, state);
         }
     }
 

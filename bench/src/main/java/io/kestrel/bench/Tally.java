@@ -7,6 +7,9 @@ import org.HdrHistogram.Histogram;
 
 /** What became of one loader's messages. Failures count over the whole run; the rest, over its measured part. */
 final class Tally {
+    /** At higher rates, only a share of the offers' delays is recorded. Every latency is. */
+    private static final double TIMED_OFFERS_PER_SECOND = 250_000;
+
     final Latencies latencies;
     final Silences silences;
     final WorstWaits worstWaits;
@@ -20,6 +23,9 @@ final class Tally {
     /** The warm-up's, and then the rest. */
     private final Histogram[] offerDelays = {Latencies.fine(), Latencies.fine()};
 
+    private final int offerSamplingMask;
+    private int offers;
+
     long sequenced;
     long lastSequencedNs;
     long refused;
@@ -30,6 +36,7 @@ final class Tally {
     Tally(Plan plan) {
         Traffic traffic = plan.load().traffic();
         long endNs = traffic.durationNs() + Bench.MAX_DRAIN_NS;
+        offerSamplingMask = Integer.highestOneBit(Math.max(1, (int) (traffic.rate() / TIMED_OFFERS_PER_SECOND))) - 1;
         latencies = new Latencies(plan);
         silences = new Silences(-traffic.warmupNs(), endNs);
         worstWaits = new WorstWaits(-traffic.warmupNs(), traffic.durationNs());
@@ -39,6 +46,9 @@ final class Tally {
 
     /** @param unblockedNs when back-pressure on the message's gateway last ended */
     void onOffered(long dueNs, long unblockedNs, long nowNs) {
+        if ((offers++ & offerSamplingMask) != 0) {
+            return;
+        }
         lateness.recordValueWithCount(
                 Math.clamp(nowNs - Math.max(dueNs, unblockedNs), 0, Latencies.MAX_NS), isMeasured(dueNs));
         offerDelays[isMeasured(dueNs)].recordValue(Math.min(nowNs - dueNs, Latencies.MAX_NS));
