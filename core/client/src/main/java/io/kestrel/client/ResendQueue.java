@@ -45,7 +45,7 @@ final class ResendQueue {
     }
 
     boolean has(long seq) {
-        return !bySeq.isEmpty() && bySeq.containsKey(seq);
+        return weightBytes > 0 && bySeq.containsKey(seq);
     }
 
     /** Whether one of them has that number, and another topic or other bytes. */

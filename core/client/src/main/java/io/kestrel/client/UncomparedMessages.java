@@ -24,8 +24,11 @@ final class UncomparedMessages {
 
     private long probeDueNs;
 
+    /** Every offer asks whether this is empty. For a publisher that is no twin, this flag saves a cache miss on the map. */
+    private boolean wasUsed;
+
     boolean isEmpty() {
-        return isOnItsWay.isEmpty();
+        return !wasUsed || isOnItsWay.isEmpty();
     }
 
     /** The lowest number, or {@link Long#MAX_VALUE} if there is none. */
@@ -34,6 +37,7 @@ final class UncomparedMessages {
     }
 
     void add(long seq, Content content, boolean isSentAsRepeat) {
+        wasUsed = true;
         isOnItsWay.put(new Copy(seq, content), isSentAsRepeat);
     }
 
