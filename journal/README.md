@@ -99,6 +99,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [How much a gateway may have unanswered](session-share.md)
 - [Credit and fair queueing](credit-and-fair-queueing.md)
 - [A backlog is served oldest first, and where it lies](serving-a-backlog.md)
+- [A runaway that pulses](pulsing-runaways.md)
 - [Queues bounded in time](queues-bounded-in-time.md)
 - [A full connection: who waits, and where](a-full-connection.md)
 - [One noisy interval cost a publisher its credit, and a catch-up its reads](stalls-cost-credit-and-reads.md)

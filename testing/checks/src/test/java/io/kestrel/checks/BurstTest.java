@@ -50,15 +50,30 @@ class BurstTest {
                 .allSatisfy(flow -> assertThat(flow.longestWaitNs()).isLessThan(STALL_NS * 3 / 2)));
     }
 
-    @KnownIssue("slow-8")
     @Test
     void runawayThatPulsesDelaysALightGatewayLittleMoreThanASteadyRunawayDoes() {
+        assertPulsesAreHeldBack(120 * MS, 80 * MS);
+    }
+
+    @Test
+    @OnManySeeds
+    void runawayWithShortPulsesDelaysALightGatewayLittleMoreThanASteadyRunawayDoes() {
+        assertPulsesAreHeldBack(20 * MS, 30 * MS);
+    }
+
+    @Test
+    @OnManySeeds
+    void runawayThatRestsHalfTheTimeDelaysALightGatewayLittleMoreThanASteadyRunawayDoes() {
+        assertPulsesAreHeldBack(50 * MS, 50 * MS);
+    }
+
+    private void assertPulsesAreHeldBack(long onNs, long offNs) {
         rig.hosts.forEach(host -> rig.fabric.throttle(host, 40_000_000, 1 << 20));
         Flow light = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 1, 1)).steady(1, 200, 5 * MS);
         Flow runaway = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 2, 2)).runaway(2, PAYLOAD_BYTES);
-        pulse(runaway, 10);
+        pulse(runaway, onNs, offNs, 2000 * MS);
         light.startMeasuring();
-        pulse(runaway, 5);
+        pulse(runaway, onNs, offNs, 1000 * MS);
         long besidePulsesNs = light.p99Ns();
 
         runaway.resume();
@@ -66,15 +81,15 @@ class BurstTest {
         light.startMeasuring();
         rig.world.runFor(1000 * MS);
 
-        assertThat(besidePulsesNs).isLessThan(light.p99Ns() * 3 / 2);
+        speed(() -> assertThat(besidePulsesNs).isLessThan(light.p99Ns() * 3 / 2));
     }
 
-    private void pulse(Flow runaway, int pulses) {
-        for (int pulse = 0; pulse < pulses; pulse++) {
+    private void pulse(Flow runaway, long onNs, long offNs, long durationNs) {
+        for (long atNs = 0; atNs < durationNs; atNs += onNs + offNs) {
             runaway.resume();
-            rig.world.runFor(120 * MS);
+            rig.world.runFor(onNs);
             runaway.stop();
-            rig.world.runFor(80 * MS);
+            rig.world.runFor(offNs);
         }
     }
 }

@@ -26,6 +26,13 @@ public final class CommitWindow {
     private static final long PERSISTENT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final int PERSISTENT_COMMITS = 4;
+
+    /** Spells of slow commits add up as in a leaky bucket, which leaks one part in this many of the time between them. */
+    private static final int LEAK_DIVISOR = 8;
+
+    /** The bucket's size. No single burst can fill it. */
+    private static final long MAX_QUEUED_NS = 2 * PERSISTENT_NS;
+
     private static final long UNUSED_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long MIN_ROUND_NS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long PROBE_GAP_NS = TimeUnit.SECONDS.toNanos(5);
@@ -55,6 +62,9 @@ public final class CommitWindow {
     private long provenBytes;
     private int slowCommits;
     private long slowSinceNs;
+    private long queuedNs;
+    private boolean wasTimedBatchStalled;
+    private long lastCommitNs = Long.MIN_VALUE;
     private long fullUntilNs = Long.MIN_VALUE;
     private long roundStartNs;
     private long roundCommit = -1;
@@ -113,6 +123,7 @@ public final class CommitWindow {
             timedBytes = end - commit;
             timedCommit = commit;
             isTimingProbe = isProbing;
+            wasTimedBatchStalled = false;
         }
     }
 
@@ -130,6 +141,7 @@ public final class CommitWindow {
         } else if (isComplete) {
             slowCommits = 0;
         }
+        addUpQueuedTime(isComplete && slowCommits > 0 ? sampleNs : 0, nowNs);
         if (isComplete) {
             timedEnd = 0;
             // As in TCP's slow start, bytes that were committed in good time show that twice as many may be tried.
@@ -138,7 +150,7 @@ public final class CommitWindow {
             measureBase(sampleNs, nowNs);
             commitNs = Math.clamp(commitNs, baseNs, targetNs());
         }
-        boolean isSlow = slowCommits >= PERSISTENT_COMMITS && nowNs - slowSinceNs >= PERSISTENT_NS;
+        boolean isSlow = (slowCommits >= PERSISTENT_COMMITS && nowNs - slowSinceNs >= PERSISTENT_NS) || queuedNs >= MAX_QUEUED_NS;
         isProbing |= isSlow || (isNarrow && nowNs >= probeDueNs);
         isNarrow = isProbing || (isNarrow && nowNs < fullUntilNs);
         long targetBytes = (long) (bytesPerNs * targetNs());
@@ -146,6 +158,17 @@ public final class CommitWindow {
                 ? Math.max(MIN_BYTES, targetBytes)
                 : Math.max(MIN_WIDE_BYTES + provenBytes, TARGETS_PER_WIDE_WINDOW * targetBytes);
         return isComplete ? sampleNs : -1;
+    }
+
+    /**
+     * Lets a gateway that overloads the cluster in pulses be held back like a steady one: see journal/pulsing-runaways.md. Behind a queue,
+     * commits are late but keep coming. If they pause, a disk or a host is stalling, which a narrow window would only make worse.
+     */
+    private void addUpQueuedTime(long slowSampleNs, long nowNs) {
+        wasTimedBatchStalled |= nowNs - Math.max(lastCommitNs, timedSinceNs) > targetNs();
+        long leakedNs = queuedNs == 0 ? 0 : Math.min(queuedNs, (nowNs - lastCommitNs) / LEAK_DIVISOR);
+        queuedNs = isNarrow || wasTimedBatchStalled ? 0 : queuedNs - leakedNs + slowSampleNs;
+        lastCommitNs = nowNs;
     }
 
     private long targetNs() {
