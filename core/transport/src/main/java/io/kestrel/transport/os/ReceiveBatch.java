@@ -11,20 +11,12 @@ final class ReceiveBatch {
     /** Room for the largest message, and staggered so that the slots' first lines do not share a cache set. */
     private static final int SLOT_BYTES = (64 << 10) + 320;
 
-    /**
-     * After large messages a call asks for only about this much, so that the bytes are still in the core's own cache when they are
-     * checked and copied. All the slots together are four times the second-level cache of an older processor.
-     */
-    private static final int CACHED_BYTES = 128 << 10;
-
     private static final int DETAILS = SLOTS * Structs.HEADER_BYTES;
     private static final int DATA = DETAILS + SLOTS * Structs.DETAIL_BYTES;
     private static final LibcFunction RECVMMSG = LibcFunction.named("recvmmsg");
 
     private final UnsafeBuffer memory = Pages.sparse(DATA + SLOTS * SLOT_BYTES);
-    private int asked = SLOTS;
     private int used;
-    private int usedBytes;
     private boolean delivering;
 
     ReceiveBatch() {
@@ -43,9 +35,7 @@ final class ReceiveBatch {
         for (int slot = 0; slot < used; slot++) {
             memory.putLong(slot * Structs.HEADER_BYTES + Structs.CONTROL_LENGTH, Structs.CMSG_SPACE_BYTES);
         }
-        asked = usedBytes == 0 ? SLOTS : Math.min(SLOTS, CACHED_BYTES * used / usedBytes);
-        used = Math.max(0, RECVMMSG.call(descriptor, memory.addressOffset(), asked));
-        usedBytes = 0;
+        used = Math.max(0, RECVMMSG.call(descriptor, memory.addressOffset(), SLOTS));
         int datagrams = 0;
         delivering = true;
         try {
@@ -65,14 +55,13 @@ final class ReceiveBatch {
 
     /** Whether the last call may have left datagrams behind. */
     boolean wasFull() {
-        return used == asked;
+        return used == SLOTS;
     }
 
     private int deliver(int slot, Socket.Listener listener) {
         int header = slot * Structs.HEADER_BYTES;
         long from = Structs.address(memory, detail(slot));
         int length = memory.getInt(header + Structs.TRANSFERRED);
-        usedBytes += length;
         // UDP_GRO is the only control message that these sockets ask for.
         boolean coalesced = memory.getLong(header + Structs.CONTROL_LENGTH) != 0;
         int step = coalesced ? memory.getInt(detail(slot) + Structs.CMSG_VALUE) : length;
