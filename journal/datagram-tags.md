@@ -57,22 +57,26 @@ and otherwise calls a stub for each block. `-XX:UseAVX=2` shows the same on any 
 
 | | 64 B | 208 B | 496 B | 1,456 B | 1,456 B, AVX2 |
 |---|--:|--:|--:|--:|--:|
-| **NH on 64-bit words, two passes in one loop** | 12 | 27 | 71 | 161 | 168 |
+| NH on 64-bit words, two passes in one loop | 12 | 27 | 71 | 161 | 168 |
 | the same in two loops | 18 | 37 | 93 | 190 | 205 |
-| NH on 32-bit words, four loops, which the compiler vectorises | 29 | 40 | 81 | 99 | 124 |
+| **NH on 32-bit words, four loops, which the compiler vectorises** | 29 | 40 | 81 | 99 | 124 |
 | the same in one loop, which it does not | 20 | 52 | 143 | 313 | 323 |
 
-One pass would halve the cost, but a forgery would then succeed once in 2<sup>63</sup> tries, which is weaker than before.
+Half as many passes would halve the cost, but a forgery would then succeed once in 2<sup>63</sup> tries, which is weaker than before.
 
-**Choice.** The first row, followed by two blocks of AES. The third is faster only for full datagrams, and only if the compiler unrolls it, which depends on the sizes that a node happens to see first.
-Whole tags, in ns, the better of two runs:
+**A wrong choice first.** abc9caa3 took the first row, followed by two blocks of AES, as it does not depend on the compiler. On the older EPYC it still took 35 ns a message, a quarter of a follower's
+consensus thread, and with AVX-512 it was slower than PMAC.
+
+**Choice.** The third row. The compiler unrolls a loop only as far as its length so far justifies, so datagrams under 137 bytes take the fourth row's loop, which gives the same sums.
+Whole tags, in ns, the better of two runs. The first four rows are of one sitting, and the last two of a busier one, in which the rows of 64 bits took 283 and 358 ns for a full datagram.
 
 | | 60 B | 200 B | 500 B | 1,456 B |
 |---|--:|--:|--:|--:|
 | PMAC, AVX-512 | 89 | 67 | 120 | 171 |
 | PMAC, AVX2 | 61 | 94 | 191 | 463 |
-| NH and AES, AVX-512 | 66 | 76 | 121 | 256 |
-| NH and AES, AVX2 | 61 | 76 | 124 | 259 |
+| NH of 64 bits, AVX-512 | 66 | 76 | 121 | 256 |
+| NH of 64 bits, AVX2 | 61 | 76 | 124 | 259 |
+| NH of 32 bits, AVX-512 | 79 | 95 | 113 | 184 |
+| NH of 32 bits, AVX2 | 90 | 113 | 136 | 176 |
 
-So a full datagram costs 85 ns more with AVX-512, and 200 less without. [The entry on the rate](raising-the-rate.md) has the effect on a cluster.
-There are no published vectors for this combination, so the test compares it with the manual's definition in exact arithmetic.
+[The entry on the rate](raising-the-rate.md) has the effect on a cluster. There are no published vectors for this combination, so the test compares it with a plain rendering of the manual's definition.

@@ -8,12 +8,11 @@ import java.util.Arrays;
 import java.util.Objects;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
-import org.agrona.BufferUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 
 /**
- * A key that puts a 128-bit tag on datagrams, by hash-then-PRF as in UMAC (Black, Halevi, Krawczyk, Krovetz and Rogaway, 1999). Two passes
+ * A key that puts a 128-bit tag on datagrams, by hash-then-PRF as in UMAC (Black, Halevi, Krawczyk, Krovetz and Rogaway, 1999). Four passes
  * of the universal hash NH shrink each chunk of a datagram to 32 bytes, and a CBC-MAC over the JDK's AES hides those sums. It needs
  * no nonce. docs/security.md defines the tag, and journal/datagram-tags.md has the alternatives. A key belongs to one thread.
  */
@@ -27,18 +26,24 @@ public final class PacketMac {
     /** Many keys only ever see a handshake, or the renewal of a ticket, and need no more of the hash key than this. */
     private static final int SHORT_CHUNK_BYTES = 128;
 
+    private static final int PASSES = 4;
+
+    /** Below this, starting four vector loops costs more than it saves. */
+    private static final int MIN_VECTOR_WORDS = 18;
+
     // The top two bits of each block that is encrypted say what it is for, so that no two uses of the cipher ever meet.
     private static final long USE_BITS = 3L << 62;
     private static final long INNER_BLOCK = 0;
     private static final long LAST_BLOCK = 1L << 62;
     private static final long HASH_KEY_BLOCK = 2L << 62;
 
-    private static final byte[] NO_HASH_KEY = {};
-    private static final long ARRAY = BufferUtil.ARRAY_BASE_OFFSET;
+    private static final long[] NO_HASH_KEY = {};
+    private static final long FIRST_WORD = UnsafeApi.arrayBaseOffset(long[].class);
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** Working space that a thread's keys share. The JDK would copy if a cipher's input and output overlapped. */
     static final class Scratch {
+        private final long[] chunk = new long[CHUNK_BYTES / Long.BYTES];
         private final byte[] in = new byte[BLOCK];
         private final byte[] out = new byte[BLOCK];
 
@@ -56,8 +61,8 @@ public final class PacketMac {
 
     private final Cipher aes;
 
-    /** The key of NH, made when it is first needed. The second pass starts one block further in: the Toeplitz construction. */
-    private byte[] hashKey;
+    /** The key of NH, made when it is first needed. Each pass starts one word further in: the Toeplitz construction. */
+    private long[] hashKey;
 
     public PacketMac(Secret secret) {
         this(aesKeyOf(secret));
@@ -93,9 +98,9 @@ public final class PacketMac {
     /** Leaves the tag in the scratch. */
     void tag(DirectBuffer buffer, int offset, int length, Scratch scratch) {
         Objects.checkFromIndexSize(offset, length, buffer.capacity());
-        int keyBytes = (length <= SHORT_CHUNK_BYTES ? SHORT_CHUNK_BYTES : CHUNK_BYTES) + BLOCK;
-        if (hashKey.length < keyBytes) {
-            makeHashKey(keyBytes, scratch);
+        int keyWords = (length <= SHORT_CHUNK_BYTES ? SHORT_CHUNK_BYTES : CHUNK_BYTES) / Long.BYTES + PASSES;
+        if (hashKey.length < keyWords) {
+            makeHashKey(keyWords, scratch);
         }
         WORD.set(scratch.out, 0, 0L);
         WORD.set(scratch.out, Long.BYTES, 0L);
@@ -107,60 +112,67 @@ public final class PacketMac {
         } while (done < length);
     }
 
-    /**
-     * Hashes one chunk, and chains its two sums onto the scratch's. The caller has checked the bounds: with the launcher's flags the
-     * compiler would check them on every word, which triples the cost.
-     */
+    /** Hashes one chunk, and chains its four sums onto the scratch's tag. */
     private void absorb(DirectBuffer buffer, int offset, int bytes, long use, Scratch scratch) {
-        byte[] array = buffer.byteArray();
-        long start = buffer.addressOffset() + offset;
-        byte[] key = hashKey;
-        int body = Math.max(0, bytes - 1) & -BLOCK;
-        Objects.checkIndex(body + 2 * BLOCK - 1, key.length);
-
-        // The last block may be short, so it is taken apart from the loop.
-        long first = paddedWord(buffer, offset + body, bytes - body);
-        long second = paddedWord(buffer, offset + body + Long.BYTES, bytes - body - Long.BYTES);
-        long left = first + (long) WORD.get(key, body);
-        long right = second + (long) WORD.get(key, body + Long.BYTES);
-        long low1 = bytes + left * right;
-        long high1 = Math.unsignedMultiplyHigh(left, right);
-        left = first + (long) WORD.get(key, body + BLOCK);
-        right = second + (long) WORD.get(key, body + BLOCK + Long.BYTES);
-        long low2 = bytes + left * right;
-        long high2 = Math.unsignedMultiplyHigh(left, right);
-        for (long at = 0; at < body; at += BLOCK) {
-            first = UnsafeApi.getLong(array, start + at);
-            second = UnsafeApi.getLong(array, start + at + Long.BYTES);
-            left = first + UnsafeApi.getLong(key, ARRAY + at);
-            right = second + UnsafeApi.getLong(key, ARRAY + at + Long.BYTES);
-            low1 += left * right;
-            high1 += Math.unsignedMultiplyHigh(left, right);
-            left = first + UnsafeApi.getLong(key, ARRAY + at + BLOCK);
-            right = second + UnsafeApi.getLong(key, ARRAY + at + BLOCK + Long.BYTES);
-            low2 += left * right;
-            high2 += Math.unsignedMultiplyHigh(left, right);
+        long[] chunk = scratch.chunk;
+        long[] key = hashKey;
+        int words = Math.max(1, (bytes + Long.BYTES - 1) / Long.BYTES);
+        chunk[words - 1] = 0;
+        UnsafeApi.copyMemory(buffer.byteArray(), buffer.addressOffset() + offset, chunk, FIRST_WORD, bytes);
+        long sum0 = bytes;
+        long sum1 = bytes;
+        long sum2 = bytes;
+        long sum3 = bytes;
+        if (words < MIN_VECTOR_WORDS) {
+            requireWords(chunk, key, words);
+            for (long at = FIRST_WORD, end = at + (long) Long.BYTES * words; at < end; at += Long.BYTES) {
+                long word = UnsafeApi.getLong(chunk, at);
+                sum0 += product(word + UnsafeApi.getLong(key, at));
+                sum1 += product(word + UnsafeApi.getLong(key, at + Long.BYTES));
+                sum2 += product(word + UnsafeApi.getLong(key, at + 2 * Long.BYTES));
+                sum3 += product(word + UnsafeApi.getLong(key, at + 3 * Long.BYTES));
+            }
+        } else {
+            sum0 += pass(chunk, key, 0, words * Long.BYTES);
+            sum1 += pass(chunk, key, 1, words * Long.BYTES);
+            sum2 += pass(chunk, key, 2, words * Long.BYTES);
+            sum3 += pass(chunk, key, 3, words * Long.BYTES);
         }
-        encrypt(scratch.tagWord(0) ^ low1, scratch.tagWord(1) ^ high1, INNER_BLOCK, scratch);
-        encrypt(scratch.tagWord(0) ^ low2, scratch.tagWord(1) ^ high2, use, scratch);
+        encrypt(scratch.tagWord(0) ^ sum0, scratch.tagWord(1) ^ sum1, INNER_BLOCK, scratch);
+        encrypt(scratch.tagWord(0) ^ sum2, scratch.tagWord(1) ^ sum3, use, scratch);
     }
 
-    private static long paddedWord(DirectBuffer buffer, int offset, int bytesLeft) {
-        if (bytesLeft >= Long.BYTES) {
-            return buffer.getLong(offset);
+    /**
+     * One pass of NH, in the only form that the compiler turns into vector instructions under the launcher's flags. The loop has a single
+     * sum, the check shows that no array is null, and the shift that the counter cannot overflow. Short chunks must stay away, because
+     * the compiler does not unroll a loop that has been short so far.
+     */
+    private static long pass(long[] chunk, long[] key, int pass, int bytes) {
+        requireWords(chunk, key, bytes >> 3);
+        long sum = 0;
+        for (int word = 0; word < bytes >> 3; word++) {
+            long at = FIRST_WORD + (long) Long.BYTES * word;
+            sum += product(UnsafeApi.getLong(chunk, at) + UnsafeApi.getLong(key, at + (long) Long.BYTES * pass));
         }
-        long word = 0;
-        for (int i = bytesLeft - 1; i >= 0; i--) {
-            word = word << Byte.SIZE | (buffer.getByte(offset + i) & 0xFF);
-        }
-        return word;
+        return sum;
     }
 
-    private void makeHashKey(int bytes, Scratch scratch) {
-        hashKey = new byte[bytes];
-        for (int at = 0; at < bytes; at += BLOCK) {
-            encrypt(at / BLOCK, 0, HASH_KEY_BLOCK, scratch);
-            System.arraycopy(scratch.out, 0, hashKey, at, BLOCK);
+    private static long product(long halves) {
+        return (halves & 0xFFFF_FFFFL) * (halves >>> Integer.SIZE);
+    }
+
+    private static void requireWords(long[] chunk, long[] key, int words) {
+        if (chunk.length < words || key.length < words + PASSES - 1) {
+            throw new IndexOutOfBoundsException(words);
+        }
+    }
+
+    private void makeHashKey(int words, Scratch scratch) {
+        hashKey = new long[words];
+        for (int word = 0; word < words; word += 2) {
+            encrypt(word / 2, 0, HASH_KEY_BLOCK, scratch);
+            hashKey[word] = scratch.tagWord(0);
+            hashKey[word + 1] = scratch.tagWord(1);
         }
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
@@ -20,8 +19,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class PacketMacTest {
-    private static final BigInteger WORD = BigInteger.ONE.shiftLeft(64);
-
     @Test
     void tagsOfEveryLengthMatchTheDefinitionInTheManualWhicheverKeyUsedTheScratchLast() throws Exception {
         SplittableRandom random = new SplittableRandom(1);
@@ -86,7 +83,7 @@ class PacketMacTest {
         return List.of(scratch.tagWord(0), scratch.tagWord(1));
     }
 
-    /** The steps of docs/security.md, in exact arithmetic and with no thought of speed. */
+    /** The steps of docs/security.md, with no thought of speed. */
     private static List<Long> definedTag(byte[] key, byte[] datagram) throws GeneralSecurityException {
         Cipher aes = Cipher.getInstance("AES/ECB/NoPadding");
         aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"));
@@ -94,21 +91,15 @@ class PacketMacTest {
         for (int start = 0; start == 0 || start < datagram.length; start += 1536) {
             int bytes = Math.min(1536, datagram.length - start);
             ByteBuffer chunk = littleEndian(Arrays.copyOfRange(datagram, start, start + 1536));
-            for (int pass = 0; pass < 2; pass++) {
-                long low = bytes;
-                long high = 0;
-                for (int block = 0; block == 0 || 16 * block < bytes; block++) {
-                    List<Long> hashKey = encrypt(aes, block + pass, 0, 2);
-                    BigInteger product = BigInteger.valueOf(chunk.getLong(16 * block) + hashKey.get(0))
-                            .mod(WORD)
-                            .multiply(BigInteger.valueOf(chunk.getLong(16 * block + 8) + hashKey.get(1))
-                                    .mod(WORD));
-                    low += product.mod(WORD).longValue();
-                    high += product.divide(WORD).longValue();
+            long[] sums = {bytes, bytes, bytes, bytes};
+            for (int pass = 0; pass < 4; pass++) {
+                for (int word = 0; word == 0 || 8 * word < bytes; word++) {
+                    long keyed = chunk.getLong(8 * word) + encrypt(aes, (word + pass) / 2, 0, 2).get((word + pass) % 2);
+                    sums[pass] += Long.remainderUnsigned(keyed, 1L << 32) * Long.divideUnsigned(keyed, 1L << 32);
                 }
-                boolean isLast = pass == 1 && start + bytes == datagram.length;
-                state = encrypt(aes, state.get(0) ^ low, state.get(1) ^ high, isLast ? 1 : 0);
             }
+            state = encrypt(aes, state.get(0) ^ sums[0], state.get(1) ^ sums[1], 0);
+            state = encrypt(aes, state.get(0) ^ sums[2], state.get(1) ^ sums[3], start + bytes == datagram.length ? 1 : 0);
         }
         return state;
     }
