@@ -1,5 +1,7 @@
 package io.kestrel.consensus;
 
+import org.agrona.UnsafeApi;
+
 /** One client ID's line in the table: who holds it, its last number, and where its recent messages are. */
 public final class ClientRecord {
     /** The position of a message that is no longer remembered. */
@@ -9,6 +11,7 @@ public final class ClientRecord {
     public static final long LONG_AGO = Long.MIN_VALUE;
 
     static final int FIRST_RECENT = 16;
+    private static final long FIRST_SLOT = UnsafeApi.arrayBaseOffset(long[].class);
 
     final int id;
     int generation;
@@ -26,6 +29,9 @@ public final class ClientRecord {
     /** Holds the positions of the numbers from {@code firstRecent} to {@code lastSeq}. */
     long[] recent = new long[FIRST_RECENT];
 
+    /** A copy of the array's length. The array is large, so reading its own would cost each message a cache miss and a TLB miss. */
+    int recentSlots = FIRST_RECENT;
+
     long firstRecent = 1;
 
     /** Beside {@code recent}, the generation of the twin whose copy each message is, or 0. Null until a twin has published. */
@@ -41,7 +47,7 @@ public final class ClientRecord {
     int departedGeneration;
 
     long departedSeq;
-    /** Of the ID, generation, token, history and last number. A bit that flips in one of those would double a message, or refuse one. */
+    /** Of the ID, generation, token, history, last number and {@link #recentSlots}. A bit that flips in one of those would double a message, or refuse one. */
     private long parity;
 
     ClientRecord(int id) {
@@ -67,7 +73,7 @@ public final class ClientRecord {
     }
 
     private long computeParity() {
-        return ((long) id << Integer.SIZE) ^ generation ^ token ^ history ^ lastSeq;
+        return ((long) id << Integer.SIZE) ^ generation ^ token ^ history ^ lastSeq ^ recentSlots;
     }
 
     /** How many fences it has had. */
@@ -152,14 +158,14 @@ public final class ClientRecord {
     }
 
     void remember(long seq, long position) {
-        recent[slot(seq)] = position;
+        UnsafeApi.putLong(recent, FIRST_SLOT + (long) Long.BYTES * slot(seq), position);
         if (recentTwins != null) {
             recentTwins[slot(seq)] = (int) twin;
         }
     }
 
     boolean isRecentFull() {
-        return lastSeq - firstRecent + 1 == recent.length;
+        return lastSeq - firstRecent + 1 == recentSlots;
     }
 
     void growRecent() {
@@ -172,10 +178,12 @@ public final class ClientRecord {
             }
         }
         recent = larger;
+        recentSlots = larger.length;
+        onChanged();
         recentTwins = moreTwins;
     }
 
     private int slot(long seq) {
-        return (int) seq & recent.length - 1;
+        return (int) seq & recentSlots - 1;
     }
 }

@@ -94,12 +94,12 @@ public final class ClientTable implements LogState {
             throw outOfOrder(position);
         }
         if (client.isRecentFull()) {
-        if (client.recent.length < MAX_RECENT && recentInAll < MAX_RECENT_IN_ALL) {
-            client.growRecent();
-            recentInAll += client.recent.length;
-        } else {
-            client.firstRecent++;
-        }
+            if (client.recentSlots < MAX_RECENT && recentInAll < MAX_RECENT_IN_ALL) {
+                client.growRecent();
+                recentInAll += client.recent.length;
+            } else {
+                client.firstRecent++;
+            }
         }
         client.remember(seq, position);
         client.lastSeq = seq;

@@ -94,12 +94,14 @@ class PacketMacTest {
             long[] sums = {bytes, bytes, bytes, bytes};
             for (int pass = 0; pass < 4; pass++) {
                 for (int word = 0; word == 0 || 8 * word < bytes; word++) {
-                    long keyed = chunk.getLong(8 * word) + encrypt(aes, (word + pass) / 2, 0, 2).get((word + pass) % 2);
+                    long keyed = chunk.getLong(8 * word)
+                            + encrypt(aes, (word + pass) / 2, 0, 2).get((word + pass) % 2);
                     sums[pass] += Long.remainderUnsigned(keyed, 1L << 32) * Long.divideUnsigned(keyed, 1L << 32);
                 }
             }
             state = encrypt(aes, state.get(0) ^ sums[0], state.get(1) ^ sums[1], 0);
-            state = encrypt(aes, state.get(0) ^ sums[2], state.get(1) ^ sums[3], start + bytes == datagram.length ? 1 : 0);
+            state = encrypt(
+                    aes, state.get(0) ^ sums[2], state.get(1) ^ sums[3], start + bytes == datagram.length ? 1 : 0);
         }
         return state;
     }

@@ -150,7 +150,8 @@ public final class CommitWindow {
             measureBase(sampleNs, nowNs);
             commitNs = Math.clamp(commitNs, baseNs, targetNs());
         }
-        boolean isSlow = (slowCommits >= PERSISTENT_COMMITS && nowNs - slowSinceNs >= PERSISTENT_NS) || queuedNs >= MAX_QUEUED_NS;
+        boolean isSlow = (slowCommits >= PERSISTENT_COMMITS && nowNs - slowSinceNs >= PERSISTENT_NS)
+                || queuedNs >= MAX_QUEUED_NS;
         isProbing |= isSlow || (isNarrow && nowNs >= probeDueNs);
         isNarrow = isProbing || (isNarrow && nowNs < fullUntilNs);
         long targetBytes = (long) (bytesPerNs * targetNs());
