@@ -62,5 +62,15 @@ Every 2 ms, for 3 s, it sent 100 bytes to each dead address and to a live one:
 | 212,992 | no send to the live one refused | 1,072 of 1,500 refused, in one run | 1,176, in one run |
 | 4 MiB | none | none | none |
 
-So a leader of five that is not root could lose its live followers for seconds after two hosts die. `doctor` now names this, with the `sysctl` that cures it.
-The node itself is unchanged. A socket for each peer, or a backoff for long-silent peers, would cure it without the setting, and neither has been tried.
+So a leader of five that is not root could lose its live followers for seconds after two hosts die. At first only `doctor` warned of this. That is no fix under defaults, so every socket now has a `SilentHostLimiter`.
+
+| option | verdict |
+|---|---|
+| A socket for each peer | Not built. A feed would need thousands, and answers must come from the port that was asked. |
+| React when a send is refused | Not built. The buffer is then stuck for up to 3 s already. |
+| Always send little to a silent host | Not built. It would slow a restarted process, whose host answers ARP, and a replicator, whose answers go to another socket. |
+| Ask the kernel's ARP table | Not built. It is exact, but means reading thousands of lines on the consensus thread. |
+| **Limit silent hosts only while the buffer fills** | Chosen. Beyond a quarter each gets ten datagrams a second, and beyond half none. A host's first datagram lifts the limit. |
+
+`DeadNeighbourTest` repeats the experiment with the product's socket. Of 2,000 datagrams, the live host got 511 beside two dead hosts and 25 beside forty. It now gets all.
+A send to a host that is heard costs one look-up in a hash set and no system call. Not covered is a host that can be heard but answers no ARP request, as on a link that works one way only.

@@ -14,24 +14,14 @@ class NeighbourCheckTest {
     Path proc;
 
     @Test
-    void usualSendBufferIsFilledByTwoDeadHosts() throws IOException {
-        Diagnosis diagnosis = diagnose(212_992, 3);
-
-        assertThat(diagnosis.seen()).contains("2 dead hosts");
-        assertThat(diagnosis.remedy()).contains("wmem_max=4194304");
-    }
-
-    @Test
     void tableIsCalledTooSmallOnceItIsHalfFull() throws IOException {
-        assertThat(diagnose(4 << 20, 511).level()).isEqualTo(Diagnosis.Level.OK);
-        assertThat(diagnose(4 << 20, 512).remedy()).contains("gc_thresh3=16384");
+        assertThat(diagnose(511).level()).isEqualTo(Diagnosis.Level.OK);
+        assertThat(diagnose(512).remedy()).contains("gc_thresh3=16384");
     }
 
-    private Diagnosis diagnose(int sendBufferBytes, int neighbours) throws IOException {
+    private Diagnosis diagnose(int neighbours) throws IOException {
         write("net/arp", "heading\n" + "entry\n".repeat(neighbours));
-        write("sys/net/core/wmem_max", sendBufferBytes + "\n");
         write("sys/net/ipv4/neigh/default/gc_thresh3", "1024\n");
-        write("sys/net/ipv4/neigh/default/unres_qlen_bytes", "212992\n");
         return new NeighbourCheck(proc).diagnosis();
     }
 

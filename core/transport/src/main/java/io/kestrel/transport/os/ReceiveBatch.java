@@ -28,7 +28,7 @@ final class ReceiveBatch {
     }
 
     /** An unconnected socket reports no error that matters, so any failure reads as "nothing waits". */
-    int receive(int descriptor, Socket.Listener listener) {
+    int receive(int descriptor, SilentHostLimiter limiter, Socket.Listener listener) {
         if (delivering) {
             throw new IllegalStateException("a listener may not receive from its own network");
         }
@@ -40,7 +40,9 @@ final class ReceiveBatch {
         delivering = true;
         try {
             for (int slot = 0; slot < used; slot++) {
-                datagrams += deliver(slot, listener);
+                long from = Structs.address(memory, detail(slot));
+                limiter.onReceived(from);
+                datagrams += deliver(slot, from, listener);
             }
         } finally {
             delivering = false;
@@ -58,9 +60,8 @@ final class ReceiveBatch {
         return used == SLOTS;
     }
 
-    private int deliver(int slot, Socket.Listener listener) {
+    private int deliver(int slot, long from, Socket.Listener listener) {
         int header = slot * Structs.HEADER_BYTES;
-        long from = Structs.address(memory, detail(slot));
         int length = memory.getInt(header + Structs.TRANSFERRED);
         // UDP_GRO is the only control message that these sockets ask for.
         boolean coalesced = memory.getLong(header + Structs.CONTROL_LENGTH) != 0;

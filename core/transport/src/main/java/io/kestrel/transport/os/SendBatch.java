@@ -16,10 +16,19 @@ final class SendBatch {
     private static final int DATA = DETAILS + MAX_RUNS * Structs.DETAIL_BYTES;
     private static final int END = DATA + (256 << 10);
     private static final int CMSG_HEADER_BYTES = 16;
+    private static final int SO_MEMINFO = 55;
+
+    // After the data come the first four words that SO_MEMINFO gives, and then their length.
+    private static final int MEMINFO_BYTES = 4 * Integer.BYTES;
+    private static final int WMEM_ALLOC = END + 2 * Integer.BYTES;
+    private static final int SNDBUF = END + 3 * Integer.BYTES;
+    private static final int MEMINFO_LENGTH = END + MEMINFO_BYTES;
+
+    private static final LibcFunction GETSOCKOPT = LibcFunction.named("getsockopt");
     private static final LibcFunction SENDTO = LibcFunction.named("sendto");
     private static final LibcFunction SENDMMSG = LibcFunction.named("sendmmsg");
 
-    private final UnsafeBuffer memory = Pages.sparse(END);
+    private final UnsafeBuffer memory = Pages.sparse(MEMINFO_LENGTH + Integer.BYTES);
     private final boolean mayCoalesce;
     private int descriptor = -1;
     private int runs;
@@ -80,6 +89,16 @@ final class SendBatch {
         runs = 0;
         runRoom = 0;
         tail = DATA;
+    }
+
+    /** How full that socket's send buffer is once this batch has been flushed; 0 if the kernel does not say. */
+    int usedPercent(int socket) {
+        flush();
+        long base = memory.addressOffset();
+        memory.putInt(MEMINFO_LENGTH, MEMINFO_BYTES);
+        return GETSOCKOPT.call(socket, UdpSocket.SOL_SOCKET, SO_MEMINFO, base + END, base + MEMINFO_LENGTH, 0) == 0
+                ? (int) (100L * memory.getInt(WMEM_ALLOC) / Math.max(1, memory.getInt(SNDBUF)))
+                : 0;
     }
 
     /** Nothing may be added afterwards. */

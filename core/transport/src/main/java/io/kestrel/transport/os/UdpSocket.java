@@ -18,7 +18,7 @@ final class UdpSocket implements Socket {
     private static final int SOCK_DGRAM = 2;
     private static final int SOL_IP = 0;
     private static final int IP_ADD_MEMBERSHIP = 35;
-    private static final int SOL_SOCKET = 1;
+    static final int SOL_SOCKET = 1;
     private static final int SO_SNDBUF = 7;
     private static final int SO_RCVBUF = 8;
     private static final int SO_REUSEPORT = 15;
@@ -34,6 +34,7 @@ final class UdpSocket implements Socket {
     private final UdpNetwork network;
     private final int descriptor;
     private final long address;
+    private final SilentHostLimiter limiter;
     private boolean ready;
     private boolean closed;
 
@@ -51,6 +52,8 @@ final class UdpSocket implements Socket {
         if (sharesPort || Address.isMulticast(wanted)) {
             set(SOL_SOCKET, SO_REUSEPORT, 1);
         }
+        limiter = new SilentHostLimiter(
+                System::nanoTime, () -> network.sendBatch().usedPercent(descriptor));
         address = bind(wanted);
         if (Address.isMulticast(wanted)) {
             join(wanted);
@@ -63,7 +66,7 @@ final class UdpSocket implements Socket {
             return 0;
         }
         ReceiveBatch batch = network.receiveBatch();
-        int datagrams = batch.receive(descriptor, listener);
+        int datagrams = batch.receive(descriptor, limiter, listener);
         ready = batch.wasFull();
         return datagrams;
     }
@@ -71,7 +74,7 @@ final class UdpSocket implements Socket {
     @Override
     public void send(long to, DirectBuffer buffer, int offset, int length) {
         // A closed socket's number may be another's by now.
-        if (!closed) {
+        if (!closed && limiter.maySend(to)) {
             network.sendBatch().add(descriptor, to, buffer, offset, length);
         }
     }
