@@ -28,13 +28,12 @@ public final class LongPath {
 
     private static final int SAMPLE_BYTES = 1 << 20;
 
-    /** Fewer gaps may lie close together by chance, unless they are long. */
+    /** Fewer gaps may lie close together by chance. */
     private static final int SAMPLE_GAPS = 16;
 
     private static final double TOLERATED_LOSS = 1.0 / 32;
     private static final double SHARE_AFTER_LOSS = 0.9;
 
-    /** A receiver that pauses loses everything, which says little about the path. */
     private static final double DEEPEST_CUT = 0.5;
 
     private static final double MIN_STEP = 1.0 / 64;
@@ -58,6 +57,9 @@ public final class LongPath {
     private long sampleStart;
     private long sampleLostBytes;
     private int sampleGaps;
+
+    /** A sample leaves its longest gap out. Too high a pace makes many gaps, whereas one long gap is a stall of the receiver. */
+    private long longestGapBytes;
 
     LongPath(long nowNs) {
         this.tokens = new TokenBucket((long) bytesPerSecond, BURST_BYTES, nowNs);
@@ -104,7 +106,7 @@ public final class LongPath {
     void restartAt(long position) {
         judgedEnd = position;
         pacedEnd = position;
-        sampleLostBytes = 0;
+        sampleGaps = 0;
     }
 
     /** The cut comes at once, and not at the round's end, so that the repairs are not lost too. */
@@ -114,13 +116,18 @@ public final class LongPath {
         if (from >= to) {
             return;
         }
-        sampleStart = sampleLostBytes == 0 ? from : sampleStart;
-        sampleGaps = sampleLostBytes == 0 ? 1 : sampleGaps + 1;
-        sampleLostBytes += to - from;
-        judgedEnd = to;
-        if ((sampleGaps >= SAMPLE_GAPS ? to - sampleStart : sampleLostBytes) >= SAMPLE_BYTES) {
-            double loss = (double) sampleLostBytes / (to - sampleStart);
+        if (sampleGaps++ == 0) {
+            sampleStart = from;
             sampleLostBytes = 0;
+            longestGapBytes = 0;
+        }
+        sampleLostBytes += to - from;
+        longestGapBytes = Math.max(longestGapBytes, to - from);
+        judgedEnd = to;
+        long sampleBytes = to - sampleStart - longestGapBytes;
+        if (sampleGaps >= SAMPLE_GAPS && sampleBytes >= SAMPLE_BYTES) {
+            double loss = (double) (sampleLostBytes - longestGapBytes) / sampleBytes;
+            sampleGaps = 0;
             if (loss > TOLERATED_LOSS) {
                 beginRound(SHARE_AFTER_LOSS * Math.max(DEEPEST_CUT, 1 - loss));
                 step = MIN_STEP;

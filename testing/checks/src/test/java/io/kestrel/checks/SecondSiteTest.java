@@ -57,6 +57,16 @@ class SecondSiteTest {
     }
 
     @Test
+    void standbyCatchesUpThoughItsHostStallsOftenAndItsSocketOverflows() {
+        connect(1_250_000_000);
+        LongSupplier copied = startStandby();
+        for (long ns = 2700 * MS; ns < 6 * SECOND; ns += 300 * MS) {
+            rig.world.after(ns, () -> program.tasks().forEach(task -> task.hold(15 * MS)));
+        }
+        catchUp(copied, 0, 3 * SECOND);
+    }
+
+    @Test
     void relayCatchesUpOverALongLink() {
         connect(1_250_000_000);
         Relay relay =
