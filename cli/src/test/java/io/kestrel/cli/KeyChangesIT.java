@@ -10,6 +10,7 @@ import io.kestrel.client.os.KeyFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.agrona.IoUtil;
@@ -112,6 +113,11 @@ class KeyChangesIT {
             cluster.run("verify", "--cluster", cluster.file).succeeds();
             assertThat(cluster.run("key", "rotate").succeeds().stdout()).contains("accept only this");
             assertThat(cluster.run("key", "cap", operator).succeeds().stdout()).contains("50000000 bytes");
+            assertThat(cluster.run("key", "cap", oldOperator).succeeds().stdout())
+                    .contains("no cap");
+            assertThat(cluster.run("key", "cap", "relay").succeeds().stdout())
+                    .contains(HexFormat.of()
+                            .toHexDigits(KeyFile.read(relayKey).grant().keyId()));
             cluster.run("status", "--key", leaked).failsWith(1, "No node answered");
             assertThat(cluster.pub("late\n", "--client=1", "--timeout=1s", "--key", oldOperator)
                             .exitCode())

@@ -91,6 +91,9 @@ final class KeyRenewCommand implements Runnable {
         }
         KeyRegister register = new KeyRegister(cluster.file());
         register.noteIssued(register.names().getOrDefault(old.keyId(), KeyCommand.nameOf(file)), fresh);
+        if (state.cap() != 0) {
+            register.noteCapCopied(old.keyId());
+        }
         KeyFile.write(file, nodeKey.issue(fresh));
         return fresh;
     }

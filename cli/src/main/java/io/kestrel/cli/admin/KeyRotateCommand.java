@@ -6,6 +6,7 @@ import io.kestrel.cli.cluster.Operator;
 import io.kestrel.cli.process.Output;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.client.status.AdminChange;
 import io.kestrel.client.status.AdminClient;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Roots;
@@ -71,10 +72,17 @@ final class KeyRotateCommand implements Runnable {
     @Override
     public void run() {
         Key key = cluster.nodeKey(nodeKeyFile);
-        AdminClient answers = new Operator(cluster.cluster(), key.asClient()).takeStock(timeout);
+        Operator operator = new Operator(cluster.cluster(), key.asClient());
+        AdminClient answers = operator.takeStock(timeout);
         Roots next = step == null ? key.roots() : after(key.roots());
         if (!next.equals(key.roots())) {
             requireReached(stragglers(answers, key.roots()));
+            if (step == Step.FINISH) {
+                new KeyRegister(cluster.file())
+                        .retire(
+                                key.roots()::isOutdated,
+                                id -> KeyCapCommand.commit(operator, AdminChange.cap(id, 0), timeout));
+            }
             KeyFile.write(
                     nodeKeyFile != null ? nodeKeyFile : cluster.file().resolveSibling(KeyFile.NODE), key.with(next));
         }

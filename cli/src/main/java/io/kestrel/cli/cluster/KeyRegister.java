@@ -19,6 +19,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -51,6 +53,24 @@ public record KeyRegister(Path clusterFile) {
         append(entry(keyId).put("revoked", now()).put("state", "revoked"));
     }
 
+    /** The key has been renewed, and its cap takes a place in the log until the key is retired. */
+    public void noteCapCopied(long keyId) {
+        append(entry(keyId).put("cap_copied", true));
+    }
+
+    /** Notes that the keys which pass that test open nothing any more. {@code removeCap} is first given each whose cap was copied. */
+    public void retire(LongPredicate isOutdated, LongConsumer removeCap) {
+        for (ObjectNode key : keys()) {
+            long keyId = HexFormat.fromHexDigitsToLong(key.path("id").asText());
+            if (isOutdated.test(keyId) && !key.has("retired")) {
+                if (key.has("cap_copied")) {
+                    removeCap.accept(keyId);
+                }
+                append(entry(keyId).put("retired", now()).put("state", "retired"));
+            }
+        }
+    }
+
     /** One object for each key, oldest first. A key whose revocation was asked for, but never confirmed, has the state "revoking". */
     public List<ObjectNode> keys() {
         Map<String, ObjectNode> byId = new LinkedHashMap<>();
@@ -72,7 +92,7 @@ public record KeyRegister(Path clusterFile) {
      */
     public long idOf(String name) {
         List<String> ids = keys().stream()
-                .filter(key -> name.equals(key.path("name").textValue()))
+                .filter(key -> name.equals(key.path("name").textValue()) && !key.has("retired"))
                 .map(key -> key.path("id").asText())
                 .toList();
         if (ids.isEmpty()) {
