@@ -8,14 +8,16 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
-import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.LoggerFactory;
 
 /** Appends samples to a file as CSV, without allocating: the route, the range of the log, and the times. A failed write only ends the trace. */
 public final class TraceFile implements Consumer<Sample>, AutoCloseable {
+    private static final int MAX_LINE_BYTES = 1 << 10;
+
     private final Path path;
     private final long spacingBytes;
-    private final ExpandableArrayBuffer lines = new ExpandableArrayBuffer();
+    private final UnsafeBuffer lines = new UnsafeBuffer(new byte[64 * MAX_LINE_BYTES]);
     private int length;
     /** Null if nothing is being traced. */
     private OutputStream out;
@@ -41,6 +43,9 @@ public final class TraceFile implements Consumer<Sample>, AutoCloseable {
                 putField(timeNs);
             }
             lines.putByte(length++, (byte) '\n');
+            if (length > lines.capacity() - MAX_LINE_BYTES) {
+                flush();
+            }
         }
     }
 

@@ -1,5 +1,8 @@
 package io.kestrel.checks;
 
+import org.agrona.DirectBuffer;
+import org.agrona.AbstractMutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
@@ -70,6 +73,21 @@ class ArchitectureTest {
             "java\\.util\\.random\\.RandomGenerator\\.(getDefault|of)\\(.*",
             "java\\.util\\.concurrent\\.CompletableFuture\\.\\w+Async\\(.*",
             ".*\\.(parallel|parallelStream|sleep)\\(.*");
+
+    /** Loading a second kind would discard all of a node's compiled code that touches a buffer. See journal/a-compiled-leader.md. */
+    @Test
+    void aNodeUsesOnlyOneKindOfBuffer() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("io.kestrel.service..", "io.kestrel.examples..")
+                .and()
+                .doNotHaveSimpleName("Stdout")
+                .should()
+                .dependOnClassesThat(JavaClass.Predicates.implement(DirectBuffer.class)
+                        .and(DescribedPredicate.not(
+                                belongToAnyOf(UnsafeBuffer.class, AbstractMutableDirectBuffer.class))))
+                .check(ALL);
+    }
 
     @Test
     void dependenciesPointOneWay() {

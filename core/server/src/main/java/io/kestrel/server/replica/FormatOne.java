@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -27,6 +26,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class FormatOne {
     /** A file, and the number of values with which some release wrote it. */
     private record Layout(String name, int values) {}
+
+    /** A record is at most this much longer in the present format. */
+    private static final int MAX_GROWTH_BYTES = 4 << 10;
 
     private static final int FIRST_BALLOT_VALUES = 7;
     private static final List<Layout> LAYOUTS = List.of(
@@ -122,7 +124,7 @@ final class FormatOne {
     }
 
     private byte[] body(String name, long[] values) {
-        Fields out = new Fields(new ExpandableArrayBuffer());
+        Fields out = new Fields(new UnsafeBuffer(new byte[values.length * Long.BYTES + MAX_GROWTH_BYTES]));
         switch (name) {
             case HardStateFile.FILE -> HardStateFile.TYPE.writer().accept(ballot(values), out);
             case "size-limits" -> out.putLongs(values);
