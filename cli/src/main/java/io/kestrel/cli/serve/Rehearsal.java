@@ -1,5 +1,6 @@
 package io.kestrel.cli.serve;
 
+import io.kestrel.server.replica.DiskWriterWorker;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.cli.process.Deadline;
 import io.kestrel.client.Cluster;
@@ -41,13 +42,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A throw-away cluster inside this process, run for a moment as the node starts, so that the JIT has compiled the
+ * A throw-away cluster inside this process, run for a few seconds as the node starts, so that the JIT has compiled the
  * leader's code by the time a follower needs it. It has its own ID, keys, loopback address and folder in shared memory.
  */
 final class Rehearsal implements Publisher.Listener, AutoCloseable {
-    private static final Duration LENGTH = Duration.ofMillis(1500);
-    private static final int MESSAGES_PER_EPOCH = 1000;
-    private static final int MAX_BACKLOG = 600;
+    /** The JIT goes by counts of calls, so the length is a count too. See journal/a-compiled-leader.md. */
+    private static final int EPOCHS = 80;
+
+    private static final int STEPS_PER_EPOCH = 60;
+    /** On a host that is short of cores, the node starts less warm rather than later. */
+    private static final Duration MAX_LENGTH = Duration.ofSeconds(5);
+
+    private static final int MAX_BACKLOG = 400;
+    /** In one epoch of this many the disks stall, until the leader has had to queue what it cannot commit. */
+    private static final int EPOCHS_PER_STALL = 8;
+
+    private static final int STALL_STEPS = 150;
     /** Most workers are not on a message's path, and would take most of the time. */
     private static final int STEPS_PER_BACKGROUND_CYCLE = 16;
 
@@ -162,7 +172,7 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
         closers.push(network::close);
         for (int client = 0; client < CONNECTIONS; client++) {
             Via via = client == 0 ? Via.SHM : Via.UDP;
-            Connection.Options options = new Connection.Options(via, LENGTH.toNanos(), 128 << 10);
+            Connection.Options options = new Connection.Options(via, MAX_LENGTH.toNanos(), 128 << 10);
             connections.add(new Connection(host, network, cluster, key, options));
             closers.push(connections.getLast()::close);
             publishers.add(connections.getLast().publisher(client, this));
@@ -171,12 +181,18 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
 
     /** The leader changes many times, by turns with a hand-over and with a death, as the JIT compiles only what has run often. */
     private void play(BooleanSupplier isCalledOff) {
-        Deadline end = new Deadline(LENGTH);
+        Deadline end = new Deadline(MAX_LENGTH);
         BooleanSupplier isOver = () -> end.hasPassed() || isCalledOff.getAsBoolean();
-        for (int change = 0; !isOver.getAsBoolean(); change++) {
-            long wanted = acknowledged + MESSAGES_PER_EPOCH;
-            while (acknowledged < wanted && !isOver.getAsBoolean()) {
-                step(NOBODY);
+        for (int change = 0; change < EPOCHS && !isOver.getAsBoolean(); change++) {
+            long before = acknowledged;
+            while (acknowledged == before && !isOver.getAsBoolean()) {
+                step(NOBODY, true);
+            }
+            for (int left = STEPS_PER_EPOCH; left > 0; left--) {
+                step(NOBODY, true);
+            }
+            if (change % EPOCHS_PER_STALL == 1) {
+                stallDisks();
             }
             NodeState state = nodes.getFirst().state();
             boolean dies = change % 2 == 0 && state.leader() != NOBODY;
@@ -187,10 +203,17 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
             }
             long won = electionsWon();
             while (electionsWon() == won && !isOver.getAsBoolean()) {
-                step(dies ? state.leader() : NOBODY);
+                step(dies ? state.leader() : NOBODY, true);
             }
             // The next leader meets a backlog, as a real one does.
             publishers.forEach(publisher -> offer(publisher, dies ? random.nextInt(MAX_BACKLOG) : 0));
+        }
+    }
+
+    private void stallDisks() {
+        for (int left = STALL_STEPS; left > 0; left--) {
+            publishers.forEach(publisher -> offer(publisher, random.nextInt(MAX_BURST / 2)));
+            step(NOBODY, false);
         }
     }
 
@@ -201,13 +224,14 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
     }
 
     /** Runs one cycle of the clients, and of every node but that one. */
-    private void step(int deadNode) {
+    private void step(int deadNode, boolean disksWork) {
         offer(publishers.get(random.nextInt(CONNECTIONS)), 1 + random.nextInt(1 + random.nextInt(MAX_BURST)));
         connections.forEach(Connection::poll);
         boolean isBackgroundsTurn = steps++ % STEPS_PER_BACKGROUND_CYCLE == 0;
         for (int node = 0; node < NODES; node++) {
             for (Worker worker : workers.get(node)) {
-                if (node != deadNode && (isBackgroundsTurn || worker.latencyMatters())) {
+                boolean isHeld = node == deadNode || (!disksWork && worker instanceof DiskWriterWorker);
+                if (!isHeld && (isBackgroundsTurn || worker.latencyMatters())) {
                     worker.doWork();
                 }
             }
