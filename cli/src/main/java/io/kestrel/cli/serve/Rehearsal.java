@@ -1,6 +1,5 @@
 package io.kestrel.cli.serve;
 
-import io.kestrel.server.replica.DiskWriterWorker;
 import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.cli.process.Deadline;
 import io.kestrel.client.Cluster;
@@ -14,6 +13,7 @@ import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.server.Node;
+import io.kestrel.server.replica.DiskWriterWorker;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;

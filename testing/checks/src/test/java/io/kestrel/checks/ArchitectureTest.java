@@ -1,8 +1,5 @@
 package io.kestrel.checks;
 
-import org.agrona.DirectBuffer;
-import org.agrona.AbstractMutableDirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
@@ -23,6 +20,9 @@ import io.kestrel.client.SettingsBuilder;
 import io.kestrel.client.Via;
 import java.util.List;
 import java.util.Map;
+import org.agrona.AbstractMutableDirectBuffer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** The rules that let the simulator run the real code, and a reader take the modules one at a time. */

@@ -127,6 +127,8 @@ public final class ConsensusWorker implements Worker {
         }
         if (replica.poll()) {
             election.onSaved(nowNs);
+            // An election waits for the vote that this may have sent.
+            peers.socket.flush();
         }
         if (election.voter().isSaved()) {
             replica.setVouching(election.voter().vouching());

@@ -107,6 +107,7 @@ final class Leader implements StatusService.ReadIndex {
         this.retention = parts.retention();
         this.custody = parts.custody();
         this.sequencerPipes = parts.sequencerPipes();
+        this.replicators = parts.replicators();
         this.coldTierCheck = parts.coldTierCheck();
         this.peers = peers;
         this.election = election;
@@ -119,8 +120,9 @@ final class Leader implements StatusService.ReadIndex {
         }
         this.leadership =
                 new Leadership(epoch, replica.replicatedState.loggedStreamId(), replica.history(), replica.end());
+        // The lanes call the gateways while the rest is built. What those resend waits in the pipes.
+        announce(leadership);
         this.quorum = new Quorum(node.slot(), node.members(), unanimous, nowNs + 2 * election.patienceNs());
-        this.replicators = parts.replicators();
         this.handover = new LeadershipTransfer(node, parts, peers, quorum, epoch);
         this.room = new QuorumSpace(node, parts.retention(), quorum);
         this.sequencer = new Sequencer(
@@ -147,7 +149,6 @@ final class Leader implements StatusService.ReadIndex {
         clock.compare(replica.chain.timeNs());
         replica.commitTo(replica.commit());
         sequencer.setTimestampsUncertain(!clock.isBorneOut(replica.chain.timeNs()));
-        announce(leadership);
     }
 
     void onWonOnTrust() {

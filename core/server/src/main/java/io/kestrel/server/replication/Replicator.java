@@ -107,10 +107,12 @@ public final class Replicator implements Worker, SendWindow.Source {
         followSlot();
     }
 
-    /** For the consensus thread; null when it stops leading, which it says before it touches the log as a follower. */
+    /**
+     * For the consensus thread; null when it stops leading, which it says before it touches the log as a follower. The replicator is
+     * not woken, as it has nothing to send until the follower's first request arrives.
+     */
     void announce(Leadership current) {
         announced = current;
-        network.wake();
     }
 
     /** For the core: the log has grown, or more of it is committed. Only a voter's replicator is worth the cost of waking it. */
