@@ -45,6 +45,9 @@ public final class DiskWriter implements AutoCloseable {
     /** A copy slows all of a write by about a third, so at most one byte in three is left for the next write to avoid it. */
     private static final int BYTES_PER_BYTE_LEFT = 3;
 
+    /** About what it takes to wake a thread. If a synced write takes less, a copy on the writer's own thread is done sooner. */
+    private static final long QUICK_WRITE_NS = TimeUnit.MICROSECONDS.toNanos(40);
+
     /** Whoever shares out the rest of the disk. It is called on the writer's thread, and must not block. */
     public interface Listener {
         Listener NONE = new Listener() {};
@@ -95,6 +98,11 @@ public final class DiskWriter implements AutoCloseable {
     private long writtenBlocksEnd = NOTHING;
     /** The same for the last write that was synced. The next write starts there. */
     private long syncedBlocksEnd = NOTHING;
+
+    private boolean hasJustSynced;
+    private boolean wasLastWriteQuick;
+    /** Whether this thread has yet to finish the copy of the last write's final block. */
+    private boolean owesCopy;
 
     private long startedNs;
     private long lookedNs = Long.MIN_VALUE;
@@ -195,6 +203,14 @@ public final class DiskWriter implements AutoCloseable {
     private int step() {
         if (written != NOTHING) {
             sync();
+            return 1;
+        }
+        if (hasJustSynced) {
+            hasJustSynced = false;
+            wasLastWriteQuick = clock.nanoTime() - startedNs < QUICK_WRITE_NS;
+        }
+        if (owesCopy) {
+            owesCopy = tail.step();
             return 1;
         }
         if (tail.isBusy()) {
@@ -317,7 +333,13 @@ public final class DiskWriter implements AutoCloseable {
 
     private void writeWithTailCopy(long start, long to) {
         waitStage.reach(to);
-        copyTail(to);
+        if (wasLastWriteQuick) {
+            copied = to;
+            owesCopy = tail.take(ring, to);
+        } else {
+            copyTail(to);
+            startedNs = clock.nanoTime(); // waking the copy's thread says nothing about the disk
+        }
         int bytes = (int) (to - start);
         int padded = BitUtil.align(bytes, blockBytes);
         ring.get(start, staging, 0, bytes);
@@ -396,6 +418,7 @@ public final class DiskWriter implements AutoCloseable {
         onProgress.run();
         counters.increment(Counter.SYNCS);
         long latencyNs = clock.nanoTime() - startedNs;
+        hasJustSynced = true;
         counters.add(Counter.SYNC_NS, latencyNs);
         if (backlogStrides > 0) {
             counters.add(Counter.DISK_LIMITED_NS, latencyNs);

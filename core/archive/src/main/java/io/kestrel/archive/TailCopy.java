@@ -14,6 +14,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * it. That write relies on the copy before, so two slots are written in turn. A slot is the block's bytes up to the log's end,
  * with that end in its last word. It needs no checksum, as it is believed only if its batches join the log.
  *
+ * <p>On a disk that is quicker than waking that thread, the log's writer makes the copy itself, once its own write is durable.
+ *
  * <p>The file is made at a node's first start and is never deleted, so a disk that fills later cannot leave the node without it.
  * A copy that fails all the same counts as a failed write of the log.
  */
@@ -74,16 +76,26 @@ public final class TailCopy implements AutoCloseable {
         }
     }
 
-    /** For the log's writer, unless {@link #isBusy}. A log that ends with a block needs no copy. */
+    /** For the log's writer, unless {@link #isBusy}: has the copy's own thread make it. */
     void begin(Ring ring, long end) {
+        if (take(ring, end)) {
+            isBusy = true;
+            wake.run();
+        }
+    }
+
+    /**
+     * For the log's writer, unless {@link #isBusy}: takes the bytes for the next copy. Returns false if the log ends with a block, and
+     * so needs none.
+     */
+    boolean take(Ring ring, long end) {
         int bytes = (int) (end % blockBytes);
         if (bytes > 0) {
             ring.get(end - bytes, block, 0, bytes);
             block.setMemory(bytes, blockBytes - bytes, (byte) 0);
             block.putLong(blockBytes - Long.BYTES, end);
-            isBusy = true;
-            wake.run();
         }
+        return bytes > 0;
     }
 
     /** For the log's writer, unless {@link #isBusy}: whether somebody has deleted or replaced the file since the last copy. */
@@ -108,6 +120,15 @@ public final class TailCopy implements AutoCloseable {
         if (!isBusy) {
             return 0;
         }
+        if (!step()) {
+            isBusy = false;
+            onDone.run();
+        }
+        return 1;
+    }
+
+    /** Writes what has been {@linkplain #take taken}, or syncs it. Returns false once the copy is complete, or has failed. */
+    boolean step() {
         try {
             if (isWritten) {
                 file.sync();
@@ -116,16 +137,14 @@ public final class TailCopy implements AutoCloseable {
                 open(block.getLong(blockBytes - Long.BYTES));
                 file.write((long) slot * blockBytes, block, 0, blockBytes);
                 isWritten = true;
-                return 1;
+                return true;
             }
         } catch (UncheckedIOException e) {
             failure = e;
             close();
         }
         isWritten = false;
-        isBusy = false;
-        onDone.run();
-        return 1;
+        return false;
     }
 
     @Override

@@ -54,6 +54,9 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
     private final long clusterId;
     private final TailCopy tail;
     private long commit;
+    private long nowNs;
+    /** How far the writer's clock moves at each reading, which decides whether it takes the disk for a quick one. */
+    long tickNs = 100_000;
 
     Archive(Path folder) {
         this(folder, 42);
@@ -87,7 +90,7 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
         }
         this.tail = segments.tailCopy(memory, this::copyTail, () -> {});
         this.writer = new DiskWriter(
-                segments, terms.ring(), tail, end(), memory, () -> 0, counters, DiskWriter.Listener.NONE, () -> {});
+                segments, terms.ring(), tail, end(), memory, () -> nowNs += tickNs, counters, DiskWriter.Listener.NONE, () -> {});
         this.reader = new StreamReader(terms, segments, geometry);
     }
 

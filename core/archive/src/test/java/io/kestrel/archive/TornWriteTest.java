@@ -74,6 +74,43 @@ class TornWriteTest {
         }
     }
 
+    @Test
+    void noTornWriteTakesDurableBytesWhileTheWriterMakesSomeCopiesItself(@TempDir Path afterPowerLoss) throws IOException {
+        SplittableRandom random = new SplittableRandom(3);
+        try (Archive archive = open(false)) {
+            while (archive.end() < GEOMETRY.segmentBytes() / 3) {
+                archive.tickNs = random.nextInt(4) == 0 ? 100_000 : 0;
+                List<Long> batches = append(archive, random.nextInt(8) == 0 ? 10 : random.nextInt(1, 3));
+                writeOnceAndTear(archive, afterPowerLoss, random);
+                if (random.nextInt(4) == 0 && batches.size() > 1) {
+                    archive.truncateTo(batches.getLast());
+                    archive.sync();
+                    writes.clear();
+                }
+            }
+        }
+    }
+
+    @Test
+    void onAQuickDiskTheCopyComesAfterItsWriteIsDurableAndBeforeTheNext() {
+        try (Archive archive = open(false)) {
+            archive.tickNs = 0;
+            archive.append();
+            archive.sync();
+            writes.clear();
+
+            archive.append();
+            archive.writer.doWork();
+            archive.writer.doWork();
+            assertThat(archive.writer.durable()).isEqualTo(archive.end());
+            assertThat(writes).extracting(Write::file).containsExactly(Segments.name(0));
+
+            archive.append();
+            archive.sync();
+            assertThat(writes).extracting(Write::file).containsExactly(Segments.name(0), TailCopy.FILE, Segments.name(0), TailCopy.FILE);
+        }
+    }
+
     /** Takes the writer through its next write, and at each step recovers a copy of the folder in which that step is torn. */
     private void writeOnceAndTear(Archive archive, Path copy, SplittableRandom random) throws IOException {
         long durable = archive.writer.durable();
