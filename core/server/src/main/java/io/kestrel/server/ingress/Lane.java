@@ -9,6 +9,7 @@ import io.kestrel.server.runtime.Leadership;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.VersionMismatchLog;
 import io.kestrel.transport.Acceptor;
+import io.kestrel.transport.Answer;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Socket;
@@ -54,13 +55,14 @@ public final class Lane implements Worker, AutoCloseable {
     private final StageTrace.Stamper answerStage;
     private final Socket.Listener receiver = this::onDatagram;
     private final ArrayDeque<PublisherSession> ready = new ArrayDeque<>();
-    private final ArrayDeque<PublisherSession> dirty = new ArrayDeque<>();
+    private final FlushQueue<PublisherSession> dirty = new FlushQueue<>(this::flush);
 
     private Leadership leadership;
     private long nowNs;
     private long busyNs;
     private long sweepDueNs;
     private int tickets;
+    private boolean hasSendsLeft;
 
     public Lane(
             NodeContext node,
@@ -129,7 +131,9 @@ public final class Lane implements Worker, AutoCloseable {
         long commit = leadership == null ? -1 : leadership.commit();
         releaseStage.reach(commit);
         work += releaseAnswers(commit);
-        flush();
+        work += hasSendsLeft ? 1 : 0;
+        hasSendsLeft = dirty.flushRound(datagrams);
+        socket.flush();
         answerStage.reach(commit);
         coalescingDelay.onCycle(datagrams, work > 0, nowNs);
         if (nowNs >= sweepDueNs) {
@@ -147,7 +151,7 @@ public final class Lane implements Worker, AutoCloseable {
     @Override
     public long patienceNs() {
         if (!dirty.isEmpty()) {
-            return MIN_NAP_NS;
+            return hasSendsLeft ? 0 : MIN_NAP_NS;
         }
         boolean watches = leadership != null && (!publisherSessions.inMemory.isEmpty() || !ready.isEmpty());
         return watches ? Math.clamp((nowNs - busyNs) / 8, MIN_NAP_NS, MAX_NAP_NS) : SWEEP_NS;
@@ -168,14 +172,14 @@ public final class Lane implements Worker, AutoCloseable {
         boolean isAnnounced = publisherSession.announce(leadership, nowNs);
         isAnnounced |= publisherSession.tellMembers(node.directory().committed());
         if (publisherSession.tellCredit(leadership, nowNs) || isAnnounced) {
-            markDirty(publisherSession);
+            dirty.add(publisherSession);
         }
     }
 
     /** Asks that client for a sign of life. */
     void probe(PublisherSession publisherSession) {
         publisherSession.udp.probe();
-        markDirty(publisherSession);
+        dirty.add(publisherSession);
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
@@ -216,7 +220,7 @@ public final class Lane implements Worker, AutoCloseable {
         }
         publisherSession.heardNs = nowNs;
         markReady(publisherSession);
-        markDirty(publisherSession);
+        dirty.add(publisherSession);
         return true;
     }
 
@@ -239,7 +243,7 @@ public final class Lane implements Worker, AutoCloseable {
             PublisherSession.Progress progress = publisherSession.forward(sequencerPipe, leadership, this, nowNs);
             if (publisherSession.pipe.consumed() != before) {
                 moved++;
-                markDirty(publisherSession);
+                dirty.add(publisherSession);
             }
             if (progress == PublisherSession.Progress.NO_ROOM) {
                 // Were the round to go on, it would end in the same order, and the first would get all room that is
@@ -272,7 +276,7 @@ public final class Lane implements Worker, AutoCloseable {
                 int slot = Envelope.slot(replies, reply);
                 PublisherSession publisherSession = publisherSessions.slots.get(slot);
                 if (publisherSession != null && publisherSession.onReply(replies, reply)) {
-                    markDirty(publisherSession);
+                    dirty.addWithAnswers(publisherSession, Answer.count(replies, SequencerPipe.answer(reply)));
                 }
             }
             pipe.consume(SequencerPipe.REPLY_BYTES);
@@ -280,23 +284,21 @@ public final class Lane implements Worker, AutoCloseable {
         return released;
     }
 
-    private void flush() {
-        for (int left = dirty.size(); left > 0; left--) {
-            PublisherSession publisherSession = dirty.remove();
-            publisherSession.isDirty = false;
-            if (!publisherSession.isClosed) {
-                publisherSession.tellCredit(leadership, nowNs);
-                if (publisherSession.pipe != publisherSession.udp) {
-                    publisherSession.pipe.flush(nowNs);
-                }
-                publisherSession.udp.askForPace(coalescingDelay.micros());
-                publisherSession.udp.flush(nowNs);
-                if (publisherSession.udp.hasBacklog()) {
-                    markDirty(publisherSession);
-                }
-            }
+    /** Returns whether that took a datagram. */
+    private boolean flush(PublisherSession publisherSession) {
+        if (publisherSession.isClosed) {
+            return false;
         }
-        socket.flush();
+        publisherSession.tellCredit(leadership, nowNs);
+        if (publisherSession.pipe != publisherSession.udp) {
+            publisherSession.pipe.flush(nowNs);
+        }
+        publisherSession.udp.askForPace(coalescingDelay.micros());
+        boolean hasSent = publisherSession.udp.flush(nowNs);
+        if (publisherSession.udp.hasBacklog()) {
+            dirty.add(publisherSession);
+        }
+        return hasSent;
     }
 
     /** Clients keep a session with every node, so a new leader calls them rather than waiting to be found. */
@@ -313,13 +315,6 @@ public final class Lane implements Worker, AutoCloseable {
         if (!publisherSession.isReady) {
             publisherSession.isReady = true;
             ready.add(publisherSession);
-        }
-    }
-
-    private void markDirty(PublisherSession publisherSession) {
-        if (!publisherSession.isDirty) {
-            publisherSession.isDirty = true;
-            dirty.add(publisherSession);
         }
     }
 }

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One connection's session with a lane: its pipe, and what it has in flight. */
-final class PublisherSession {
+final class PublisherSession extends FlushQueue.Entry {
     /** What {@link #forward} made of the waiting requests. */
     enum Progress {
         DRAINED,
@@ -60,7 +60,6 @@ final class PublisherSession {
     long heardNs;
     long presenceSerial;
     boolean isReady;
-    boolean isDirty;
     boolean isClosed;
 
     private final int maxPayloadBytes;
