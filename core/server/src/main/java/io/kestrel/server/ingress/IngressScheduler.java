@@ -229,7 +229,7 @@ public final class IngressScheduler {
         SessionQueue session = pipes[lane].queue(Envelope.slot(in, envelope));
         long keyId = Envelope.keyId(in, envelope);
         if (!sink.isCurrent(lane, in, envelope)) {
-            session.account.onTaken(Envelope.bytes(in, envelope));
+            session.onTaken(Envelope.bytes(in, envelope));
             return true;
         }
         if (!session.isEmpty() && session.keyId() != keyId) {
@@ -243,14 +243,14 @@ public final class IngressScheduler {
                     && fairQueue.mayPass(session, keyId, isLanesTurn, nowNs)
                     && sink.answer(lane, in, envelope)) {
                 fairQueue.onPassed(session, in, envelope);
-                session.account.onTaken(Envelope.bytes(in, envelope));
+                session.onTaken(Envelope.bytes(in, envelope));
             } else {
                 fairQueue.add(session, in, envelope, nowNs);
             }
         } else if (!isWindowOpen) {
             burstQueue.add(session, in, envelope, nowNs);
         } else if (burstQueue.isEmpty() && session.isEmpty() && sink.answer(lane, in, envelope)) {
-            session.account.onTaken(Envelope.bytes(in, envelope));
+            session.onTaken(Envelope.bytes(in, envelope));
         } else {
             return false;
         }

@@ -1,41 +1,37 @@
 package io.kestrel.server.ingress;
 
-import java.util.concurrent.atomic.AtomicLongArray;
-
 /**
- * What a lane and the sequencer tell each other about one session: how much has been forwarded, how much of that has been taken,
- * and the session's credit. Each thread's counters have cache lines of their own, as both write them for every envelope.
+ * A lane's view of one session's way to the sequencer: how much has been forwarded, and the session's credit. The lane writes here for
+ * every envelope, and the sequencer seldom looks. What the sequencer writes for every envelope is in the {@link SessionQueue}.
  */
 final class SessionAccount {
     static final int UNLIMITED = 1 << 30;
 
-    private static final int LINE = 8;
-    // Only the lane uses these two.
-    private static final int FORWARDED = LINE;
-    private static final int KNOWN_TAKEN = LINE + 1;
-    private static final int TAKEN = 2 * LINE + 1;
-    // These two are often read, and seldom written.
-    private static final int CREDIT = 3 * LINE + 1;
-    /** How much had been forwarded when the last session ended. */
-    private static final int ABANDONED = 3 * LINE + 2;
-
     /** For the lane. */
     final ClientTags clientTags;
 
-    private final AtomicLongArray counts = new AtomicLongArray(ABANDONED + LINE);
+    private final SessionQueue queue;
     private final int capacityBytes;
 
-    SessionAccount(int capacityBytes, ClientTags clientTags) {
+    // Only the lane uses these two.
+    private long forwardedBytes;
+    private long knownTakenBytes;
+
+    private volatile int creditBytes = UNLIMITED;
+    /** How much had been forwarded when the last session ended. */
+    private volatile long abandonedBytes;
+
+    SessionAccount(SessionQueue queue, int capacityBytes, ClientTags clientTags) {
+        this.queue = queue;
         this.clientTags = clientTags;
         this.capacityBytes = capacityBytes;
-        setCredit(UNLIMITED);
     }
 
     /** For the lane: how many of those bytes it may forward. */
     int roomFor(int bytes) {
         // The sequencer's counter is read only when it matters, as reading it costs both threads a cache miss.
         if (knownRoom() < bytes) {
-            counts.setPlain(KNOWN_TAKEN, counts.get(TAKEN));
+            knownTakenBytes = queue.takenBytes();
         }
         return (int) Math.min(bytes, knownRoom());
     }
@@ -47,34 +43,29 @@ final class SessionAccount {
 
     /** For the lane. */
     void onForwarded(int bytes) {
-        counts.setPlain(FORWARDED, counts.getPlain(FORWARDED) + bytes);
+        forwardedBytes += bytes;
     }
 
     /** For the lane. Nobody waits for what is left, and the slot's next session would wait behind it. */
     void onSessionEnded() {
-        counts.set(ABANDONED, counts.getPlain(FORWARDED));
-    }
-
-    /** For the sequencer, which has done with an envelope of that size. */
-    void onTaken(int bytes) {
-        counts.setRelease(TAKEN, counts.getPlain(TAKEN) + bytes);
+        abandonedBytes = forwardedBytes;
     }
 
     /** For the sequencer: whether the oldest envelope that it has yet to take is of a session that has ended. */
     boolean isOldestAbandoned() {
-        return counts.getPlain(TAKEN) < counts.get(ABANDONED);
+        return queue.takenBytes() < abandonedBytes;
     }
 
     /** How much the session should have unanswered, as {@link io.kestrel.transport.Request#costBytes} counts. */
     int creditBytes() {
-        return (int) counts.get(CREDIT);
+        return creditBytes;
     }
 
     void setCredit(int bytes) {
-        counts.setRelease(CREDIT, bytes);
+        creditBytes = bytes;
     }
 
     private long knownRoom() {
-        return counts.getPlain(KNOWN_TAKEN) + capacityBytes - counts.getPlain(FORWARDED);
+        return knownTakenBytes + capacityBytes - forwardedBytes;
     }
 }

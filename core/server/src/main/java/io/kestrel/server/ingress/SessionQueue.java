@@ -3,6 +3,7 @@ package io.kestrel.server.ingress;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 
 /**
  * Where one session's envelopes wait while the sequencer has more than it can take, and that session's credit. It belongs
@@ -18,6 +19,8 @@ final class SessionQueue {
     private static final int LIGHT_BYTES = 2 << 10;
 
     private static final long LIGHT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final AtomicLongFieldUpdater<SessionQueue> TAKEN_BYTES = AtomicLongFieldUpdater.newUpdater(SessionQueue.class, "takenBytes");
 
     final SessionAccount account;
 
@@ -39,6 +42,7 @@ final class SessionQueue {
 
     private long head;
     private long tail;
+    private volatile long takenBytes;
 
     private long lightIntervalEndNs = Long.MIN_VALUE;
     private long lightBytes;
@@ -50,9 +54,20 @@ final class SessionQueue {
     private boolean hadStandingQueue;
 
     SessionQueue(int lane, Memory memory, int queueBytes) {
-        this.account = new SessionAccount(queueBytes, new ClientTags(memory));
         this.lane = lane;
         this.ring = new Ring(memory.allocateForSession(queueBytes));
+        // Made last, so that the ring's objects keep what the lane writes off this object's cache lines.
+        this.account = new SessionAccount(this, queueBytes, new ClientTags(memory));
+    }
+
+    /** The sequencer has done with an envelope of that size, whether it waited here or not. */
+    void onTaken(int bytes) {
+        TAKEN_BYTES.lazySet(this, takenBytes + bytes);
+    }
+
+    /** For any thread. */
+    long takenBytes() {
+        return takenBytes;
     }
 
     int lane() {
@@ -70,7 +85,7 @@ final class SessionQueue {
 
     /** Drops what an earlier session or epoch left. To a client, that is the same as a loss on the network. */
     void dropAll() {
-        account.onTaken((int) (tail - head));
+        onTaken((int) (tail - head));
         head = tail;
         isInBurst = false;
     }
@@ -78,7 +93,7 @@ final class SessionQueue {
     void dropOldest() {
         int bytes = Envelope.bytes(ring, head);
         head += bytes;
-        account.onTaken(bytes);
+        onTaken(bytes);
     }
 
     /** The key of the envelopes that wait. There must be one. */

@@ -24,6 +24,9 @@ final class LeadershipTransfer {
     private static final int SLOW_SAMPLES = 10;
     private static final long REPEAT_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** Room changes by the segment, and comparing it in every cycle would hold up the messages. */
+    private static final long ROOM_LOOK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private static final int TICKS_TO_LEARN_OF_ROOM = 20;
     /** Longer than nodes usually differ in freeing a segment, and shorter than a publisher's timeout. */
     private static final long FULL_PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
@@ -46,6 +49,7 @@ final class LeadershipTransfer {
     private long askDueNs;
     private long retryDueNs = Long.MIN_VALUE;
     private long sampleDueNs = Long.MIN_VALUE;
+    private long roomLookDueNs = Long.MIN_VALUE;
     /** When the others last had no room to go on without it. */
     private long othersShortNs;
     /** When it was last not full, or no successor could have done better. */
@@ -102,8 +106,11 @@ final class LeadershipTransfer {
         if (diskIsSlow(nowNs) && nowNs >= retryDueNs) {
             start(Ballot.NOBODY, "its disk is the slowest", nowNs);
         }
-        makeWayForRoom(nowNs);
-        makeWayIfStuck(nowNs);
+        if (nowNs >= roomLookDueNs) {
+            roomLookDueNs = nowNs + ROOM_LOOK_GAP_NS;
+            makeWayForRoom(nowNs);
+            makeWayIfStuck(nowNs);
+        }
         if (!isUnderWay()) {
             return;
         }
