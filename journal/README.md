@@ -87,6 +87,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [A publisher's session is a two-way pipe](sessions-as-pipes.md)
 - [Who appends, and who answers](feeding-the-sequencer.md)
 - [How much a gateway gathers, and how much the sequencer does](pacing.md)
+- [Which answers a lane sends first](order-of-answers.md)
 - [The plain client, and what `pub` does without a majority](plain-client.md)
 - [Old retries must not starve their connection](old-retries.md)
 - [Twins that differ](twins-that-differ.md)
@@ -154,6 +155,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 ## Measurements
 
 - [Measuring the work on headroom and fail-over as a whole](measuring-headroom.md)
+- [Closing on the floor: where the microseconds went](closing-on-the-floor.md)
 - [Raising the rate, thread by thread](raising-the-rate.md)
 - [Performance, build by build](performance-history.md)
 - [Timing a sample of messages at each stage](stage-timing.md)

@@ -90,7 +90,15 @@ final class Archive implements Appender.Checkpoints, Recovery.Listener, AutoClos
         }
         this.tail = segments.tailCopy(memory, this::copyTail, () -> {});
         this.writer = new DiskWriter(
-                segments, terms.ring(), tail, end(), memory, () -> nowNs += tickNs, counters, DiskWriter.Listener.NONE, () -> {});
+                segments,
+                terms.ring(),
+                tail,
+                end(),
+                memory,
+                () -> nowNs += tickNs,
+                counters,
+                DiskWriter.Listener.NONE,
+                () -> {});
         this.reader = new StreamReader(terms, segments, geometry);
     }
 

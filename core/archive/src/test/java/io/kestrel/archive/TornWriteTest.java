@@ -75,7 +75,8 @@ class TornWriteTest {
     }
 
     @Test
-    void noTornWriteTakesDurableBytesWhileTheWriterMakesSomeCopiesItself(@TempDir Path afterPowerLoss) throws IOException {
+    void noTornWriteTakesDurableBytesWhileTheWriterMakesSomeCopiesItself(@TempDir Path afterPowerLoss)
+            throws IOException {
         SplittableRandom random = new SplittableRandom(3);
         try (Archive archive = open(false)) {
             while (archive.end() < GEOMETRY.segmentBytes() / 3) {
@@ -107,7 +108,9 @@ class TornWriteTest {
 
             archive.append();
             archive.sync();
-            assertThat(writes).extracting(Write::file).containsExactly(Segments.name(0), TailCopy.FILE, Segments.name(0), TailCopy.FILE);
+            assertThat(writes)
+                    .extracting(Write::file)
+                    .containsExactly(Segments.name(0), TailCopy.FILE, Segments.name(0), TailCopy.FILE);
         }
     }
 

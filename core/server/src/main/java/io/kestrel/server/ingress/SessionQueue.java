@@ -20,7 +20,8 @@ final class SessionQueue {
 
     private static final long LIGHT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private static final AtomicLongFieldUpdater<SessionQueue> TAKEN_BYTES = AtomicLongFieldUpdater.newUpdater(SessionQueue.class, "takenBytes");
+    private static final AtomicLongFieldUpdater<SessionQueue> TAKEN_BYTES =
+            AtomicLongFieldUpdater.newUpdater(SessionQueue.class, "takenBytes");
 
     final SessionAccount account;
 

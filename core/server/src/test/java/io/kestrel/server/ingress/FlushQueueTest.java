@@ -15,7 +15,8 @@ class FlushQueueTest {
     }
 
     private final List<Session> sent = new ArrayList<>();
-    private final List<Session> sessions = Stream.generate(Session::new).limit(40).toList();
+    private final List<Session> sessions =
+            Stream.generate(Session::new).limit(40).toList();
     private final FlushQueue<Session> queue = new FlushQueue<>(session -> {
         boolean sends = session.hasAnswers && sent.add(session);
         session.hasAnswers = false;
