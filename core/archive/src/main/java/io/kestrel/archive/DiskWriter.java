@@ -6,6 +6,7 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
+import io.kestrel.log.concurrent.PaddedLong;
 import io.kestrel.log.trace.StageTrace;
 import io.kestrel.log.trace.TraceStage;
 import java.io.UncheckedIOException;
@@ -13,7 +14,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -80,9 +80,9 @@ public final class DiskWriter implements AutoCloseable {
     private final Batch batch = new Batch();
     private final Queue<Runnable> orders = new ConcurrentLinkedQueue<>();
     private final AtomicInteger ordersLeft = new AtomicInteger();
-    private final AtomicLong target;
-    private final AtomicLong committed = new AtomicLong();
-    private final AtomicLong durable;
+    private final PaddedLong target;
+    private final PaddedLong committed = new PaddedLong(0);
+    private final PaddedLong durable;
 
     private volatile boolean tailIsDamaged;
     private boolean awaitsRoom;
@@ -132,13 +132,13 @@ public final class DiskWriter implements AutoCloseable {
         this.onProgress = onProgress;
         this.blockBytes = segments.disk().blockBytes();
         this.staging = memory.allocate(MAX_STRIDES_PER_WRITE * geometry.strideBytes());
-        this.target = new AtomicLong(end);
-        this.durable = new AtomicLong(end);
+        this.target = new PaddedLong(end);
+        this.durable = new PaddedLong(end);
     }
 
     /** The log now ends at this batch's end. How far it is committed decides only the size of writes. */
     public void extendTo(long end, long commit) {
-        long start = target.getPlain();
+        long start = target.get();
         sampler.onAppended(start == NOTHING ? end : start, end, 0, clock.nanoTime());
         committed.setRelease(commit);
         target.setRelease(end);
@@ -229,7 +229,7 @@ public final class DiskWriter implements AutoCloseable {
             onProgress.run();
             return 1;
         }
-        long from = durable.getPlain();
+        long from = durable.get();
         long to = target.get();
         boolean rewritesTail = tailIsDamaged;
         if (rewritesTail) {
@@ -316,7 +316,7 @@ public final class DiskWriter implements AutoCloseable {
         to = Math.max(to, geometry.strideStart(Math.min(end, committed.get())));
         long blocksEnd = to & -blockBytes;
         long wholeBatchesEnd = blocksEnd == to ? to : isLong(blocksEnd - start) ? batchHolding(blocksEnd, from) : from;
-        if ((to - wholeBatchesEnd) * BYTES_PER_BYTE_LEFT <= to - durable.getPlain()) {
+        if ((to - wholeBatchesEnd) * BYTES_PER_BYTE_LEFT <= to - durable.get()) {
             writeWholeBlocks(start, blocksEnd, wholeBatchesEnd);
         } else {
             writeWithTailCopy(start, to);
@@ -387,7 +387,7 @@ public final class DiskWriter implements AutoCloseable {
         long segment = fileSegment;
         Disk.File named = segments.files().openOrCreate(segment);
         try {
-            long wholeStrides = geometry.strideStart(durable.getPlain()) - segment;
+            long wholeStrides = geometry.strideStart(durable.get()) - segment;
             named.write(0, ring.buffer(), ring.offset(segment), (int) wholeStrides);
             named.sync();
         } catch (UncheckedIOException e) {
@@ -410,7 +410,7 @@ public final class DiskWriter implements AutoCloseable {
             rewriteSegment();
             return;
         }
-        long backlogStrides = Math.max(written - durable.getPlain(), target.get() - written) / geometry.strideBytes();
+        long backlogStrides = Math.max(written - durable.get(), target.get() - written) / geometry.strideBytes();
         syncStage.reach(written);
         durable.set(written);
         written = NOTHING;

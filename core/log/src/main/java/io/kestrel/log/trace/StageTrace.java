@@ -1,7 +1,7 @@
 package io.kestrel.log.trace;
 
+import io.kestrel.log.concurrent.PaddedLong;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import org.agrona.concurrent.NanoClock;
@@ -34,7 +34,7 @@ public final class StageTrace {
     private final AtomicLongArray rows;
     private final Sample sample;
     // Each of these counts samples from the first.
-    private final AtomicLong begun = new AtomicLong();
+    private final PaddedLong begun = new PaddedLong(0);
     private volatile long abandoned;
     private volatile long collected;
 
@@ -106,12 +106,12 @@ public final class StageTrace {
 
         /** Gives up the samples under way, because their positions may come to hold other bytes. */
         public void abandon() {
-            abandoned = begun.getPlain();
+            abandoned = begun.get();
         }
 
         private void begin(long start, long end, int lane, long beganNs) {
             dueNs = Math.max(dueNs, beganNs + MAX_GAP_NS);
-            long index = begun.getPlain();
+            long index = begun.get();
             if (index - collected < CAPACITY) {
                 int row = row(index);
                 rows.setPlain(row + START, start);
@@ -132,6 +132,8 @@ public final class StageTrace {
         private final NanoClock clock;
         private final int lane;
         private long next;
+        /** The end of that sample, once it has been read. Other threads write to its row, so reading it again would miss the cache. */
+        private long nextEnd = Long.MIN_VALUE;
 
         private Stamper(int column, NanoClock clock, int lane) {
             this.column = column;
@@ -141,10 +143,16 @@ public final class StageTrace {
 
         /** Everything before that position has finished this stage. */
         public void reach(long position) {
+            if (position < nextEnd && next >= abandoned) {
+                return;
+            }
+            nextEnd = Long.MIN_VALUE;
             long limit = begun.get();
             for (long index = Math.max(next, Math.max(abandoned, collected)); index < limit; index++) {
                 int row = row(index);
                 if (rows.get(row + END) > position) {
+                    next = index;
+                    nextEnd = rows.get(row + END);
                     return;
                 }
                 if (lane == ANY_LANE || rows.get(row + LANE) == lane) {

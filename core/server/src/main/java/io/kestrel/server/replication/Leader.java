@@ -70,6 +70,7 @@ final class Leader implements StatusService.ReadIndex {
     private final Sequencer sequencer;
     private final EventWriter events;
     private final Replicator[] replicators;
+    private final Runnable[] progressSignals;
     private final LeadershipTransfer handover;
     private final long timeoutNs;
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
@@ -108,6 +109,10 @@ final class Leader implements StatusService.ReadIndex {
         this.custody = parts.custody();
         this.sequencerPipes = parts.sequencerPipes();
         this.replicators = parts.replicators();
+        this.progressSignals = new Runnable[replicators.length];
+        for (int i = 0; i < replicators.length; i++) {
+            progressSignals[i] = replicators[i].progressSignal;
+        }
         this.coldTierCheck = parts.coldTierCheck();
         this.peers = peers;
         this.election = election;
@@ -313,8 +318,8 @@ final class Leader implements StatusService.ReadIndex {
         }
         if (committed || replica.end() != leadership.end()) {
             leadership.onAppended(replica.end());
-            for (Replicator replicator : replicators) {
-                replicator.onProgress();
+            for (Runnable signal : progressSignals) {
+                signal.run();
             }
         }
         confirmDenials(nowNs);

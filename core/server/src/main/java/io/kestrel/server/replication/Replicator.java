@@ -47,6 +47,12 @@ public final class Replicator implements Worker, SendWindow.Source {
 
     private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /**
+     * What the consensus thread runs when the log has grown, or more of it is committed. Only a voter's replicator is worth waking. The
+     * signal reads no field of this object, which its own thread writes in every cycle.
+     */
+    final Runnable progressSignal;
+
     private final NodeContext node;
     private final int follower;
 
@@ -99,6 +105,11 @@ public final class Replicator implements Worker, SendWindow.Source {
         this.storage = storage;
         this.terms = storage.terms;
         this.network = network;
+        this.progressSignal = () -> {
+            if (node.members().isVoter(follower)) {
+                network.wake();
+            }
+        };
         this.socket = node.open(network, node.cluster().replicatorAddress(node.id(), follower));
         this.wire = new Wire(node.settings().datagramBytes());
         this.history = storage.history();
@@ -113,13 +124,6 @@ public final class Replicator implements Worker, SendWindow.Source {
      */
     void announce(Leadership current) {
         announced = current;
-    }
-
-    /** For the core: the log has grown, or more of it is committed. Only a voter's replicator is worth the cost of waking it. */
-    void onProgress() {
-        if (node.members().isVoter(follower)) {
-            network.wake();
-        }
     }
 
     @Override

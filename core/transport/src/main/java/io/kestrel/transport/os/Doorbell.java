@@ -1,10 +1,10 @@
 package io.kestrel.transport.os;
 
+import io.kestrel.log.concurrent.PaddedLong;
 import io.kestrel.log.os.Descriptors;
 import io.kestrel.log.os.LibcFunction;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Where one thread sleeps until a descriptor is readable or another thread rings. */
@@ -33,7 +33,7 @@ final class Doorbell implements AutoCloseable {
     private static final LibcFunction READ = LibcFunction.named("read");
     private static final LibcFunction WRITE = LibcFunction.named("write");
 
-    private final AtomicInteger state = new AtomicInteger(AWAKE);
+    private final PaddedLong state = new PaddedLong(AWAKE);
     private final int descriptor = LibcFunction.require(
             EVENTFD.attempt(0, Descriptors.O_NONBLOCK | Descriptors.O_CLOEXEC), "create an eventfd");
     private UnsafeBuffer memory;

@@ -1,5 +1,6 @@
 package io.kestrel.transport.os;
 
+import io.kestrel.log.concurrent.PaddedLong;
 import io.kestrel.log.os.Descriptors;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.CloseGuard;
@@ -22,10 +23,12 @@ public final class UdpNetwork implements Network {
     private final List<UdpSocket> sockets = new ArrayList<>();
     private final Queue<UdpSocket> abandoned = new ConcurrentLinkedQueue<>();
     private final Doorbell doorbell = new Doorbell();
+    /** It changes in every idle cycle, while other threads read this object to ring the doorbell. */
+    private final PaddedLong givesWayFromNs = new PaddedLong(Long.MIN_VALUE);
+
     private ReceiveBatch receiveBatch;
     private SendBatch sendBatch;
     private Epoll epoll;
-    private long givesWayFromNs = Long.MIN_VALUE;
     private int sharedPort = -1;
     private long sleptNs;
     private boolean closed;
@@ -91,10 +94,10 @@ public final class UdpNetwork implements Network {
     @Override
     public void giveWay() {
         long beforeNs = System.nanoTime();
-        if (beforeNs >= givesWayFromNs) {
+        if (beforeNs >= givesWayFromNs.get()) {
             Thread.yield();
             long afterNs = System.nanoTime();
-            givesWayFromNs = afterNs + (afterNs - beforeNs);
+            givesWayFromNs.setRelease(afterNs + (afterNs - beforeNs));
         }
     }
 
