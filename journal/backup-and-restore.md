@@ -50,3 +50,23 @@ hashes the segment's prefix, and chains that as if the segment ended there. The 
 
 **A wrong guess.** The pieces' names first had hyphens between their numbers. `HistoryStore` took the last number for a history's ID and hid them all, so uploads succeeded and restores found nothing.
 The check for a store that holds more than the loss was accepted on stopped those nodes.
+
+## Speed
+
+One run each, of 603 MB of random bytes from an idle cluster, on four cores of a host that other work kept full. The times include the JVM's start.
+
+| | backup, `--parallel` 1 | 2 | 4 | restore, with its verification |
+|---|---|---|---|---|
+| with the launcher's flags for short commands, which use only the first compiler | 20.8 s | 11.0 s | 7.8 s | 13.0 s |
+| with both compilers | 10.4 s | 7.1 s | 5.3 s | 5.4 s |
+
+Both rows read eight strides ahead. We did not time that change by itself.
+
+**Whether a backup slows the cluster is not shown.** It is a replay like any other, which the link's and the disk's schedulers serve last. But our runs shared one host and one disk with the backup and with 2 to 9 cores of other work.
+At 2M messages a second, p99 was 9 ms without a backup and 1.5 s with one, in one run each; even the first is far from a quiet host's, and the backup read nothing from the saturated nodes before they stopped.
+At 1M, p99 was 3.9 ms with a backup running, and from 51 to 150 ms in three later runs without one. That needs repeating on a quiet host, with the backup on another.
+
+## How it was tried
+
+`ops/drill` backs up and seals under load while the leader loses power. It restores a cluster whose members had all changed and that had accepted a loss before, and another on new addresses from its cold tier alone.
+All 178,200 and 61,000 messages that had been acknowledged before the command began were at their positions on every node. In the simulator, 100 seeds of failing backups and restores passed, and 100 of three sealed losses in a row.

@@ -15,12 +15,15 @@ tests:
       - {series: 'kestrel_cold_failures_total{instance="down"}', values: 0+60x20}
       - {series: 'kestrel_cold_store_awaits_claim{instance="blip"}', values: 0+0x18 1 1}
       - {series: 'kestrel_cold_store_awaits_claim{instance="restored"}', values: 1+0x20}
+      - {series: 'kestrel_cold_wait_seconds{instance="blip"}', values: 19+0x18 70 130}
+      - {series: 'kestrel_cold_wait_seconds{instance="down"}', values: 0+60x20}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="KestrelColdTierFailing", instance="down"}', value: 1}
           - {labels: '{alertname="KestrelColdStoreAwaitsClaim", instance="restored"}', value: 1}
+          - {labels: '{alertname="KestrelColdTierStale", instance="down"}', value: 1}
           - {labels: '{alertname="KestrelColdTierBehind", instance="down"}', value: 1}
 
   - name: a node that is cut off, a leader that awaits the cold tier and a forged segment raise alerts, and an election does not

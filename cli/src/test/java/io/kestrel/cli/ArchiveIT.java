@@ -110,8 +110,13 @@ class ArchiveIT {
     }
 
     @Test
-    void verifyGivesEachCopyItsOwnRange() {
-        try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + cold, SMALL_DISK)) {
+    void verifyGivesEachCopyItsOwnRange() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.planned(3, "cold_store=" + cold, SMALL_DISK)) {
+            // A file in the place of that folder keeps the unfinished segment out of the store, however slowly this
+            // runs.
+            Path store = Files.createDirectories(cold.resolve("%016x".formatted(cluster.cluster.id())));
+            Path obstacle = Files.createFile(store.resolve("tails"));
+            cluster.found();
             cluster.publish(1, "first\n");
             assertThat(cluster.run("verify").succeeds().stdout()).contains("the cold tier has none of them");
 
@@ -126,6 +131,15 @@ class ArchiveIT {
             assertThat(node.get("end").asLong()).isGreaterThan(14L * SEGMENT);
             assertThat(cluster.run("verify").succeeds().stdout())
                     .contains("the cold tier has 0 to " + 14 * SEGMENT + "\n");
+
+            Files.delete(obstacle);
+            long sealed = cluster.run("seal", "--json")
+                    .succeeds()
+                    .json()
+                    .getFirst()
+                    .get("position")
+                    .asLong();
+            assertThat(verify(cluster).at("/ranges/0/end").asLong()).isGreaterThanOrEqualTo(sealed);
         }
     }
 

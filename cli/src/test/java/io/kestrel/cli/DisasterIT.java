@@ -110,9 +110,8 @@ class DisasterIT {
             List<JsonNode> acks = publish(cluster, 1, 14);
             Run.until(
                     "14 segments are stored", () -> cluster.metric("kestrel_cold_end") >= 3.0 * 14 * Tampering.SEGMENT);
-            cluster.kill(cluster.ids());
-            cluster.ids().forEach(id -> IoUtil.delete(cluster.data(id).toFile(), false));
-            cluster.ids().forEach(cluster::forgetWitness);
+            cluster.run("seal").succeeds();
+            cluster.loseEveryDisk();
 
             cluster.run("format", "--id=0", "--data", cluster.data(0)).failsWith(1, "cold tier holds", "--accept-loss");
             Path unmounted = Files.move(cold, cold.resolveSibling(cold.getFileName() + "-away"));
@@ -123,9 +122,7 @@ class DisasterIT {
             cluster.start(1, "--accept-loss");
             cluster.awaitHealthy();
 
-            List<Long> expected = Stream.concat(
-                            acks.stream().filter(ack -> ack.get("position").asLong() < 14L * Tampering.SEGMENT),
-                            publish(cluster, 2, 14).stream())
+            List<Long> expected = Stream.concat(acks.stream(), publish(cluster, 2, 14).stream())
                     .map(ack -> ack.get("position").asLong())
                     .toList();
             assertThat(cluster.replay()).extracting(Entry::position).isEqualTo(expected);

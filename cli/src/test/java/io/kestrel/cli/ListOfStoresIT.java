@@ -18,7 +18,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,19 +52,14 @@ class ListOfStoresIT {
             Files.delete(object(s3.bucket, 3));
             awaitIntact(cluster);
 
-            cluster.kill(cluster.ids());
-            cluster.ids().forEach(id -> IoUtil.delete(cluster.data(id).toFile(), false));
-            cluster.ids().forEach(cluster::forgetWitness);
+            cluster.run("seal").succeeds();
+            cluster.loseEveryDisk();
             setStores(cluster, "\"s3://archive/orders\"");
             List.of(0, 2).forEach(cluster::start);
             cluster.start(1, "--accept-loss");
             cluster.awaitHealthy();
 
-            assertThat(cluster.replay())
-                    .isEqualTo(stream.stream()
-                            .filter(entry ->
-                                    entry.position() < (stream.getLast().position() & -SEGMENT))
-                            .toList());
+            assertThat(cluster.replay()).isEqualTo(stream);
         }
     }
 

@@ -18,6 +18,7 @@ import io.kestrel.server.backup.Backup;
 import io.kestrel.server.backup.BackupStore;
 import io.kestrel.server.backup.Restore;
 import io.kestrel.server.backup.RestoreSource;
+import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Folder;
@@ -214,6 +215,41 @@ class BackupTest {
         operator.acceptLoss();
         assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
         assertThat(backUp().manifest().start()).isZero();
+    }
+
+    @Test
+    void backupRefillsAColdTierThatWasLostToo() {
+        begin(12, true).publish(150);
+        Head head = backUp().manifest().head();
+        cluster.sites.forEach(Site::wipe);
+        cluster.bucket.objects().clear();
+        cluster.storeCommands().claim(true, StoreClaims.Heir.NONE);
+        restoreEveryNode();
+        operator.acceptLoss();
+        operator.seal();
+        operator.loseEveryDiskAndGoOn();
+        assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
+        operator.verify(head);
+    }
+
+    @Test
+    void restoredNodesAcceptNoLossWhileTheOldClusterUsesTheStoreAndThenTakeAllThatItSealed() {
+        begin(13, true).publish(100);
+        backUp();
+        Disaster old = cluster;
+        // The same seed gives the second site the same keys and addresses.
+        cluster = new Disaster(13, 3, true);
+        restoreEveryNode();
+        cluster.bucket.shareObjectsOf(old.bucket);
+        Recoveries secondSite = new Recoveries(cluster);
+        secondSite.startAcceptingLoss();
+        old.runBeside(cluster, 15);
+        assertThat(cluster.hasLeader()).isFalse();
+        writer.publish(70);
+        operator.seal();
+        old.sites.forEach(Site::kill);
+        secondSite.acceptLoss();
+        assertThat(secondSite.replay(2)).isEqualTo(writer.acknowledged);
     }
 
     @Test
