@@ -20,3 +20,5 @@ Letting every slow spell add up was not built. A disk or a host that stalls ofte
 A pause between two commits that is longer than the target shows a stall, and empties the bucket.
 
 **What is left.** A runaway that overloads the cluster for less than an eighth of the time still counts as bursts. So does one on a disk so slow that each of its writes looks like a stall.
+
+The two shorter patterns also held their limit in one run over the usual 16 seeds. That takes minutes, so their tests keep one seed.

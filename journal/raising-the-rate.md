@@ -4,7 +4,7 @@
 A thread that sees every message has 200 ns for each at 5M, 125 at 8M and 91 at 11M.
 
 The quiet machine was a VM with 32 cores of an older EPYC, without AVX-512. Runs were `./kestrel bench --rate R --sockets S --dir /dev/shm/D --set disk_budget=1GiB`, with 4 to 8 s of warm-up.
-Profiles are async-profiler's over 2 or 3 s, divided by the messages answered meanwhile. The profiler starts late, so its figures are up to a fifth too low.
+Profiles are async-profiler's over 2 or 3 s, divided by the messages answered meanwhile. The profiler starts late, so its figures are a fifth to a third too low.
 The micro-benchmarks ran on one core of a busy, newer EPYC with `-XX:UseAVX=2`, with 400 clients in Zipf's proportions and cold term buffers.
 
 ## Where the time went
@@ -48,6 +48,25 @@ These were tried only in the micro-benchmark, with the variants interleaved in o
 | the same, with a pass that loads their lines first | +6 |
 
 So remembering positions is a third of the loop. Gathering them was not built, as every reader of the table would first have to flush it.
+
+## The sum, on the quiet machine
+
+One run each at 390dfe10, which also has other work's changes. Latencies are p50 / p99 / longest, in ms. The floor at 2M on tmpfs was 0.23 / 0.47.
+
+| case | before, at d2f34101 | after | steal, s |
+|---|---|---|--:|
+| 5M from 400 sockets | 4.4 to 4.5M a second | held for 60 s; 1.8 / 3.9 / 41 | 9.9 |
+| 8M from 8 sockets | 4.5 to 5.8M | 7.3 to 8.6M, and not held; 6.7 to 7.2M with objects aligned to 64 bytes | 0.7, 3.6 |
+| 10M from 8 sockets, one subscriber, profiled | | 6.2 to 7.9M | 1.0 |
+| 4M on disk, for 3 s | | held; 1.7 / 6.1 / 13. The floor at 4M, run next, had 1.1 / over 200. | 0.3 |
+| 2M, with 10M for 20 ms in each of 3 s | 0.70 / 23 / 30, [in another sitting](serving-a-backlog.md) | 1.0 / 11 / 18 | 1.7 |
+
+The first run at 8M exited with 1, as a subscriber that trailed was told that its part of the stream had expired.
+
+**What is left.** From 8 sockets a message still waits 4 to 7 ms for a follower, whose consensus thread is full at 7 to 8.6M. Its profile now has 93 ns, and no large part: 20 for tags, 18 for the client table,
+16 in the kernel, 11 for the checksum, 9 to copy into cold term buffers, and 19 spread over dispatching and the cycle. By the same profile a replicator has 47 without its idle cycles, and the sequencer about 85.
+Receiving and tags on a thread of their own would take about 30 off the follower, after the cost of fetching from another core. That was not built. The sequencer and the benchmark come right behind it:
+the busiest gateway sends 15% of all messages, and on this processor its thread drained a backlog at about 1.45M a second, which allows 9.5M. So 11M needs all three to be redesigned, or a faster processor.
 
 ## A light gateway on a runaway's socket
 

@@ -56,13 +56,11 @@ class BurstTest {
     }
 
     @Test
-    @OnManySeeds
     void runawayWithShortPulsesDelaysALightGatewayLittleMoreThanASteadyRunawayDoes() {
         assertPulsesAreHeldBack(20 * MS, 30 * MS);
     }
 
     @Test
-    @OnManySeeds
     void runawayThatRestsHalfTheTimeDelaysALightGatewayLittleMoreThanASteadyRunawayDoes() {
         assertPulsesAreHeldBack(50 * MS, 50 * MS);
     }
@@ -81,7 +79,7 @@ class BurstTest {
         light.startMeasuring();
         rig.world.runFor(1000 * MS);
 
-        speed(() -> assertThat(besidePulsesNs).isLessThan(light.p99Ns() * 3 / 2));
+        assertThat(besidePulsesNs).isLessThan(light.p99Ns() * 3 / 2);
     }
 
     private void pulse(Flow runaway, long onNs, long offNs, long durationNs) {
