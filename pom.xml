@@ -108,7 +108,8 @@
       <dependency>
         <groupId>org.apache.mina</groupId>
         <artifactId>mina-core</artifactId>
-        <version>2.1.12</version>
+        <!-- Not 2.1.12, which decodes a message twice if it arrived in several reads. -->
+        <version>2.1.13</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

@@ -15,13 +15,17 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +40,7 @@ import quickfix.fix44.Logon;
 
 /** Real QuickFIX/J initiators trade through the example's gateway, engine and two clusters, which are all processes. */
 class FixGatewayIT {
-    private final List<AutoCloseable> opened = new ArrayList<>();
+    private final List<AutoCloseable> opened = new CopyOnWriteArrayList<>();
     private final int port = ProcessCluster.freePorts(1);
     private ProcessCluster orders;
     private ProcessCluster results;
@@ -75,14 +79,17 @@ class FixGatewayIT {
     }
 
     @BeforeEach
-    void startVenue() throws IOException, ConfigError {
+    void startVenue() throws Exception {
         System.setProperty("org.slf4j.simpleLogger.log.quickfixj", "off");
         System.setProperty("org.slf4j.simpleLogger.log.quickfix", "off");
-        orders = open(ProcessCluster.started(3));
-        results = open(ProcessCluster.started(3));
-        venue = Files.createDirectory(orders.folder.resolve("venue"));
-        addSite(orders, "orders", "--role=publish-subscribe", "--client=5-6", "--topic=5-6");
-        addSite(results, "results", "--role=subscribe", "--topic=5-6");
+        venue = ProcessCluster.temporaryFolder();
+        opened.add(() -> IoUtil.delete(venue.toFile(), false));
+        // Most of a test's time goes into starting JVMs, so the two sites are set up at once.
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            Future<ProcessCluster> second = threads.submit(() -> startSite("results", "--role=subscribe", "--topic=5-6"));
+            orders = startSite("orders", "--role=publish-subscribe", "--client=5-6", "--topic=5-6");
+            results = second.get();
+        }
         Files.writeString(
                 venue.resolve("fix.cfg"),
                 Files.readString(Path.of("../examples/fix.cfg")).replace("=9880", "=" + port));
@@ -282,6 +289,100 @@ class FixGatewayIT {
         alice.send(cancel("a2", "a1", SELL)).expect("11=a2 150=4");
     }
 
+    @Test
+    void anotherProgramsNotesUnderASessionsClientIdDoNotStopTheGateway() {
+        killGateway();
+        orders.publish(5, "SELL 100 1 #by hand\nCANCEL 1 #\nNOTHING #1 %zz b c d NONE\n");
+
+        gateway = start(FixGateway.class, "fix.cfg");
+
+        assertThat(gateway.stderr()).doesNotContain("stops");
+        alice.send(limit("a1", SELL, "100", "10")).expect("11=a1 150=0");
+    }
+
+    @Test
+    void restartAfterAnOrdersHistoryHasExpiredStillReportsItsEndAndKnowsItsId() {
+        alice.send(limit("a1", SELL, "100", "10")).expect("11=a1 150=0");
+        bob.send(limit("b1", BUY, "100", "4")).expect("150=0", "150=F");
+        alice.expect("150=F");
+        expireAllSoFar(orders);
+        expireAllSoFar(results);
+
+        restartGateway();
+
+        alice.send(limit("a1", SELL, "100", "1")).expect("11=a1 150=4 14=4", "11=a1 150=8 103=6");
+    }
+
+    @Test
+    void gatewayRefusesToStartIfReportsExpiredWhileItWasDown() {
+        alice.send(limit("a1", SELL, "100", "10")).expect("11=a1 150=0");
+        killGateway();
+        expireAllSoFar(results);
+
+        gateway = start(FixGateway.class, "fix.cfg");
+
+        assertThat(gateway.stderr()).contains("expired", "reconcile");
+        assertThat(gateway.exitCode()).isOne();
+    }
+
+    @Test
+    void outageLongerThanTheHeartbeatEntersEachOrderOnceAndLeavesAnIdleSessionAlone() throws IOException {
+        for (Broker broker : List.of(alice, bob)) {
+            broker.send(limit("first", SELL, "100", "1")).expect("150=0");
+            broker.trader.session().setHeartBeatInterval(2);
+            broker.trader.session().disconnect("to log on with the new interval", false);
+            broker.expect("150=4");
+        }
+        bob.send(limit("b1", BUY, "90", "1")).expect("11=b1 150=0");
+        int leader = orders.leader();
+        List<Integer> followers =
+                orders.ids().stream().filter(id -> id != leader).toList();
+        orders.kill(followers);
+        alice.send(limit("a1", SELL, "100", "10")).send(limit("a2", SELL, "100", "10"));
+        assertThat(orders.pub("late\n", "--client=7", "--timeout=15s").exitCode()).isOne();
+
+        followers.forEach(orders::start);
+
+        alice.send(cancel("last", "none", SELL));
+        Run.until("the last answer", () -> alice.answers.stream().anyMatch(it -> field(it, 11).equals("last")));
+        assertThat(reports(alice).filter(it -> !field(it, 150).equals("4")).map(it -> field(it, 11)))
+                .containsExactly("first", "a1", "a2");
+        bob.send(cancel("b2", "b1", BUY)).expect("11=b2 150=4");
+    }
+
+    @Test
+    void restartMendsCopiesThatAPowerLossHasTorn() throws IOException {
+        alice.send(limit("a1", SELL, "100", "10")).send(limit("a2", SELL, "100", "10")).expect("150=0", "150=0");
+        killGateway();
+        for (String kind : List.of("orders", "results")) {
+            Path copy = venue.resolve("fix-store/client-5." + kind);
+            byte[] bytes = Files.readAllBytes(copy);
+            Arrays.fill(bytes, bytes.length / 2, 3 * bytes.length / 4, (byte) 0);
+            Files.write(copy, bytes);
+        }
+
+        gateway = start(FixGateway.class, "fix.cfg");
+
+        alice.send(limit("a2", SELL, "100", "1")).expect("11=a1 150=4", "11=a2 150=4", "11=a2 150=8 103=6");
+    }
+
+    @Test
+    void orderThatArrivesInSeveralReadsIsNotDecodedAgainWithTheNext() {
+        Message order = limit("a1", SELL, "100", "10");
+        order.setString(58, "x".repeat(100_000));
+
+        alice.send(order).expect("11=a1 150=0");
+
+        alice.send(cancel("a2", "a1", SELL)).expect("11=a2 150=4");
+    }
+
+    private static void expireAllSoFar(ProcessCluster cluster) {
+        String twoSegments = ("x".repeat(1023) + "\n").repeat(2048);
+        cluster.publish(7, twoSegments);
+        long end = cluster.publish(7, twoSegments.repeat(cluster.cluster.settings().terms()));
+        cluster.run("expire", "--before", end, "--yes").succeeds();
+    }
+
     private static Stream<Message> reports(Broker broker) {
         return broker.answers.stream().filter(answer -> answer.isSetField(17));
     }
@@ -313,13 +414,15 @@ class FixGatewayIT {
         gateway = start(FixGateway.class, "fix.cfg");
     }
 
-    private void addSite(ProcessCluster cluster, String name, String... gatewayRights) throws IOException {
+    private ProcessCluster startSite(String name, String... gatewayRights) throws IOException {
+        ProcessCluster cluster = open(ProcessCluster.started(3));
         Path site = Files.createDirectory(venue.resolve(name));
         Files.copy(cluster.file, site.resolve("cluster.toml"));
         cluster.run("key", "add", "--role=publish-subscribe", "--client=900", "--out", site.resolve("engine.key"))
                 .succeeds();
         cluster.run("key", "add", gatewayRights, "--out", site.resolve("fix.key"))
                 .succeeds();
+        return cluster;
     }
 
     private Run start(Class<?> main, String file) {

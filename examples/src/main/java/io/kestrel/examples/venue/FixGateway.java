@@ -1,11 +1,8 @@
 package io.kestrel.examples.venue;
 
-import io.kestrel.client.Delivery;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.Subscription;
 import io.kestrel.log.Filter;
-import io.kestrel.log.From;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -111,35 +108,46 @@ public final class FixGateway extends ApplicationAdapter {
                 throw new ConfigError("Two sessions have " + CLIENT_SETTING + "=" + client + "; give each its own.");
             }
             passwords.add(id, settings.getString(id, PASSWORD_SETTING));
-            entries.put(id, new FixOrderEntry(orders, client));
+            entries.put(id, new FixOrderEntry(orders, client, fileOf(client, "orders")));
+            startThread("requests-" + client, entries.get(id)::followRequests);
             Session session = new DefaultSessionFactory(
                             this, new FileStoreFactory(settings), new SLF4JLogFactory(settings))
                     .create(id, settings);
-            startReports(client, new FixOutbox(session, store.resolve("client-" + client + ".position")));
+            startReports(client, new FixOutbox(session, fileOf(client, "position")));
             return session;
         } catch (IOException | FieldConvertError e) {
             throw new ConfigError(e);
         }
     }
 
-    private void startReports(int client, FixOutbox outbox) {
+    private void startReports(int client, FixOutbox outbox) throws IOException {
         FixReports reports = new FixReports(outbox::send);
-        Subscription outputs = results.subscribe(From.START, Filter.topic(client));
+        StreamCopy outputs = new StreamCopy(results, Filter.topic(client), fileOf(client, "results"), output -> {
+            if (output.client() == Engine.CLIENT) {
+                reports.onOutput(output);
+            }
+        });
+        startThread("reports-" + client, outputs::follow);
+    }
+
+    private Path fileOf(int client, String kind) {
+        return store.resolve("client-" + client + "." + kind);
+    }
+
+    private static void startThread(String name, Runnable task) {
         Thread.ofPlatform()
-                .name("reports-" + client)
+                .name(name)
                 .daemon()
                 .uncaughtExceptionHandler((_, e) -> stop(e))
-                .start(() -> {
-                    for (Delivery output : outputs) {
-                        if (output.client() == Engine.CLIENT) {
-                            reports.onOutput(output);
-                        }
-                    }
-                });
+                .start(task);
     }
 
     /** Dying is always safe, whereas a session that went on might count a message that was never published. */
     private static void stop(Throwable failure) {
+        // QuickFIX/J wraps whatever fails while it opens a session, and leaves the message out.
+        while (failure instanceof ConfigError && failure.getCause() != null) {
+            failure = failure.getCause();
+        }
         System.err.println("The FIX gateway stops: " + failure.getMessage());
         Runtime.getRuntime().halt(1);
     }

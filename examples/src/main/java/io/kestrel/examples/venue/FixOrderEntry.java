@@ -1,14 +1,15 @@
 package io.kestrel.examples.venue;
 
+import io.kestrel.client.Delivery;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
-import io.kestrel.client.Subscription;
 import io.kestrel.examples.venue.FixRequest.Problem;
 import io.kestrel.log.Filter;
-import io.kestrel.log.From;
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -56,19 +57,21 @@ final class FixOrderEntry {
 
     private final Gateway gateway;
     private final Map<String, Published> byClOrdId = new HashMap<>();
+    private final StreamCopy requests;
     private boolean isLoggedOn;
+    private boolean hasStarted;
 
     /** Takes the client ID over, at which the engine cancels what an earlier gateway left in the book. */
-    FixOrderEntry(Kestrel orders, int client) {
+    FixOrderEntry(Kestrel orders, int client, Path copyFile) throws IOException {
         gateway = orders.gateway(client);
-        long end = gateway.lastSequenced() == 0 ? 0 : orders.messageCount();
-        try (Subscription own = orders.subscribe(From.START, Filter.client(client))) {
-            while (own.lastNumber() < end) {
-                own.next(PAUSE)
-                        .ifPresent(message -> Receipt.ofRequest(message.bytes())
-                                .ifPresent(receipt -> remember(FixRequest.parse(receipt.note()), message.position())));
-            }
-        }
+        requests = new StreamCopy(orders, Filter.client(client), copyFile, this::recall);
+        requests.readThrough(gateway.lastSequenced() == 0 ? 0 : orders.messageCount());
+        hasStarted = true;
+    }
+
+    /** Keeps the copy of the requests up to date for the next start, and never returns. */
+    void followRequests() {
+        requests.follow();
     }
 
     synchronized void onLogon() {
@@ -96,6 +99,15 @@ final class FixOrderEntry {
         if (!isLoggedOn) {
             // Another thread noticed the disconnection while this message was on its way here.
             onLogout();
+        }
+    }
+
+    /** Once the entry has started, it remembers each request as it publishes it. */
+    private void recall(Delivery message) {
+        if (!hasStarted) {
+            Receipt.ofRequest(message.bytes())
+                    .flatMap(receipt -> FixRequest.parse(receipt.note()))
+                    .ifPresent(request -> remember(request, message.position()));
         }
     }
 

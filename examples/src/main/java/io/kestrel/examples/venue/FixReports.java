@@ -79,7 +79,10 @@ final class FixReports {
     }
 
     private void onReceipt(Receipt receipt, Delivery output) {
-        FixRequest request = FixRequest.parse(receipt.note());
+        FixRequest request = FixRequest.parse(receipt.note()).orElse(null);
+        if (request == null) {
+            return;
+        }
         Order order = receipt.order().orElse(null);
         if (order instanceof Order.Limit limit) {
             long id = Output.of(output).inputPosition();
@@ -88,7 +91,7 @@ final class FixReports {
             report.setDecimal(Price.FIELD, price(limit.price()));
             send(report, output);
         } else if (order instanceof Order.Cancel(long id)) {
-            if (Output.of(output).isLastOfTopic()) {
+            if (Output.of(output).isLastOfTopic() || !orders.containsKey(id)) {
                 send(cancelReject(request, orders.getOrDefault(id, OrderState.rejected(request))), output);
             } else {
                 cancel = request;
@@ -105,7 +108,9 @@ final class FixReports {
 
     private void onResult(Result result, Delivery output) {
         if (result.kind() != Result.Kind.AUCTION && !orders.containsKey(result.order())) {
-            return; // The order's receipt has expired from the stream.
+            System.err.println("Client " + output.topic() + " gets no FIX report of \"" + result.text()
+                    + "\", as this gateway knows no such order; reconcile it by hand.");
+            return;
         }
         switch (result.kind()) {
             case RESTED -> {}

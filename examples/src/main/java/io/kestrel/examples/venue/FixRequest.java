@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import quickfix.field.OrdRejReason;
@@ -35,17 +36,22 @@ record FixRequest(int msgSeqNum, String clOrdId, String origClOrdId, String symb
         }
     }
 
-    static FixRequest parse(String note) {
-        List<String> words = Stream.of(note.split(" "))
-                .map(word -> URLDecoder.decode(word, ISO_8859_1))
-                .toList();
-        return new FixRequest(
-                Integer.parseInt(words.get(0)),
-                words.get(1),
-                words.get(2),
-                words.get(3),
-                words.get(4).charAt(0),
-                Problem.valueOf(words.get(5)));
+    /** Empty if another program wrote the note. It stays in the stream, so a gateway that failed on it would at every start. */
+    static Optional<FixRequest> parse(String note) {
+        try {
+            List<String> words = Stream.of(note.split(" "))
+                    .map(word -> URLDecoder.decode(word, ISO_8859_1))
+                    .toList();
+            return Optional.of(new FixRequest(
+                    Integer.parseInt(words.get(0)),
+                    words.get(1),
+                    words.get(2),
+                    words.get(3),
+                    words.get(4).charAt(0),
+                    Problem.valueOf(words.get(5))));
+        } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+            return Optional.empty();
+        }
     }
 
     String note() {
