@@ -15,6 +15,7 @@ import io.kestrel.service.Context;
 import io.kestrel.service.DivergenceException;
 import io.kestrel.service.Service;
 import io.kestrel.service.ServiceRunner;
+import io.kestrel.service.SnapshotStore;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -26,7 +27,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -147,6 +150,40 @@ class ServiceIT {
                 assertThat(again.startPosition()).isGreaterThan(input);
                 assertThat(alerts).anyMatch(alert -> alert.contains("cannot fetch"));
             }
+        }
+    }
+
+    @Test
+    void uploadThatHangsRaisesTheAlertOnTheAgeOfSnapshots() {
+        List<String> alerts = new CopyOnWriteArrayList<>();
+        CompletableFuture<Void> testHasEnded = new CompletableFuture<>();
+        SnapshotStore hanging = new SnapshotStore() {
+            @Override
+            public List<String> list() {
+                return List.of();
+            }
+
+            @Override
+            public void upload(String name, Path file) {
+                testHasEnded.join();
+            }
+
+            @Override
+            public void download(String name, Path file) {}
+
+            @Override
+            public void deleteIf(Predicate<String> isObsolete) {}
+        };
+        try (ProcessCluster cluster = ProcessCluster.started(3, "retention=8s");
+                ServiceRunner _ = builder(cluster)
+                        .snapshotStore(hanging)
+                        .snapshotEvery(Duration.ofMillis(200))
+                        .onAlert(alerts::add)
+                        .start(() -> new Summing(1))) {
+            cluster.publish(1, "aa\n");
+            Run.until("an alert", () -> alerts.stream().anyMatch(alert -> alert.contains(" s in " + hanging)));
+        } finally {
+            testHasEnded.complete(null);
         }
     }
 

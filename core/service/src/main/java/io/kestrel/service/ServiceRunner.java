@@ -269,20 +269,27 @@ public final class ServiceRunner implements AutoCloseable {
 
     private void checkSnapshotAge() {
         try {
-            long neededFromNs = folder().newestMark(version)
-                    .map(SnapshotFolder.Mark::timeNs)
-                    .orElse(copy.startTimeNs());
-            long ageNs = setup.inputs().host().wallClock().nanoTime() - neededFromNs;
-            if (neededFromNs != 0 && ageNs > retentionNs() / ALERT_DIVISOR) {
-                alerts.accept("Service " + setup.client() + " has no snapshot of the last "
-                        + TimeUnit.NANOSECONDS.toSeconds(ageNs) + " s in " + setup.snapshots()
-                        + ", and cannot restart once that exceeds the retention of "
-                        + Quantities.formatDuration(retentionNs()) + "; run a copy that takes snapshots.");
+            if (!alertIfOld(folder().newestMark(version), setup.snapshots())) {
+                mirror.ifPresent(shared -> alertIfOld(shared.lastUploaded(), shared.store()));
             }
         } catch (IOException e) {
             alerts.accept("Service " + setup.client() + " cannot read " + setup.snapshots() + " (" + e
                     + "); check that folder.");
         }
+    }
+
+    private boolean alertIfOld(Optional<SnapshotFolder.Mark> newest, Object place) {
+        long neededFromNs = newest.map(SnapshotFolder.Mark::timeNs).orElse(copy.startTimeNs());
+        long ageNs = setup.inputs().host().wallClock().nanoTime() - neededFromNs;
+        boolean isOld = neededFromNs != 0 && ageNs > retentionNs() / ALERT_DIVISOR;
+        if (isOld) {
+            alerts.accept("Service " + setup.client() + " has no snapshot of the last "
+                    + TimeUnit.NANOSECONDS.toSeconds(ageNs) + " s in " + place
+                    + ", and cannot restart from there once that exceeds the retention of "
+                    + Quantities.formatDuration(retentionNs())
+                    + (place instanceof SnapshotStore ? "; check that store." : "; run a copy that takes snapshots."));
+        }
+        return isOld;
     }
 
     private static void probe(ServiceCopy.Access access) {

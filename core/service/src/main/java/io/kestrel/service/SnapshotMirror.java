@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -14,6 +16,7 @@ import java.util.regex.Pattern;
 
 /** Copies snapshots between a runner's folder and a {@link SnapshotStore}. Each is verified on the way, in both directions. */
 final class SnapshotMirror {
+    private static final int MAX_OVERTAKEN_DOWNLOADS = 5;
     private static final Comparator<Upload> NEWEST_FIRST =
             Comparator.comparing(Upload::name).reversed();
 
@@ -26,7 +29,7 @@ final class SnapshotMirror {
     private final int version;
     private final Consumer<String> alerts;
     private final Pattern names;
-    private SnapshotFolder.Mark uploaded;
+    private volatile SnapshotFolder.Mark uploaded;
 
     SnapshotMirror(SnapshotFolder folder, SnapshotStore store, int client, int version, Consumer<String> alerts) {
         this.folder = folder;
@@ -43,11 +46,25 @@ final class SnapshotMirror {
             long localPosition = folder.newestSound(version)
                     .map(local -> local.mark().input().position())
                     .orElse(-1L);
-            for (Upload upload : readable()) {
-                if (upload.position <= localPosition || download(upload)) {
+            Set<Upload> tried = new HashSet<>();
+            // Other copies prune the store meanwhile, so each attempt lists it again.
+            for (int overtaken = 0; overtaken < MAX_OVERTAKEN_DOWNLOADS; ) {
+                Optional<Upload> next = readable().stream()
+                        .filter(upload -> upload.position > localPosition && !tried.contains(upload))
+                        .findFirst();
+                if (next.isEmpty() || download(next.get())) {
                     return;
                 }
+                tried.add(next.get());
+                if (readable().contains(next.get())) {
+                    alerts.accept("The snapshot " + next.get().name + " in " + store
+                            + " is damaged, and was passed over; delete it.");
+                } else {
+                    overtaken++;
+                }
             }
+            alerts.accept("Service " + client + " starts from what it has, as the snapshots in " + store
+                    + " are replaced faster than it can fetch one; take snapshots less often.");
         } catch (IOException | RuntimeException e) {
             alerts.accept("Service " + client + " cannot fetch a snapshot from " + store + " (" + e
                     + "), and starts from what it has; check that store.");
@@ -72,6 +89,15 @@ final class SnapshotMirror {
         }
     }
 
+    /** Of the last snapshot that this mirror has uploaded. For any thread. */
+    Optional<SnapshotFolder.Mark> lastUploaded() {
+        return Optional.ofNullable(uploaded);
+    }
+
+    SnapshotStore store() {
+        return store;
+    }
+
     private void send(SnapshotFolder.Snapshot snapshot) throws IOException {
         SnapshotFolder.Mark mark = snapshot.mark();
         String name = String.format(
@@ -86,16 +112,17 @@ final class SnapshotMirror {
         uploaded = mark;
     }
 
+    /** Returns false if the snapshot is damaged, or has gone. */
     private boolean download(Upload upload) throws IOException {
         Path draft = folder.newDraft();
         try {
             store.download(upload.name, draft);
-            boolean isSound = folder.adopt(draft);
-            if (!isSound) {
-                alerts.accept("The snapshot " + upload.name + " in " + store
-                        + " is damaged, and was passed over; delete it.");
+            return folder.adopt(draft);
+        } catch (IOException | RuntimeException e) {
+            if (readable().contains(upload)) {
+                throw e;
             }
-            return isSound;
+            return false;
         } finally {
             Files.deleteIfExists(draft);
         }

@@ -1,0 +1,102 @@
+package io.kestrel.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SnapshotMirrorTest {
+    private static final int CLIENT = 900;
+    private static final int VERSION = 1;
+
+    @TempDir
+    Path hosts;
+
+    private final List<String> alerts = new ArrayList<>();
+    private final BusyStore store = new BusyStore();
+    private long position;
+
+    /** A store in which another copy replaces every snapshot while a download is under way. */
+    private final class BusyStore implements SnapshotStore {
+        final Map<String, byte[]> uploads = new HashMap<>();
+        int overtakenDownloads;
+        boolean throwsIfGone;
+
+        @Override
+        public List<String> list() {
+            return List.copyOf(uploads.keySet());
+        }
+
+        @Override
+        public void upload(String name, Path file) throws IOException {
+            uploads.put(name, Files.readAllBytes(file));
+        }
+
+        @Override
+        public void download(String name, Path file) throws IOException {
+            if (overtakenDownloads-- > 0) {
+                replaceEverySnapshot();
+            }
+            if (throwsIfGone && !uploads.containsKey(name)) {
+                throw new NoSuchFileException(name);
+            }
+            Files.write(file, uploads.getOrDefault(name, new byte[0]));
+        }
+
+        @Override
+        public void deleteIf(Predicate<String> isObsolete) {
+            uploads.keySet().removeIf(isObsolete);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fetchTakesANewerSnapshotIfAnotherCopyPrunesTheOneThatItListed(boolean throwsIfGone) throws IOException {
+        replaceEverySnapshot();
+        store.overtakenDownloads = 1;
+        store.throwsIfGone = throwsIfGone;
+
+        mirror("fresh").fetch();
+
+        assertThat(folder("fresh").newestMark(VERSION).map(mark -> mark.input().position()))
+                .contains(position);
+        assertThat(alerts).isEmpty();
+    }
+
+    @Test
+    void fetchThatIsAlwaysOvertakenEndsAndSaysWhy() throws IOException {
+        replaceEverySnapshot();
+        store.overtakenDownloads = Integer.MAX_VALUE;
+
+        mirror("fresh").fetch();
+
+        assertThat(alerts).singleElement().asString().contains("take snapshots less often");
+    }
+
+    private void replaceEverySnapshot() throws IOException {
+        for (int i = 0; i < SnapshotFolder.KEPT_OF_EACH_VERSION; i++) {
+            SnapshotFolder.Place place = new SnapshotFolder.Place(1, ++position);
+            folder("running").complete(folder("running").newDraft(), new SnapshotFolder.Mark(VERSION, place, place, 0, 0));
+            mirror("running").upload();
+        }
+    }
+
+    private SnapshotFolder folder(String host) {
+        return new SnapshotFolder(hosts.resolve(host), CLIENT);
+    }
+
+    private SnapshotMirror mirror(String host) {
+        return new SnapshotMirror(folder(host), store, CLIENT, VERSION, alerts::add);
+    }
+}
