@@ -156,6 +156,19 @@ class ClientsAndReadersIT {
         }
     }
 
+    @Test
+    void relayThatWasStoppedInOrderIsNotListedAsASilentReader() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            String address = "127.0.0.1:" + ProcessCluster.freePorts(1);
+            Run relay = cluster.run("relay", "--listen", address, "--key", cluster.addKey("edge", "--role=relay"));
+            Run.until("the relay is listed", () -> readers(cluster).containsKey("edge"));
+
+            relay.terminate().succeeds();
+
+            assertThat(readers(cluster)).isEmpty();
+        }
+    }
+
     private static void publishUntilClosed(Gateway gateway) {
         try {
             while (!gateway.hasEnded()) {

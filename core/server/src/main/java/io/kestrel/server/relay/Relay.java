@@ -142,6 +142,7 @@ public final class Relay implements AutoCloseable {
             }
             upstream.followMembers(directory);
             upstream.markAsRelayAt(listenAddress);
+            resources.add(upstream::close);
             workers.add(archive.addThread(resources.network()));
             workers.addAll(senders);
             workers.add(new RelayReceiver(
