@@ -2,12 +2,17 @@ package io.kestrel.archive;
 
 import io.kestrel.log.Batch;
 import io.kestrel.log.Geometry;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Applies the {@link ExpiryRule} to the log's segments. It remembers the last one that it has read, and belongs to one thread. */
+/** Applies the {@link ExpiryRule} to the log's segments. It remembers the last few that it has read, and belongs to one thread. */
 public final class SegmentAges {
+    /** Enough for the probes of a few binary searches, each of which costs two requests in the cold tier. */
+    private static final int MAX_KNOWN = 32;
+
     private final int segmentBytes;
     private final UnsafeBuffer stride;
     private final LongPredicate read;
@@ -15,9 +20,10 @@ public final class SegmentAges {
     private final ExpiryRule rule;
     private final Batch batch = new Batch();
 
-    private long knownSegment;
+    /** The least recently used comes first. */
+    private final SequencedMap<Long, SegmentStart> known = new LinkedHashMap<>();
+
     private long knownHistory;
-    private SegmentStart known;
 
     /** @param read fills {@code stride} from that position, and returns whether it could */
     public SegmentAges(
@@ -41,12 +47,21 @@ public final class SegmentAges {
     /** If that segment is unreadable or has no reading, the next one that has stands in. Returns null if there is none. */
     public SegmentStart startOf(long segment) {
         long history = rule.history();
-        if (known == null || segment != knownSegment || history != knownHistory || rule.isOfOtherStream(known)) {
-            known = search(segment);
-            knownSegment = segment;
+        if (history != knownHistory) {
+            known.clear();
             knownHistory = history;
         }
-        return known;
+        SegmentStart start = known.remove(segment);
+        if (start == null || rule.isOfOtherStream(start)) {
+            start = search(segment);
+        }
+        if (start != null) {
+            known.putLast(segment, start);
+        }
+        if (known.size() > MAX_KNOWN) {
+            known.pollFirstEntry();
+        }
+        return start;
     }
 
     /** An exponential search, as a long run of segments may be missing from the cold tier. */

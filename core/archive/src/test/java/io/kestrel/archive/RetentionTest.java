@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +103,25 @@ class RetentionTest {
     @AfterEach
     void close() {
         archive.close();
+    }
+
+    @Test
+    void searchOfAgesThatIsRepeatedReadsNoSegmentAgain() {
+        List<Long> probes = List.of(1L * SEGMENT, 8L * SEGMENT, 4L * SEGMENT, 6L * SEGMENT);
+        List<Long> reads = new ArrayList<>();
+        UnsafeBuffer stride = archive.memory.allocate(archive.geometry.strideBytes());
+        SegmentAges ages = new SegmentAges(
+                archive.geometry,
+                stride,
+                at -> reads.add(at) && archive.reader.read(at, stride) > 0,
+                archive.reader::commit,
+                new Rule());
+
+        assertThat(probes).noneMatch(ages::mayExpireBefore);
+        retentionNs = 0;
+        assertThat(probes).allMatch(ages::mayExpireBefore);
+
+        assertThat(reads).isEqualTo(probes);
     }
 
     @Test
