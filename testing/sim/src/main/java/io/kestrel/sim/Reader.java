@@ -97,6 +97,19 @@ final class Reader extends Actor {
         return namedFeeds.size() == 1 && venue.memberAt(namedFeeds.getFirst()) == member;
     }
 
+    /** Whether its one node has let go of a part of the stream that a running voter still keeps. */
+    private boolean isTiedToANodeThatKeepsLess() {
+        List<Member> running = venue.members.stream()
+                .filter(member -> member.isRunning() && member.state() != null)
+                .toList();
+        long keptFrom = running.stream()
+                .filter(member -> venue.lists.committed().isVoter(member.id))
+                .mapToLong(member -> member.state().oldest())
+                .reduce(Long.MAX_VALUE, Math::min);
+        return !venue.plan.settings().cold().exists()
+                && running.stream().anyMatch(member -> isKeptTo(member) && member.state().oldest() > keptFrom);
+    }
+
     Via via() {
         return subscriber.via();
     }
@@ -123,7 +136,7 @@ final class Reader extends Actor {
             }
             return work;
         } catch (KestrelException error) {
-            check.onError(error, subscriber.isLocated(), subscriber.position());
+            check.onError(error, subscriber.isLocated(), subscriber.position(), isTiedToANodeThatKeepsLess());
             subscriber.close();
             program.kill();
             return 0;

@@ -114,8 +114,11 @@ public final class Reading implements Subscriber.Handler {
         turn(false, Mark.SUBSCRIBER_CAUGHT_UP);
     }
 
-    /** Subscribers start only at places that exist, so expiry is the one reason to give up. */
-    public void onError(KestrelException error, boolean located, long position) {
+    /**
+     * Subscribers start only at places that exist, so the one reason to give up is a place that nodes may let go. That place has expired, unless a
+     * node that the reader cannot use still keeps it; then it is missing, as docs/archive.md says.
+     */
+    public void onError(KestrelException error, boolean located, long position, boolean isTiedToANodeThatKeepsLess) {
         long needed = located ? position : chronicle.keptFrom();
         if (!located
                 && from.kind() != From.Kind.LIVE
@@ -125,7 +128,9 @@ public final class Reading implements Subscriber.Handler {
         if (!located && from.kind() == From.Kind.POSITION) {
             needed = from.value();
         }
-        if (!error.getMessage().contains("expired") || needed >= chronicle.keptFrom()) {
+        boolean isLetGo = error.getMessage().contains("expired")
+                || (isTiedToANodeThatKeepsLess && error.getMessage().contains("is missing"));
+        if (!isLetGo || needed >= chronicle.keptFrom()) {
             throw new Violation("%s needs position %d, and was told: %s", this, needed, error.getMessage());
         }
         world.mark(Mark.SUBSCRIBER_TOLD_EXPIRED);
