@@ -86,7 +86,8 @@ class FixGatewayIT {
         opened.add(() -> IoUtil.delete(venue.toFile(), false));
         // Most of a test's time goes into starting JVMs, so the two sites are set up at once.
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
-            Future<ProcessCluster> second = threads.submit(() -> startSite("results", "--role=subscribe", "--topic=5-6"));
+            Future<ProcessCluster> second =
+                    threads.submit(() -> startSite("results", "--role=subscribe", "--topic=5-6"));
             orders = startSite("orders", "--role=publish-subscribe", "--client=5-6", "--topic=5-6");
             results = second.get();
         }
@@ -339,12 +340,15 @@ class FixGatewayIT {
                 orders.ids().stream().filter(id -> id != leader).toList();
         orders.kill(followers);
         alice.send(limit("a1", SELL, "100", "10")).send(limit("a2", SELL, "100", "10"));
-        assertThat(orders.pub("late\n", "--client=7", "--timeout=15s").exitCode()).isOne();
+        assertThat(orders.pub("late\n", "--client=7", "--timeout=15s").exitCode())
+                .isOne();
 
         followers.forEach(orders::start);
 
         alice.send(cancel("last", "none", SELL));
-        Run.until("the last answer", () -> alice.answers.stream().anyMatch(it -> field(it, 11).equals("last")));
+        Run.until(
+                "the last answer",
+                () -> alice.answers.stream().anyMatch(it -> field(it, 11).equals("last")));
         assertThat(reports(alice).filter(it -> !field(it, 150).equals("4")).map(it -> field(it, 11)))
                 .containsExactly("first", "a1", "a2");
         bob.send(cancel("b2", "b1", BUY)).expect("11=b2 150=4");
@@ -352,7 +356,9 @@ class FixGatewayIT {
 
     @Test
     void restartMendsCopiesThatAPowerLossHasTorn() throws IOException {
-        alice.send(limit("a1", SELL, "100", "10")).send(limit("a2", SELL, "100", "10")).expect("150=0", "150=0");
+        alice.send(limit("a1", SELL, "100", "10"))
+                .send(limit("a2", SELL, "100", "10"))
+                .expect("150=0", "150=0");
         killGateway();
         for (String kind : List.of("orders", "results")) {
             Path copy = venue.resolve("fix-store/client-5." + kind);
@@ -376,10 +382,25 @@ class FixGatewayIT {
         alice.send(cancel("a2", "a1", SELL)).expect("11=a2 150=4");
     }
 
+    @Test
+    void gatewayWhoseStoreTakesHalfAReportStopsAndSendsItOnceAfterARestart() throws Exception {
+        alice.send(limit("a1", SELL, "0", "10")).expect("11=a1 150=8");
+        long limitBytes = Files.size(venue.resolve("fix-store/FIX.4.4-VENUE-ALICE.body")) + 100;
+        new Run(venue, new ProcessBuilder("prlimit", "--pid=" + gateway.process.pid(), "--fsize=" + limitBytes))
+                .succeeds();
+
+        alice.send(limit("a2", SELL, "100", "10"));
+
+        assertThat(gateway.exitCode()).isOne();
+        gateway = start(FixGateway.class, "fix.cfg");
+        alice.send(limit("a3", SELL, "100", "10")).expect("11=a2 150=0", "11=a2 150=4", "11=a3 150=0");
+    }
+
     private static void expireAllSoFar(ProcessCluster cluster) {
         String twoSegments = ("x".repeat(1023) + "\n").repeat(2048);
         cluster.publish(7, twoSegments);
-        long end = cluster.publish(7, twoSegments.repeat(cluster.cluster.settings().terms()));
+        long end =
+                cluster.publish(7, twoSegments.repeat(cluster.cluster.settings().terms()));
         cluster.run("expire", "--before", end, "--yes").succeeds();
     }
 

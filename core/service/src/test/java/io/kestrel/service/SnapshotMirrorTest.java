@@ -87,7 +87,8 @@ class SnapshotMirrorTest {
     private void replaceEverySnapshot() throws IOException {
         for (int i = 0; i < SnapshotFolder.KEPT_OF_EACH_VERSION; i++) {
             SnapshotFolder.Place place = new SnapshotFolder.Place(1, ++position);
-            folder("running").complete(folder("running").newDraft(), new SnapshotFolder.Mark(VERSION, place, place, 0, 0));
+            folder("running")
+                    .complete(folder("running").newDraft(), new SnapshotFolder.Mark(VERSION, place, place, 0, 0));
             mirror("running").upload();
         }
     }

@@ -107,7 +107,8 @@ final class Reader extends Actor {
                 .mapToLong(member -> member.state().oldest())
                 .reduce(Long.MAX_VALUE, Math::min);
         return !venue.plan.settings().cold().exists()
-                && running.stream().anyMatch(member -> isKeptTo(member) && member.state().oldest() > keptFrom);
+                && running.stream()
+                        .anyMatch(member -> isKeptTo(member) && member.state().oldest() > keptFrom);
     }
 
     Via via() {
