@@ -36,7 +36,25 @@ pinned strides only have to be large enough not to be the limit. So on a path wi
 | Cut as soon as a sample of 1 MiB shows loss. | 365. With jumbo frames and 1% loss, four gaps in a sample happen by chance, and the pace collapsed. So a sample needs 16 gaps. |
 | Do not ask again for gaps while earlier repairs keep coming. | After a pause, 60 MB of repairs for a gap of 60 MB, where there had been 100. |
 | Send a lone repair twice. | At 1% loss, a repair was lost in one round trip of four, and each such loss stalled the window. Without this the copy ran at 470 MB/s, and missed the limit of `SecondSiteTest`. Losses that come in bursts will gain less. |
+| Leave the longest gap out of each sample. | Real processes showed the need: the copy fell back from 410 MB/s to the stream's rate. In the simulator, a receiver that stalled for 15 ms in each 300 overflowed its socket, and each such gap halved the pace. It was 256 MB behind after 3 s, and is now level by then. |
 
 Pacing the whole congestion window, as TCP does, was not built. That window counts from the first gap, so it must be two or three times the path's own size, and says little about the link's rate.
+
+## With real processes
+
+Three voters and the far process shared one host, on tmpfs, with `delay = "80ms"` in the far one's cluster file. It was stopped for 1.5 s, which left it about 540 MB behind. Other work used 5 to 22 of the 32 cores, so these are
+all the runs, and no averages. The last four carried the peak's 275 MB/s as 250,000 larger messages, to spare the processors.
+
+| build | far process | the source's window for disk reads | result |
+|---|---|---|---|
+| without the last row above | standby | not recorded | It gained for 1.5 s, and then stayed 400 MB behind. |
+| final | standby, twice, and a relay | 1 to 38 KB | None gained. In two of these runs the cluster itself could not carry the peak. |
+| final | standby | 65 to 490 KB | Level after 4.1 s, at 360 MB/s with the handshakes. |
+| final | relay | 1 to 2 KB | It kept up until the pause, and then did not gain. |
+| final | relay | 19 to 440 KB | Level after 4.5 s. |
+| before | standby | mostly under 21 KB | It did not gain, so this run does not show the old protocol's own limit. |
+
+**So there is a second cause, which stays.** While the log's writes are late, for whatever reason, [the disk's scheduler](disk-scheduler.md) leaves almost nothing for other reads. A voter's catch-up may then go first. A standby's may not,
+as it must never slow the cluster. Whether those reads would really have delayed the writes on a host that was short of processors is not known. No run at 2M messages a second on a quiet host has been made.
 
 Voters keep their 4 MiB. Subscribers keep 1 MiB, as a distant site should have a relay.
