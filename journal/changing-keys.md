@@ -27,4 +27,11 @@ An old random ID starts with the new label once in 17 million. `key rotate start
 
 Keyed hashes on disk and signatures in the cold tier were already treated as unknown under another key, so they needed no change. Markers' codes are accepted under either root.
 
+That has a price. At its first start after the switch a node can prove nothing that it loads, and [as leader it would replicate nothing](comparing-unproven-bytes.md) until its peers have confirmed it all.
+`status` did not show that, so the next restart could hand over to such a node. `status` now has a remark, for which the procedure waits.
+
+Three drills on a busy host, each with nine restarts and three crashes of the leader, lost nothing. Their longest waits were 1.8 s, 2.6 s and, with that remark, 0.1 s. The first fell in a period in which the measuring process
+also parsed another client's record. The second is unexplained, as its logs were not kept. It may be this wait or the host: in the third drill the remark was always gone before `status` looked.
+Accepting the tail's hash under the previous root would remove the wait, and has not been tried.
+
 A tenth of the simulator's runs now have two roots, with a new draw at each start of a node, while an operator sets a cap and reads it back. `-Dsim.keyChanges=1` makes that every run.

@@ -45,6 +45,7 @@ public final class Metrics {
             Counter.TIMESTAMPS_UNCERTAIN,
             Counter.CLUSTER_VERSION,
             Counter.NODE_VERSION,
+            Counter.UNPROVEN_BYTES,
             Counter.VOTERS,
             Counter.STANDBYS,
             Counter.STANDBY_LAG_MILLISECONDS,

@@ -52,6 +52,7 @@ record Status(Cluster cluster, Operator.Answers answers) {
                     .put("disk", known.disk().name().toLowerCase(Locale.ROOT))
                     .put("stream", StreamId.toString(known.streamId()))
                     .put("history", known.history())
+                    .put("unproven_bytes", known.counters().get(Counter.UNPROVEN_BYTES))
                     .put("behind_bytes", known.behindBytes())
                     .put("catch_up_ms", known.catchUpNs() == 0 ? null : Math.ceilDiv(known.catchUpNs(), 1_000_000L)));
         }
@@ -196,6 +197,10 @@ record Status(Cluster cluster, Operator.Answers answers) {
                         .filter(leader -> leader.node() != state.node())
                         .isPresent()) {
             return "does not hear the leader";
+        }
+        long unprovenBytes = state.counters().getOrDefault(Counter.UNPROVEN_BYTES, 0L);
+        if (unprovenBytes > 0 && state.isReady(cluster.settings())) {
+            return String.format(Locale.ROOT, "comparing %.1f MB of its log with its peers", unprovenBytes / 1e6);
         }
         boolean catchingUp = state.isCatchingUp(cluster.settings()) || state.role() == NodeState.Role.RECOVERING;
         if (!catchingUp || state.behindBytes() <= 0) {

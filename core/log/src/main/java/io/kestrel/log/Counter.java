@@ -111,6 +111,8 @@ public enum Counter {
             "The position up to which the cold tier has the stream, with the unfinished segment; 0 without a cold tier."),
     COLD_WAIT_NS(
             "How long the oldest committed bytes that the cold tier lacks have been due for upload on this node; or 0."),
+    UNPROVEN_BYTES(
+            "How much of the log that this node loaded it has yet to compare with its peers. Until then it could commit nothing as leader."),
     ;
 
     private final String help;

@@ -59,6 +59,17 @@ class PeerComparisonTest extends LossScenario {
     }
 
     @Test
+    void nodeWithANewKeyReportsUnprovenBytesUntilItsPeersHaveConfirmedThem() {
+        cluster.sites.forEach(Site::kill);
+        cluster.replaceNodeKey();
+
+        cluster.sites.forEach(Site::start);
+
+        assertThat(site(0).state().counters().get(Counter.UNPROVEN_BYTES)).isPositive();
+        cluster.await("they are confirmed", () -> site(0).state().counters().get(Counter.UNPROVEN_BYTES) == 0);
+    }
+
+    @Test
     void disputedTailIsNotServedAfterASecondStart() {
         site(0).kill();
         site(2).kill();

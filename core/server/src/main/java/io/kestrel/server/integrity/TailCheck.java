@@ -2,6 +2,8 @@ package io.kestrel.server.integrity;
 
 import io.kestrel.archive.Segments;
 import io.kestrel.client.KestrelException;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.runtime.NodeContext;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import java.util.List;
  */
 final class TailCheck {
     private final NodeStorage storage;
+    private final Counters counters;
     private final Segments segments;
     private final RangeVote vote;
     private final int resets;
@@ -36,6 +39,7 @@ final class TailCheck {
 
     TailCheck(NodeContext node, NodeStorage storage, RangeVote vote) {
         this.storage = storage;
+        this.counters = node.counters();
         this.segments = storage.segments;
         this.vote = vote;
         this.history = storage.history().id();
@@ -141,6 +145,7 @@ final class TailCheck {
                 confirmedEnd = Math.min(confirmedEnd, tally.from);
             }
         }
+        counters.set(Counter.UNPROVEN_BYTES, Math.max(0, storage.loadedEnd() - servableEnd));
         storage.clearance.set(servableEnd, confirmedEnd, mayReplicate);
     }
 }
