@@ -38,6 +38,8 @@ final class SupplySender implements SendWindow.Source {
     private boolean stuck;
     private long missingUntilNs = Long.MIN_VALUE;
     private long nowNs;
+    /** Keeps the compiler from dropping the prefetch. */
+    int prefetched;
 
     SupplySender(Feed feed, Session session, SendWindow sendWindow) {
         this.feed = feed;
@@ -121,24 +123,39 @@ final class SupplySender implements SendWindow.Source {
             return sendFiltered(position, maxBytes);
         }
         CommitTimes.Sample committed = feed.commitTimes.covering(position);
-        // A datagram has one commit time, so old bytes and new ones do not share it.
-        
         Wire wire = beginSupply(position, false, committed.timeNs);
-        int bytes =
-                (int) Math.min(Math.min(maxBytes, wire.roomWithin(session.datagramBytes())), committed.end - position);
-        if (!mayHave(position + bytes)) {
+        int room = wire.roomWithin(session.datagramBytes());
+        // Repairs and probes of the path go one datagram at a time, as the window counts them so.
+        boolean isRun = position == sendWindow.sent() && maxBytes > session.datagramBytes();
+        // A datagram has one commit time, so old bytes and new ones do not share it.
+        int wanted = (int) Math.min(isRun ? maxBytes : Math.min(maxBytes, room), committed.end - position);
+        if (!mayHave(position + wanted)) {
             return 0;
         }
-        boolean inMemory = feed.terms.copy(position, wire.out(), wire.extend(0), bytes);
-        if (history != feed.terms.historyId()) {
-            return 0;
+        int bytes = sendFromMemory(position, wanted, room);
+        return bytes > 0 || history != feed.terms.historyId() ? bytes : replay(position, maxBytes);
+    }
+
+    /** Sends datagrams that share the header which has been begun. Returns how far it got before the bytes had left memory. */
+    private int sendFromMemory(long position, int wanted, int room) {
+        Wire wire = feed.wire;
+        if (wanted > room && position >= feed.terms.floor()) {
+            // Otherwise each datagram would wait for its own cache misses, between two tags.
+            prefetched += feed.terms.ring().prefetch(position, wanted);
         }
-        if (!inMemory) {
-            return replay(position, maxBytes);
+        int done = 0;
+        while (done < wanted) {
+            int bytes = Math.min(room, wanted - done);
+            if (!feed.terms.copy(position + done, wire.out(), wire.extend(0), bytes) || history != feed.terms.historyId()) {
+                break;
+            }
+            feed.supply.position(position + done);
+            wire.extend(bytes);
+            session.send(wire, feed.socket);
+            wire.extend(-bytes);
+            done += bytes;
         }
-        wire.extend(bytes);
-        session.send(wire, feed.socket);
-        return bytes;
+        return done;
     }
 
     /** In this order, because the replicated state knows of a revocation before anything after it is published. */
