@@ -167,6 +167,26 @@ public final class ReplicatedState implements Appender.Checkpoints {
         onBatch(batch.epoch(), batch.position());
     }
 
+    /**
+     * For a relay, in place of {@link #onCommit} and {@link #apply}. A relay takes only committed batches, and needs only the
+     * revoked keys, so all other state stays empty.
+     *
+     * @throws UnknownFormatException as {@link #apply} does
+     */
+    public void applyOnlyRevocations(Batch committed) {
+        revocations.onCommit(committed.end());
+        while (committed.nextFrame()) {
+            if (!committed.isMessage()) {
+                Frame.requireReadable(committed);
+                if (committed.type() == Frame.CHECKPOINT && !loaded) {
+                    load(revocations, committed);
+                }
+                revocations.apply(committed);
+            }
+        }
+        loaded = true;
+    }
+
     /** Takes the batches of a truncated tail, oldest first. */
     public void undo(Batch batch) {
         for (LogState state : states) {

@@ -25,6 +25,10 @@ final class FlowReceiver {
     private final LoanDecoder loan = new LoanDecoder();
 
 
+    /** The datagrams of one turn have the same commit time, so only their end goes into {@link #commitTimes}. */
+    private long unrecordedEnd;
+
+    private long unrecordedNs;
     private long archiveEnd;
     private long suppliedNs;
     private Ring ring;
@@ -91,7 +95,12 @@ final class FlowReceiver {
         int bytes = wire.restBytes();
         boolean isNew = window.accept(block.position(), wire.in(), wire.restOffset(), bytes, ring, limit, nowNs);
         if (isNew) {
-            recordCommit(source, block.position() + bytes, block.committedNs());
+            long committedNs = source.clock.toLocalNs(block.committedNs());
+            if (committedNs != unrecordedNs) {
+                recordSupplies();
+            }
+            unrecordedEnd = Math.max(unrecordedEnd, block.position() + bytes);
+            unrecordedNs = committedNs;
         }
         return isNew;
     }
@@ -120,7 +129,14 @@ final class FlowReceiver {
         return true;
     }
 
+    /** Must follow each batch of datagrams, before the owner reads their bytes. */
+    void recordSupplies() {
+        commitTimes.record(unrecordedEnd, unrecordedNs);
+        unrecordedEnd = 0;
+    }
+
     void recordCommit(FeedSource source, long end, long remoteNs) {
+        recordSupplies();
         commitTimes.record(end, source.clock.toLocalNs(remoteNs));
     }
 

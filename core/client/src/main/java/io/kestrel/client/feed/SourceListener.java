@@ -78,6 +78,7 @@ final class SourceListener implements Socket.Listener {
     int receive(long atNs) {
         nowNs = atNs;
         int datagrams = socket.receive(this) + multicast.poll(atNs);
+        flow.recordSupplies();
         socketEmptyNs = datagrams == 0 ? atNs : socketEmptyNs;
         return datagrams;
     }

@@ -246,8 +246,7 @@ final class RelayReceiver implements Worker {
         while ((link = chain.extend(
                         ring.buffer(), ring.offset(chain.position()), upstream.received() - chain.position()))
                 == Chain.Link.JOINED) {
-            replicatedState.onCommit(chain.position());
-            replicatedState.apply(chain.batch());
+            replicatedState.applyOnlyRevocations(chain.batch());
             // The upstream's time and not the present one, so that readers see the delay of a relay that trails.
             terms.commitTimes()
                     .record(chain.position(), commitTimes.covering(chain.batch().position()).timeNs);
