@@ -81,6 +81,11 @@ final class LocalCluster implements AutoCloseable {
         return List.copyOf(relays);
     }
 
+    /** How many sending threads the relays have in all. */
+    int relayThreads() {
+        return IntStream.range(0, wanted.relays().count()).map(this::threadsOf).sum();
+    }
+
     synchronized void restart(int node) {
         nodes[node] = site.startNode(
                 node,
