@@ -33,13 +33,6 @@ final class SubscriberSessions implements Acceptor.Sessions {
 
     /** Several times what a short turn costs here and at the reader, so that both have time for the bytes. */
     private static final int SPREAD_US_PER_READER = 20;
-    /**
-     * A turn that must wake its reader costs about 10 µs, so the spread alone keeps a relay's thread half busy, with little in reserve.
-     * It gathers for longer, as long as that delays nothing by more than a millisecond.
-     */
-    private static final int EASY_US_PER_READER = 60;
-
-    private static final int MAX_EASY_US = 1000;
 
     /** What a crowd may have on its way, in all. A repair waits behind that, so any backlog is better kept here. */
     private static final int CROWD_WINDOW_BYTES = 8 << 20;
@@ -218,8 +211,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
         readersBehind = behind;
         // A relay's readers are spread over all its feeds from the first one on, so they count together.
         long crowd = feed.isRelay() ? feed.counters.get(Counter.SUBSCRIBERS) : readers;
-        int easyUs = feed.isRelay() ? Math.min(readers * EASY_US_PER_READER, MAX_EASY_US) : 0;
-        gatherNs = crowd > PROMPT_READERS ? TimeUnit.MICROSECONDS.toNanos(Math.max(spreadUs(), easyUs)) : 0;
+        gatherNs = crowd > PROMPT_READERS ? TimeUnit.MICROSECONDS.toNanos(spreadUs()) : 0;
         onChanged();
     }
 
