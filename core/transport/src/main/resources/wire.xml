@@ -194,7 +194,8 @@
     <field name="session" id="1" type="int64"/>
     <field name="position" id="2" type="int64"/>
     <field name="flow" id="3" type="int32"/>
-    <field name="fromArchive" id="4" type="int32"/>
+    <field name="fromArchive" id="4" type="int16"/>
+    <field name="hasDigestTag" id="6" type="int16" description="The tag covers the SHA-256 of the trailing bytes in their place"/>
     <field name="committedNs" id="5" type="int64"/>
   </sbe:message>
   <sbe:message name="GroupInvitation" id="76" description="From a node to a relay. Followed by the multicast group's key, encrypted for that relay">

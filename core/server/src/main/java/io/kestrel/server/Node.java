@@ -268,6 +268,7 @@ public final class Node implements AutoCloseable {
                 storage.replicatedState,
                 nodeStatus::leads,
                 node.link(),
+                null,
                 settings.multicastGroupOf(node.slot()),
                 node.outdatedClients());
         Feed[] feeds = feedSockets.entrySet().stream()

@@ -16,25 +16,34 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** Relays with several threads and a crowd of readers. */
+/** Relays with several threads, and enough readers to share digests. */
 class BusyRelayTest extends RelayFixture {
     BusyRelayTest() {
         super(0);
     }
 
     @Test
-    void manyReadersGetABusyStreamFromTheRelayWithNoRepair() {
+    void manyReadersGetMostOfABusyStreamUnderSharedDigestsWithNoRepair() {
         Relay relay = startRelay(relayHost.start("relay"));
         List<Reader> readers = startReaders(READERS, Subscriber.Options.DEFAULTS, relayHost);
 
         publishBursts(100);
 
         assertAllHaveTheStream(readers);
-        assertThat(relayedBytes).isGreaterThan(READERS * publishedBytes);
+        assertThat(digestTaggedBytes).isGreaterThan(READERS * publishedBytes / 2);
         assertThat(relay.counters().get(Counter.NAKS_RECEIVED)).isZero();
     }
 
-    
+    @Test
+    void fewReadersAreSparedTheHash() {
+        startRelay(relayHost.start("relay"));
+        List<Reader> readers = startReaders(3, Subscriber.Options.DEFAULTS, relayHost);
+
+        publishBursts(10);
+
+        assertAllHaveTheStream(readers);
+        assertThat(digestTaggedBytes).isZero();
+    }
 
     /** A reader that took such a copy would find its checksum wrong, and turn to a node. */
     @Test
@@ -43,7 +52,7 @@ class BusyRelayTest extends RelayFixture {
         List<Reader> readers = startReaders(READERS, Subscriber.Options.DEFAULTS, relayHost);
         long sentByNodes = countedByNodes(Counter.FEED_BYTES_SENT);
         rig.tap(datagram -> {
-            if (isRelayed(datagram)) {
+            if (hasDigestTag(datagram)) {
                 byte[] altered = datagram.bytes().clone();
                 altered[random.nextInt(altered.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
                 rig.fabric.deliver(new Datagram(datagram.from(), datagram.to(), altered), 0);
@@ -53,7 +62,7 @@ class BusyRelayTest extends RelayFixture {
         publishBursts(30);
 
         assertAllHaveTheStream(readers);
-        assertThat(relayedBytes).isPositive();
+        assertThat(digestTaggedBytes).isPositive();
         assertThat(countedByNodes(Counter.FEED_BYTES_SENT) - sentByNodes).isLessThan(publishedBytes * 5 / 4);
     }
 
@@ -71,11 +80,11 @@ class BusyRelayTest extends RelayFixture {
         startRelay(relayHost.start("relay"));
         readers.getFirst().program.resume();
         rig.world.runFor(2 * World.SECOND);
-        relayedBytes = 0;
+        digestTaggedBytes = 0;
         publishBursts(30);
 
         assertAllHaveTheStream(readers);
-        assertThat(relayedBytes).isPositive();
+        assertThat(digestTaggedBytes).isPositive();
     }
 
     @Test

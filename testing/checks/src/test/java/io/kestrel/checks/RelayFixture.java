@@ -38,7 +38,7 @@ abstract class RelayFixture {
     final SupplyDecoder supply = new SupplyDecoder();
 
     long publishedBytes;
-    long relayedBytes;
+    long digestTaggedBytes;
 
     final class Reader implements Subscriber.Handler {
         final Key key = rig.key(Grant.Role.SUBSCRIBE, 0);
@@ -74,7 +74,7 @@ abstract class RelayFixture {
         sender = new Sender(rig, rig.hosts.getFirst(), 1).awaitOpen();
         relayHost = rig.fabric.addMachine();
         wire = new Wire(rig.cluster.settings().datagramBytes());
-        rig.tap(datagram -> relayedBytes += isRelayed(datagram) ? wire.restBytes() : 0);
+        rig.tap(datagram -> digestTaggedBytes += hasDigestTag(datagram) ? wire.restBytes() : 0);
     }
 
     Relay startRelay(Program program) {
@@ -130,8 +130,8 @@ abstract class RelayFixture {
         return hash;
     }
 
-    boolean isRelayed(Datagram datagram) {
-        return datagram.from() == addressOn(relayHost) && isSupply(datagram);
+    boolean hasDigestTag(Datagram datagram) {
+        return isSupply(datagram) && supply.hasDigestTag() != 0;
     }
 
     boolean isSupply(Datagram datagram) {

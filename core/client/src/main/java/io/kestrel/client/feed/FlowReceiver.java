@@ -2,6 +2,7 @@ package io.kestrel.client.feed;
 
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Ring;
+import io.kestrel.transport.DigestTag;
 import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Wire;
@@ -24,6 +25,8 @@ final class FlowReceiver {
     private final SupplyDecoder supply = new SupplyDecoder();
     private final LoanDecoder loan = new LoanDecoder();
 
+    /** Null until a busy relay has sent such a tag. */
+    private DigestTag digestTag;
 
     /** The datagrams of one turn have the same commit time, so only their end goes into {@link #commitTimes}. */
     private long unrecordedEnd;
@@ -83,6 +86,14 @@ final class FlowReceiver {
         return position < archiveEnd;
     }
 
+    /** Whether the open datagram, of that type and at that offset, has that key's tag of the kind that it claims. */
+    boolean isAuthentic(int type, int offset, PacketMac mac) {
+        if (type != SupplyDecoder.TEMPLATE_ID || !wire.read(supply) || supply.hasDigestTag() == 0) {
+            return wire.bears(mac);
+        }
+        digestTag = digestTag == null ? new DigestTag() : digestTag;
+        return digestTag.isOn(wire, offset, mac);
+    }
 
     void onSupply(FeedSource source, long nowNs) {
         if (isOn() && wire.read(supply) && supply.flow() == id && take(supply, source, nowNs)) {

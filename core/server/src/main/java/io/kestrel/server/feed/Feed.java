@@ -78,7 +78,7 @@ public final class Feed implements Worker {
             ReplicatedState replicatedState,
             BooleanSupplier leads,
             LinkScheduler link,
-            
+            ChunkDigests digests,
             long multicastGroup,
             OutdatedClients outdatedClients) {}
 
@@ -94,6 +94,8 @@ public final class Feed implements Worker {
     final StrideCache strides;
     final StrideIndexes indexes;
     final LinkScheduler link;
+    /** Null on a node. */
+    final ChunkDigests digests;
 
     /** Null unless this feed multicasts. */
     final MulticastSender multicast;
@@ -167,7 +169,7 @@ public final class Feed implements Worker {
         this.repairs = new TokenBucket(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.feedGroup = station.feedGroup;
         this.link = station.link;
-        
+        this.digests = station.digests;
         this.revocationGuard = new RevocationGuard(SharedStream.leaseNs(settings));
         this.seekService = new SeekService(this, archive);
         this.subscriberSessions = new SubscriberSessions(

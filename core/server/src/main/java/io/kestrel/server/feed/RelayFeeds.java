@@ -6,8 +6,10 @@ import java.util.List;
 /** A relay's feeds, as seen by the one thread that fills its term buffers. */
 public final class RelayFeeds {
     private final Feed[] feeds;
+    private final int readersToShareDigests;
 
-    public RelayFeeds(List<Feed> feeds) {
+    public RelayFeeds(List<Feed> feeds, int readersToShareDigests) {
+        this.readersToShareDigests = readersToShareDigests;
         this.feeds = feeds.toArray(Feed[]::new);
     }
 
@@ -21,7 +23,19 @@ public final class RelayFeeds {
         return false;
     }
 
+    /** The term buffers start again, at any position. */
+    public void onRestart() {
+        feeds[0].digests.clear();
+    }
 
+    /** That range has been verified, and is about to be published. */
+    public void beforePublishing(long from, long to) {
+        if (feeds[0].counters.get(Counter.SUBSCRIBERS) >= readersToShareDigests) {
+            feeds[0].digests.extend(from, to);
+        } else {
+            feeds[0].digests.clear();
+        }
+    }
 
     public void onPublished() {
         for (Feed feed : feeds) {

@@ -4,6 +4,7 @@ import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Filter;
 import io.kestrel.server.replay.StrideCache;
+import io.kestrel.transport.DigestTag;
 import io.kestrel.transport.Extracts;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
@@ -17,11 +18,14 @@ import io.kestrel.transport.wire.DemandDecoder;
  * {@link SubscriberSession} decides when, and how much.
  */
 final class SupplySender implements SendWindow.Source {
+    /** A shorter turn would waste too much of the link on the half chunk that it repeats on average. */
+    private static final int MIN_CHUNKS = 6;
 
     private final Feed feed;
     private final Session session;
     private final SendWindow sendWindow;
     private final boolean isPeer;
+    private final boolean takesChunks;
     private int flow;
     /** The ID of the history whose bytes the reader expects. */
     private long history;
@@ -47,7 +51,9 @@ final class SupplySender implements SendWindow.Source {
         this.sendWindow = sendWindow;
         this.isPeer = session.grant().role() == Grant.Role.NODE;
         this.strides = feed.strides.ticket(session.grant());
-        
+        this.takesChunks = feed.digests != null
+                && session.datagramBytes() == feed.wire.datagramBytes()
+                && MIN_CHUNKS * feed.supplyBytes <= SubscriberSession.TURN_BYTES;
     }
 
     int flow() {
@@ -92,7 +98,10 @@ final class SupplySender implements SendWindow.Source {
 
     /** Sends one turn's new bytes from before {@code end}, and returns how many went. */
     int advance(long end, int maxBytes) {
-        int turnBytes = Math.min(maxBytes, SubscriberSession.TURN_BYTES);
+        long position = sendWindow.sent();
+        long fullEnd = position + SubscriberSession.TURN_BYTES;
+        // A full turn ends with a chunk, so that the next repeats nothing.
+        int turnBytes = (int) Math.min(maxBytes, (takesChunks ? feed.digests.chunkStart(fullEnd) : fullEnd) - position);
         return isFiltered ? advanceFiltered(end, turnBytes) : sendWindow.advance(end, turnBytes, this);
     }
 
@@ -123,6 +132,10 @@ final class SupplySender implements SendWindow.Source {
             return sendFiltered(position, maxBytes);
         }
         CommitTimes.Sample committed = feed.commitTimes.covering(position);
+        int chunkedBytes = sendChunks(position, Math.min(position + maxBytes, committed.end), committed.timeNs);
+        if (chunkedBytes > 0) {
+            return chunkedBytes;
+        }
         Wire wire = beginSupply(position, false, committed.timeNs);
         int room = wire.roomWithin(session.datagramBytes());
         // Repairs and probes of the path go one datagram at a time, as the window counts them so.
@@ -163,6 +176,35 @@ final class SupplySender implements SendWindow.Source {
         return end <= feed.terms.commit() && !feed.subscriberSessions.isRevoked(session.grant());
     }
 
+    /**
+     * Sends new bytes as whole chunks, whose digests all readers share, and returns how far that got beyond {@code position}; or 0 if it cannot.
+     * The first chunk may repeat what the reader has, because a short datagram would make the kernel send the rest as a second message.
+     */
+    private int sendChunks(long position, long limit, long committedNs) {
+        if (!takesChunks || position != sendWindow.sent()) {
+            return 0;
+        }
+        ChunkDigests digests = feed.digests;
+        long start = digests.chunkStart(position);
+        long end = digests.chunkStart(limit);
+        if (limit - position < (long) MIN_CHUNKS * digests.chunkBytes || !digests.covers(start, end) || !mayHave(end)) {
+            return 0;
+        }
+        Wire wire = beginSupply(start, false, committedNs);
+        feed.supply.hasDigestTag(Wire.flag(true));
+        int trailingAt = wire.extend(DigestTag.DIGEST_BYTES);
+        for (; start < end; start += digests.chunkBytes) {
+            feed.supply.position(start);
+            digests.copyDigest(start, wire.out(), trailingAt);
+            int length = DigestTag.finish(wire, session.seal(), digests.chunkBytes);
+            if (!feed.terms.copy(start, wire.out(), trailingAt, digests.chunkBytes)
+                    || history != feed.terms.historyId()) {
+                break;
+            }
+            feed.socket.send(session.address(), wire.out(), 0, length);
+        }
+        return (int) Math.max(0, start - position);
+    }
 
     /** A filtered reader's turn is measured in what its datagrams hold, which this returns, and not in how much of the stream they cover. */
     private int advanceFiltered(long commit, int turnBytes) {

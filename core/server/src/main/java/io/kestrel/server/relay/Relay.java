@@ -11,7 +11,7 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.disk.DiskScheduler;
-
+import io.kestrel.server.feed.ChunkDigests;
 import io.kestrel.server.feed.Feed;
 import io.kestrel.server.feed.FeedGroup;
 import io.kestrel.server.feed.RelayFeeds;
@@ -51,13 +51,18 @@ public final class Relay implements AutoCloseable {
      * How a relay sends.
      *
      * @param threads how many feeds serve its readers
+     * @param readersToShareDigests from this many readers on, it hashes the stream once for all of them
      */
-    public record Options(int threads) {
+    public record Options(int threads, int readersToShareDigests) {
+        /** A hash costs as much as three or four tags, here and at each reader. See journal/sharing-a-datagrams-digest.md. */
+        private static final int READERS_TO_SHARE_DIGESTS = 8;
 
         /** So many fill a link of 100 Gbit/s at half their capacity. */
         private static final int MAX_DEFAULT_THREADS = 8;
 
-        
+        public Options(int threads) {
+            this(threads, READERS_TO_SHARE_DIGESTS);
+        }
 
         /** Leaves half of the cores to the kernel's network stack, the receiving thread and the host's subscribers. */
         public static int defaultThreads(int cores) {
@@ -107,6 +112,7 @@ public final class Relay implements AutoCloseable {
                             .toList()
                     : shuffled;
             FeedGroup group = new FeedGroup(host, settings, List.of(listenAddress), readers);
+            ChunkDigests digests = new ChunkDigests(host.memory(), terms.ring(), settings.datagramBytes());
             List<Feed> senders = new ArrayList<>();
             for (Map.Entry<Network, Socket> bound : sockets.entrySet()) {
 
@@ -120,6 +126,7 @@ public final class Relay implements AutoCloseable {
                         replicatedState,
                         () -> false,
                         null,
+                        digests,
                         0,
                         null);
                 senders.add(new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters));
@@ -145,7 +152,7 @@ public final class Relay implements AutoCloseable {
                     upstream,
                     terms,
                     replicatedState,
-                    new RelayFeeds(senders)));
+                    new RelayFeeds(senders, options.readersToShareDigests)));
         } catch (RuntimeException e) {
             resources.close();
             throw e;

@@ -199,6 +199,7 @@ final class RelayReceiver implements Worker {
         long start = geometry.segmentStart(upstream.place().batch());
         LOG.info("Relaying from position {}", start);
         terms.restartAt(start);
+        feeds.onRestart();
         if (upstream.streamOfPlace() != StreamId.UNKNOWN) {
             terms.setStreamId(upstream.streamOfPlace());
             upstream.keepToStream(terms.streamId());
@@ -256,6 +257,7 @@ final class RelayReceiver implements Worker {
             terms.commitTimes().record(known.end(), known.newestNs());
         }
         if (chain.position() > before) {
+            feeds.beforePublishing(before, chain.position());
             terms.publish(chain.position());
             feeds.onPublished();
             grewNs = clock.nanoTime();
