@@ -42,8 +42,7 @@ final class SupplySender implements SendWindow.Source {
     private boolean stuck;
     private long missingUntilNs = Long.MIN_VALUE;
     private long nowNs;
-    /** Keeps the compiler from dropping the prefetch. */
-    int prefetched;
+    
 
     SupplySender(Feed feed, Session session, SendWindow sendWindow) {
         this.feed = feed;
@@ -152,10 +151,6 @@ final class SupplySender implements SendWindow.Source {
     /** Sends datagrams that share the header which has been begun. Returns how far it got before the bytes had left memory. */
     private int sendFromMemory(long position, int wanted, int room) {
         Wire wire = feed.wire;
-        if (wanted > room && position >= feed.terms.floor()) {
-            // Otherwise each datagram would wait for its own cache misses, between two tags.
-            prefetched += feed.terms.ring().prefetch(position, wanted);
-        }
         int done = 0;
         while (done < wanted) {
             int bytes = Math.min(room, wanted - done);
@@ -165,7 +160,7 @@ final class SupplySender implements SendWindow.Source {
             feed.supply.position(position + done);
             wire.extend(bytes);
             session.send(wire, feed.socket);
-            wire.extend(-bytes);
+            wire.extend(-bytes); // Back to the end of the header.
             done += bytes;
         }
         return done;
