@@ -35,14 +35,27 @@ class BusyRelayTest extends RelayFixture {
     }
 
     @Test
-    void fewReadersAreSparedTheHash() {
-        startRelay(relayHost.start("relay"));
-        List<Reader> readers = startReaders(3, Subscriber.Options.DEFAULTS, relayHost);
+    void readersOfARelayWithTimeToSpareAreSparedTheHash() {
+        startRelay(relayHost.start("relay"), new Relay.Options(THREADS));
+        List<Reader> readers = startReaders(READERS, Subscriber.Options.DEFAULTS, relayHost);
 
         publishBursts(10);
 
         assertAllHaveTheStream(readers);
         assertThat(digestTaggedBytes).isZero();
+    }
+
+    @Test
+    void relayTurnsToSharedDigestsOnceAThreadSendsMoreThanItsLimit() {
+        startRelay(relayHost.start("relay"), new Relay.Options(THREADS, 10 << 20));
+        List<Reader> readers = startReaders(READERS, Subscriber.Options.DEFAULTS, relayHost);
+
+        publishBursts(1);
+        assertThat(digestTaggedBytes).isZero();
+        publishBursts(60);
+
+        assertAllHaveTheStream(readers);
+        assertThat(digestTaggedBytes).isPositive();
     }
 
     /** A reader that took such a copy would find its checksum wrong, and turn to a node. */

@@ -77,10 +77,15 @@ abstract class RelayFixture {
         rig.tap(datagram -> digestTaggedBytes += hasDigestTag(datagram) ? wire.restBytes() : 0);
     }
 
+    /** It shares digests at any rate. */
     Relay startRelay(Program program) {
+        return startRelay(program, new Relay.Options(THREADS, -1));
+    }
+
+    Relay startRelay(Program program, Relay.Options options) {
         Key key = rig.key(Grant.Role.RELAY, 0);
         Relay relay = new Relay(
-                program.host(), rig.cluster, key, addressOn(program.machine()), List.of(), new Relay.Options(THREADS));
+                program.host(), rig.cluster, key, addressOn(program.machine()), List.of(), options);
         relay.workers().forEach(program::run);
         rig.await("the relay is current", relay::isCurrent);
         return relay;

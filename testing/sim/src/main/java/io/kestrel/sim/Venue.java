@@ -155,7 +155,7 @@ final class Venue {
                 relays[i] = clientHosts.get(i).start("relay " + i);
                 List<Long> addresses = cluster.relays();
                 Key key = key(Grant.Role.RELAY, 0, 0);
-                Relay.Options options = new Relay.Options(plan.settings().lanes(), 1);
+                Relay.Options options = new Relay.Options(plan.settings().lanes(), -1);
                 Relay relay =
                         new Relay(relays[i].host(), cluster, key, addresses.get(i), addresses.subList(0, i), options);
                 relay.workers().forEach(relays[i]::run);

@@ -128,6 +128,9 @@ public final class Feed implements Worker {
     /** This relay's ID, and then those of the relays that its stream has come through. A node has none. */
     private volatile int[] relays = {};
 
+    /** What it sent between the last two sweeps. */
+    volatile long bytesPerSecond;
+
     private long nowNs;
     private long sweepDueNs;
     private long serial;
@@ -415,6 +418,7 @@ public final class Feed implements Worker {
         if (link != null) {
             link.onStreamRate(sweptCommit == 0 ? 0 : (double) (commit - sweptCommit) / (nowNs - sweptNs + 1));
         }
+        bytesPerSecond = (long) (unsweptBytes * 1e9 / Math.max(SWEEP_NS, nowNs - sweptNs));
         sweptNs = nowNs;
         earlierCommit = sweptCommit;
         sweptCommit = commit;

@@ -1,15 +1,19 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.log.Counter;
+import java.util.concurrent.TimeUnit;
 import java.util.List;
 
 /** A relay's feeds, as seen by the one thread that fills its term buffers. */
 public final class RelayFeeds {
-    private final Feed[] feeds;
-    private final int readersToShareDigests;
+    /** Only bytes that arrive while digests are on get one, so a lull must not turn them off before the next burst. */
+    private static final long DIGESTS_LINGER_NS = TimeUnit.SECONDS.toNanos(2);
 
-    public RelayFeeds(List<Feed> feeds, int readersToShareDigests) {
-        this.readersToShareDigests = readersToShareDigests;
+    private final Feed[] feeds;
+    private final long digestBytesPerSecond;
+    private long digestsUntilNs = Long.MIN_VALUE;
+
+    public RelayFeeds(List<Feed> feeds, long digestBytesPerSecond) {
+        this.digestBytesPerSecond = digestBytesPerSecond;
         this.feeds = feeds.toArray(Feed[]::new);
     }
 
@@ -29,8 +33,11 @@ public final class RelayFeeds {
     }
 
     /** That range has been verified, and is about to be published. */
-    public void beforePublishing(long from, long to) {
-        if (feeds[0].counters.get(Counter.SUBSCRIBERS) >= readersToShareDigests) {
+    public void beforePublishing(long from, long to, long nowNs) {
+        for (Feed feed : feeds) {
+            digestsUntilNs = feed.bytesPerSecond > digestBytesPerSecond ? nowNs + DIGESTS_LINGER_NS : digestsUntilNs;
+        }
+        if (nowNs < digestsUntilNs) {
             feeds[0].digests.extend(from, to);
         } else {
             feeds[0].digests.clear();

@@ -51,17 +51,20 @@ public final class Relay implements AutoCloseable {
      * How a relay sends.
      *
      * @param threads how many feeds serve its readers
-     * @param readersToShareDigests from this many readers on, it hashes the stream once for all of them
+     * @param digestBytesPerSecond while a thread sends more than this, the relay hashes the stream once for all its readers
      */
-    public record Options(int threads, int readersToShareDigests) {
-        /** A hash costs as much as three or four tags, here and at each reader. See journal/sharing-a-datagrams-digest.md. */
-        private static final int READERS_TO_SHARE_DIGESTS = 8;
+    public record Options(int threads, long digestBytesPerSecond) {
+        /**
+         * Two thirds of what a thread can send with full tags. The hash saves the thread a quarter of its time, but costs each
+         * reader twice what it saves. See journal/fan-out-at-scale.md.
+         */
+        private static final long DIGEST_BYTES_PER_SECOND = 750_000_000;
 
         /** So many fill a link of 100 Gbit/s at half their capacity. */
         private static final int MAX_DEFAULT_THREADS = 8;
 
         public Options(int threads) {
-            this(threads, READERS_TO_SHARE_DIGESTS);
+            this(threads, DIGEST_BYTES_PER_SECOND);
         }
 
         /** Leaves half of the cores to the kernel's network stack, the receiving thread and the host's subscribers. */
@@ -152,7 +155,7 @@ public final class Relay implements AutoCloseable {
                     upstream,
                     terms,
                     replicatedState,
-                    new RelayFeeds(senders, options.readersToShareDigests)));
+                    new RelayFeeds(senders, options.digestBytesPerSecond)));
         } catch (RuntimeException e) {
             resources.close();
             throw e;

@@ -257,7 +257,7 @@ final class RelayReceiver implements Worker {
             terms.commitTimes().record(known.end(), known.newestNs());
         }
         if (chain.position() > before) {
-            feeds.beforePublishing(before, chain.position());
+            feeds.beforePublishing(before, chain.position(), nowNs);
             terms.publish(chain.position());
             feeds.onPublished();
             grewNs = clock.nanoTime();
