@@ -1,5 +1,8 @@
 package io.kestrel.checks;
 
+import java.util.stream.Stream;
+import io.kestrel.client.Cluster;
+import io.kestrel.server.feed.Feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +59,23 @@ class BusyRelayTest extends RelayFixture {
 
         assertAllHaveTheStream(readers);
         assertThat(digestTaggedBytes).isPositive();
+    }
+
+    @Test
+    void readersEndUpEvenlyOnTheThreadsAndNoneLeavesTheRelayForThat() {
+        Relay relay = startRelay(relayHost.start("relay"), new Relay.Options(8));
+        Set<Long> suppliedByNodes = watchWhomTheNodesSupply();
+        Cluster cluster = rig.cluster.withRelays(List.of(addressOn(relayHost)));
+        List<Reader> readers = Stream.generate(() -> new Reader(cluster, Subscriber.Options.DEFAULTS)).limit(20).toList();
+        rig.await("all have found the stream", () -> readers.stream().allMatch(it -> it.subscriber.isLocated()));
+
+        publishBursts(200);
+
+        assertAllHaveTheStream(readers);
+        assertThat(relay.workers().stream().filter(Feed.class::isInstance).map(feed -> ((Feed) feed).readers()))
+                .containsExactlyInAnyOrder(2, 2, 2, 2, 3, 3, 3, 3);
+        assertThat(suppliedByNodes).hasSize(1);
+        assertThat(relay.counters().get(Counter.MALFORMED_DATAGRAMS)).isZero();
     }
 
     /** A reader that took such a copy would find its checksum wrong, and turn to a node. */

@@ -1,5 +1,7 @@
 package io.kestrel.checks;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Cluster;
@@ -142,6 +144,17 @@ abstract class RelayFixture {
     boolean isSupply(Datagram datagram) {
         return wire.open(new UnsafeBuffer(datagram.bytes()), 0, datagram.bytes().length) == SupplyDecoder.TEMPLATE_ID
                 && wire.read(supply);
+    }
+
+    Set<Long> watchWhomTheNodesSupply() {
+        Set<Long> supplied = new HashSet<>();
+        List<Long> nodeFeeds = rig.cluster.memberFeeds();
+        rig.tap(datagram -> {
+            if (nodeFeeds.contains(datagram.from()) && isSupply(datagram)) {
+                supplied.add(datagram.to());
+            }
+        });
+        return supplied;
     }
 
     long countedByNodes(Counter counter) {

@@ -102,16 +102,6 @@ class WholeVenueTest extends RelayFixture {
         rig.world.runFor(600 * World.MS);
     }
 
-    private Set<Long> watchWhomTheNodesSupply() {
-        Set<Long> supplied = new HashSet<>();
-        List<Long> nodeFeeds = rig.cluster.memberFeeds();
-        rig.tap(datagram -> {
-            if (nodeFeeds.contains(datagram.from()) && isSupply(datagram)) {
-                supplied.add(datagram.to());
-            }
-        });
-        return supplied;
-    }
 
     private void publishFor(long durationNs) {
         for (long doneNs = 0; doneNs < durationNs; doneNs += 5 * World.MS) {

@@ -128,12 +128,15 @@ public final class Feed implements Worker {
     /** This relay's ID, and then those of the relays that its stream has come through. A node has none. */
     private volatile int[] relays = {};
 
+    /** Null unless this is one of a relay's several feeds. It is set before their threads start. */
+    FeedBalancer balancer;
+
     /** What it sent between the last two sweeps. */
     volatile long bytesPerSecond;
 
     private long nowNs;
     private long sweepDueNs;
-    private long serial;
+    
     private long streamId = StreamId.UNKNOWN;
 
     private long sweptCommit;
@@ -194,6 +197,11 @@ public final class Feed implements Worker {
         return subscriberSessions.gatherNs() > 0;
     }
 
+    /** To how many readers it was sending at its last sweep. */
+    public int readers() {
+        return subscriberSessions.readers();
+    }
+
     /** For the thread that publishes the commit position. */
     public void onPublished() {
         if (subscriberSessions.isPrompt()) {
@@ -228,6 +236,9 @@ public final class Feed implements Worker {
         int receives = 1;
         while (socket.receive(receiver) > 0 && receives < RECEIVES_PER_CYCLE) {
             receives++;
+        }
+        if (balancer != null) {
+            balancer.poll();
         }
         seekService.poll(nowNs);
         // In this order, because a stream's ID is set before its first byte is published.
@@ -282,6 +293,31 @@ public final class Feed implements Worker {
             }
             mismatches.onRefused(from, buffer, offset, length, nowNs);
         }
+        if (balancer == null || !balancer.passOn(type, from, offset, length, nowNs)) {
+            dispatch(type, from);
+        }
+    }
+
+    /** Takes a datagram that came to another feed's socket. */
+    void onPassedOn(long from, DirectBuffer buffer, int offset, int length) {
+        dispatch(wire.open(buffer, offset, length), from);
+    }
+
+    /** Gives up a session, which another feed may then {@link #adopt}. */
+    FeedBalancer.Handover release(SubscriberSession reader) {
+        subscriberSessions.close(reader);
+        return new FeedBalancer.Handover(reader.session, streamId);
+    }
+
+    /** A session must not outlive its stream, even on its way between two feeds. */
+    void adopt(FeedBalancer.Handover handover) {
+        endSessionsOfEarlierStream();
+        if (handover.streamId() == streamId) {
+            subscriberSessions.admit(handover.session(), false, nowNs);
+        }
+    }
+
+    private void dispatch(int type, long from) {
         boolean understood = switch (type) {
             case Wire.MALFORMED -> false;
             case HelloDecoder.TEMPLATE_ID -> acceptor.onHello(from, nowNs);
@@ -387,7 +423,7 @@ public final class Feed implements Worker {
                 .oldest(oldestFor(subscriberSession.session))
                 .commit(commit)
                 .sent(subscriberSession.sent())
-                .serial(++serial)
+                .serial(feedGroup.nextOfferSerial())
                 .streamId(terms.streamId())
                 .flow(subscriberSession.sender.flow())
                 .spreadUs(subscriberSessions.spreadUs())
@@ -425,6 +461,9 @@ public final class Feed implements Worker {
         feedGroup.setBusy(socket.address(), unsweptBytes > BUSY_BYTES_PER_SWEEP);
         unsweptBytes = 0;
         subscriberSessions.sweep(nowNs);
+        if (balancer != null) {
+            balancer.sweep(readers(), nowNs);
+        }
         if (multicast != null) {
             multicast.sweep();
         }

@@ -1,5 +1,6 @@
 package io.kestrel.server.feed;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.kestrel.client.Settings;
 import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.runtime.SessionCounts;
@@ -13,7 +14,8 @@ import java.util.OptionalLong;
 
 /**
  * What the feeds of one node or relay share. A node's first feed has the well-known port, and deals new readers out to the others'
- * ports. It deals a crowd at a time, so that a few readers keep one thread busy. A relay's feeds all have one address, and the kernel deals.
+ * ports. It deals a crowd at a time, so that a few readers keep one thread busy. A relay's feeds all have one address, and the kernel deals; a
+ * {@link FeedBalancer} then evens out their shares.
  */
 public final class FeedGroup {
     private static final int CROWD = 64;
@@ -30,6 +32,7 @@ public final class FeedGroup {
     private final int maxSessions;
     private final SessionCounts clients = new SessionCounts();
 
+    private final AtomicLong offers = new AtomicLong();
     private int peers;
     private int busyFeeds;
     private long dealt;
@@ -54,6 +57,11 @@ public final class FeedGroup {
         int feed = nextFeed();
         dealt++;
         return Address.port(addresses.get(feed));
+    }
+
+    /** The feeds count together, as a reader ignores an offer whose serial is below the last, and may move between them. */
+    long nextOfferSerial() {
+        return offers.incrementAndGet();
     }
 
     boolean isFirst(long feedAddress) {

@@ -15,6 +15,11 @@ public final class RelayFeeds {
     public RelayFeeds(List<Feed> feeds, long digestBytesPerSecond) {
         this.digestBytesPerSecond = digestBytesPerSecond;
         this.feeds = feeds.toArray(Feed[]::new);
+        FeedBalancer[] group = new FeedBalancer[feeds.size() > 1 ? feeds.size() : 0];
+        for (int i = 0; i < group.length; i++) {
+            group[i] = new FeedBalancer(feeds.get(i), group);
+            feeds.get(i).balancer = group[i];
+        }
     }
 
     /** Whether the relay has so many readers that it gains nothing by hearing of bytes at once. */

@@ -84,6 +84,10 @@ final class SubscriberSessions implements Acceptor.Sessions {
         return gatherNs;
     }
 
+    int readers() {
+        return readers;
+    }
+
     boolean areSeveral() {
         return readers > 2;
     }
