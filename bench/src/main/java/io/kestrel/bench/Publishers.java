@@ -121,9 +121,10 @@ final class Publishers implements AutoCloseable {
         loader.addGateway(link, gateway, ledgers.getLast(), arrivals);
     }
 
-    /** Up to a third of the cores, but only as many as it must have once the readers need the rest. */
+    /** Up to a third of the cores, but only a tenth, or as many as it must have, once the readers and relays need the rest. */
     private static int threadCount(double rate, int readerThreads) {
-        double spare = Math.min(rate / EASY_RATE_PER_LOADER, Rig.CORES * 0.75 - readerThreads);
+        double spare = Math.min(
+                rate / EASY_RATE_PER_LOADER, Math.max(Math.floorDiv(Rig.CORES, 10), Rig.CORES * 0.75 - readerThreads));
         return Math.clamp(
                 (long) Math.ceil(Math.max(spare, rate / FULL_RATE_PER_LOADER)), 1, Math.max(1, Rig.CORES / 3));
     }

@@ -1,14 +1,13 @@
 package io.kestrel.checks;
 
-import java.util.stream.Stream;
-import io.kestrel.client.Cluster;
-import io.kestrel.server.feed.Feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
+import io.kestrel.server.feed.Feed;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Program;
@@ -17,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Relays with several threads, and enough readers to share digests. */
@@ -66,7 +66,9 @@ class BusyRelayTest extends RelayFixture {
         Relay relay = startRelay(relayHost.start("relay"), new Relay.Options(8));
         Set<Long> suppliedByNodes = watchWhomTheNodesSupply();
         Cluster cluster = rig.cluster.withRelays(List.of(addressOn(relayHost)));
-        List<Reader> readers = Stream.generate(() -> new Reader(cluster, Subscriber.Options.DEFAULTS)).limit(20).toList();
+        List<Reader> readers = Stream.generate(() -> new Reader(cluster, Subscriber.Options.DEFAULTS))
+                .limit(20)
+                .toList();
         rig.await("all have found the stream", () -> readers.stream().allMatch(it -> it.subscriber.isLocated()));
 
         publishBursts(200);

@@ -1,7 +1,5 @@
 package io.kestrel.checks;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Cluster;
@@ -21,7 +19,9 @@ import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.SupplyDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -86,8 +86,7 @@ abstract class RelayFixture {
 
     Relay startRelay(Program program, Relay.Options options) {
         Key key = rig.key(Grant.Role.RELAY, 0);
-        Relay relay = new Relay(
-                program.host(), rig.cluster, key, addressOn(program.machine()), List.of(), options);
+        Relay relay = new Relay(program.host(), rig.cluster, key, addressOn(program.machine()), List.of(), options);
         relay.workers().forEach(program::run);
         rig.await("the relay is current", relay::isCurrent);
         return relay;

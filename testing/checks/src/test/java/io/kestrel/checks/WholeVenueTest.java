@@ -12,7 +12,6 @@ import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -101,7 +100,6 @@ class WholeVenueTest extends RelayFixture {
         rig.await("all have found the stream", () -> readers.stream().allMatch(it -> it.subscriber.isLocated()));
         rig.world.runFor(600 * World.MS);
     }
-
 
     private void publishFor(long durationNs) {
         for (long doneNs = 0; doneNs < durationNs; doneNs += 5 * World.MS) {

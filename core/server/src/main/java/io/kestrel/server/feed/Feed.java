@@ -136,7 +136,7 @@ public final class Feed implements Worker {
 
     private long nowNs;
     private long sweepDueNs;
-    
+
     private long streamId = StreamId.UNKNOWN;
 
     private long sweptCommit;

@@ -1,7 +1,7 @@
 package io.kestrel.server.feed;
 
-import java.util.concurrent.TimeUnit;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** A relay's feeds, as seen by the one thread that fills its term buffers. */
 public final class RelayFeeds {

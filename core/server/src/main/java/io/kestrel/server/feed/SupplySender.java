@@ -42,7 +42,6 @@ final class SupplySender implements SendWindow.Source {
     private boolean stuck;
     private long missingUntilNs = Long.MIN_VALUE;
     private long nowNs;
-    
 
     SupplySender(Feed feed, Session session, SendWindow sendWindow) {
         this.feed = feed;
@@ -154,7 +153,8 @@ final class SupplySender implements SendWindow.Source {
         int done = 0;
         while (done < wanted) {
             int bytes = Math.min(room, wanted - done);
-            if (!feed.terms.copy(position + done, wire.out(), wire.extend(0), bytes) || history != feed.terms.historyId()) {
+            if (!feed.terms.copy(position + done, wire.out(), wire.extend(0), bytes)
+                    || history != feed.terms.historyId()) {
                 break;
             }
             feed.supply.position(position + done);
