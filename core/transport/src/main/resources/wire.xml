@@ -39,6 +39,7 @@
     <field name="endTopic" id="31" type="int64"/>
     <field name="hasOwnClients" id="32" type="int8"/>
     <field name="gateway" id="40" type="int32" description="A client ID that the connection publishes as, by which a lane finds its dead predecessor; or -1"/>
+    <field name="tunnel" id="70" type="int64" description="The name of a relay's tunnel through which the pipe is to go, or 0"/>
   </sbe:message>
   <sbe:message name="Challenge" id="2">
     <field name="session" id="1" type="int64"/>

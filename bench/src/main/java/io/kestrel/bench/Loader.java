@@ -49,6 +49,8 @@ final class Loader implements Worker {
     private boolean answerTimeIsKnown;
     private long accepted;
     private long answered;
+    private long relayedAnswers;
+    private boolean usesRelays;
     private int blocked;
     private volatile boolean open;
     private volatile boolean done;
@@ -62,7 +64,8 @@ final class Loader implements Worker {
     }
 
     /** Before the thread starts. The connection must be on this loader's network. */
-    Link addLink(Connection connection) {
+    Link addLink(Connection connection, boolean usesRelay) {
+        usesRelays = usesRelay;
         links = Arrays.copyOf(links, links.length + 1);
         links[links.length - 1] = new Link(connection);
         return links[links.length - 1];
@@ -124,7 +127,7 @@ final class Loader implements Worker {
         return answerNs;
     }
 
-    /** Any thread: whether every gateway has its client ID. */
+    /** Any thread: whether every gateway has its client ID, and its relay if it is to use one. */
     boolean isOpen() {
         return open;
     }
@@ -151,6 +154,11 @@ final class Loader implements Worker {
                 violations.add("client " + gateway.ledger.client + " was never told the outcome of some messages");
             }
         }
+    }
+
+    /** After the thread has ended. */
+    long relayedAnswers() {
+        return relayedAnswers;
     }
 
     /** After {@link #close}. */
@@ -187,8 +195,10 @@ final class Loader implements Worker {
 
     private int poll(Link link) {
         answerTimeIsKnown = false;
+        long answeredBefore = answered;
         int work = link.connection.poll(systemNs);
         if (work > 0) {
+            relayedAnswers += usesRelays && link.connection.isRelayed() ? answered - answeredBefore : 0;
             systemNs = System.nanoTime();
             for (; !link.blocked.isEmpty(); blocked--) {
                 Gateway gateway = link.blocked.remove();
@@ -206,7 +216,7 @@ final class Loader implements Worker {
     private void publishProgress() {
         answers.setRelease(answered);
         if (!open) {
-            open = gateways.stream().allMatch(gateway -> gateway.state() == Publisher.State.OPEN);
+            open = gateways.stream().allMatch(gateway -> gateway.state() == Publisher.State.OPEN) && (!usesRelays || Arrays.stream(links).allMatch(link -> link.connection.isRelayed()));
         }
         if (nextDueNs() == Arrivals.NEVER && blocked == 0 && answered == accepted) {
             done = true;

@@ -169,6 +169,7 @@ final class LocalCluster implements AutoCloseable {
         List<Long> addresses = cluster().relays();
         List<String> flags = new ArrayList<>(List.of("--listen", Address.toString(addresses.get(relay))));
         flags.addAll(List.of("--threads", Integer.toString(threadsOf(relay))));
+        flags.addAll(List.of("--forward-key", site.forwardKey().toString()));
         int parent = wanted.relays().parentOf(relay);
         if (parent >= 0) {
             flags.addAll(List.of("--upstream", Address.toString(addresses.get(parent))));

@@ -65,8 +65,13 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
      * @param sockets how many connections the gateways share
      * @param firstClient the client ID of the first gateway; the others follow
      * @param runaway whether one more gateway sends as fast as it can
+     * @param usesRelays whether each connection publishes through one of the relays, as if that were its host's
      */
-    public record Load(Traffic traffic, int sockets, Via via, int firstClient, boolean runaway) {
+    public record Load(Traffic traffic, int sockets, Via via, int firstClient, boolean runaway, boolean usesRelays) {
+        public Load(Traffic traffic, int sockets, Via via, int firstClient, boolean runaway) {
+            this(traffic, sockets, via, firstClient, runaway, false);
+        }
+
         int clients() {
             return traffic.gateways() + (runaway ? 1 : 0);
         }
@@ -118,6 +123,7 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
         require(
                 (audience.sources() != Sources.RELAY && audience.sources() != Sources.LEAVES) || relays > 0,
                 "There is no relay to read from; add --relays 1.");
+        require(!load.usesRelays() || relays > 0, "There is no relay to publish through; add --relays 1.");
     }
 
     boolean has(Fault.Kind kind) {

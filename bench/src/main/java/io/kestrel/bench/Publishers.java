@@ -1,5 +1,6 @@
 package io.kestrel.bench;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.transport.os.WorkerThread;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class Publishers implements AutoCloseable {
     private final List<Ledger> ledgers = new ArrayList<>();
     private final List<WorkerThread> threads;
     private Loader runaway;
+    private int connections;
     private boolean closed;
 
     Publishers(Rig rig, int readerThreads) {
@@ -69,6 +71,11 @@ final class Publishers implements AutoCloseable {
 
     long answers() {
         return loaders.stream().mapToLong(Loader::answers).sum();
+    }
+
+    /** Once closed: the share of all answers that came through a relay. */
+    double relayedShare() {
+        return (double) loaders.stream().mapToLong(Loader::relayedAnswers).sum() / Math.max(1, answers());
     }
 
     /** Once closed. */
@@ -112,7 +119,12 @@ final class Publishers implements AutoCloseable {
         long wantedBytes = (long) (rate * BUFFERED_SECONDS * (rig.traffic().meanBytes() + REQUEST_OVERHEAD_BYTES));
         int bytes = BitUtil.findNextPositivePowerOfTwo(Math.clamp(wantedBytes, MIN_OUTBOX_BYTES, MAX_OUTBOX_BYTES));
         Connection.Options options = new Connection.Options(rig.plan().load().via(), Long.MAX_VALUE, bytes);
-        return loader.addLink(new Connection(rig.host(), loader.network(), rig.cluster(), rig.key(), options));
+        Cluster cluster = rig.cluster();
+        boolean usesRelay = rig.plan().load().usesRelays();
+        if (usesRelay) {
+            cluster = cluster.publishingThrough(cluster.relays().get(connections++ % cluster.relays().size()));
+        }
+        return loader.addLink(new Connection(rig.host(), loader.network(), cluster, rig.key(), options), usesRelay);
     }
 
     private void addGateway(Loader loader, Loader.Link link, int gateway, double rate, Arrivals arrivals) {

@@ -57,6 +57,9 @@ public final class Result {
         publishers
                 .runawayTally()
                 .ifPresent(runaway -> json.put("runaway_per_s", sequencedPerSecond(runaway, durationNs)));
+        if (rig.plan().load().usesRelays()) {
+            json.put("relayed_share", rounded(publishers.relayedShare(), 4));
+        }
         putWorkload(rig.plan());
         meters.writeTo(json);
         ArrayNode byGateway = json.putArray("by_gateway");

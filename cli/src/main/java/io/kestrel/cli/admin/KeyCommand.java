@@ -63,6 +63,7 @@ public final class KeyCommand {
             SUBSCRIBE,
             PUBLISH_SUBSCRIBE,
             RELAY,
+            FORWARD,
             ADMIN;
 
             @Override
@@ -84,7 +85,7 @@ public final class KeyCommand {
                 names = "--role",
                 paramLabel = "ROLE",
                 required = true,
-                description = "publish, subscribe, publish-subscribe, relay or admin.")
+                description = "publish, subscribe, publish-subscribe, relay, forward or admin.")
         Role role;
 
         @Option(
@@ -137,7 +138,7 @@ public final class KeyCommand {
 
         /** Checks the flags, and returns the grant for a key's ID. */
         private LongFunction<Grant> rights() {
-            if (clients != null && role == Role.RELAY) {
+            if (clients != null && (role == Role.RELAY || role == Role.FORWARD)) {
                 throw new UsageException("A key of that role does not publish; leave --client out.");
             }
             if (topics != null && role != Role.SUBSCRIBE && role != Role.PUBLISH_SUBSCRIBE) {

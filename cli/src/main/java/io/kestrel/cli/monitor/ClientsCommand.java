@@ -1,5 +1,6 @@
 package io.kestrel.cli.monitor;
 
+import java.util.Locale;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.census.ListingClient;
@@ -139,7 +140,7 @@ public final class ClientsCommand implements Runnable {
         if (row.address() != 0) {
             names.addTo(json, row.keyId());
             json.put("key_cap_bytes_per_s", row.capBytesPerSecond() > 0 ? Long.valueOf(row.capBytesPerSecond()) : null)
-                    .put("via", row.usesSharedMemory() ? "shm" : "udp")
+                    .put("via", row.path().name().toLowerCase(Locale.ROOT))
                     .put("address", Address.toString(row.address()));
         }
         return json;

@@ -1,5 +1,6 @@
 package io.kestrel.cli.serve;
 
+import io.kestrel.transport.Worker;
 import io.kestrel.cli.census.ListingService;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.doctor.AddressCheck;
@@ -32,7 +33,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "relay",
-        description = "Serve the committed stream to further subscribers and relays.",
+        description = "Serve the stream to further readers, and forward this host's gateways.",
         footer = {
             "",
             "Subscribers prefer the relays that their cluster file lists. Metrics and /ready",
@@ -64,6 +65,16 @@ public final class RelayCommand implements Runnable {
             paramLabel = "FILE",
             description = "A relay's key. Default: " + RELAY_KEY + ", or else the nodes' key, beside the cluster file.")
     Path keyFile;
+
+    /**
+     * Spares the leader most of its datagrams. Off, because whoever holds this key is trusted with the bytes of the gateways that choose it.
+     * Turn it on where {@code publish_relay} is set. See journal/forwarding-relays.md.
+     */
+    @Option(
+            names = "--forward-key",
+            paramLabel = "FILE",
+            description = "A key of the role forward. With it, this host's gateways can publish through the relay.")
+    Path forwardKeyFile;
 
     @Option(
             names = "--threads",
@@ -104,7 +115,7 @@ public final class RelayCommand implements Runnable {
                         Metrics.of(relay, watchdog, () -> soup == null ? 0 : soup.sessions()),
                         () -> watchdog.stuckThreads() == 0 && relay.isCurrent(),
                         ListingService.of(relay)::answer);
-                Crew crew = new Crew(relay.workers(), cluster.settings())) {
+                Crew crew = new Crew(workersOf(relay), cluster.settings())) {
             Shortage.waitFromNowOn(LoggerFactory.getLogger(Shortage.class)::warn);
             watchdog.watch(crew.threads());
             output.print(
@@ -112,6 +123,13 @@ public final class RelayCommand implements Runnable {
                     Output.object().put("pid", ProcessHandle.current().pid()).put("metrics", metrics.url()));
             stop.join();
         }
+    }
+
+    private List<Worker> workersOf(Relay relay) {
+        if (forwardKeyFile != null) {
+            relay.forwardGateways(KeyFile.read(forwardKeyFile));
+        }
+        return relay.workers();
     }
 
     /** Its sessions read from this relay, whichever the cluster file lists. */

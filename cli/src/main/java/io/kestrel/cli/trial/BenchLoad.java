@@ -1,5 +1,6 @@
 package io.kestrel.cli.trial;
 
+import io.kestrel.server.runtime.GatewayPath;
 import static io.kestrel.cli.trial.BenchCommand.require;
 
 import io.kestrel.bench.Plan;
@@ -68,10 +69,10 @@ final class BenchLoad {
 
     @Option(
             names = "--publish-via",
-            paramLabel = "udp|shm",
+            paramLabel = "udp|shm|relay",
             defaultValue = "udp",
-            description = "How gateways reach the leader. Default: ${DEFAULT-VALUE}.")
-    Via publishVia;
+            description = "How gateways reach the leader; with relay, they are spread over the relays. Default: ${DEFAULT-VALUE}.")
+    GatewayPath publishVia;
 
     @Option(
             names = "--first-client",
@@ -94,7 +95,7 @@ final class BenchLoad {
         require(
                 firstClient >= 0 && firstClient + traffic.gateways() > 0,
                 "--first-client leaves no room for the gateways; choose another.");
-        return new Plan.Load(traffic, sockets, publishVia, firstClient, runaway);
+        return new Plan.Load(traffic, sockets, publishVia == GatewayPath.SHM ? Via.SHM : Via.UDP, firstClient, runaway, publishVia == GatewayPath.RELAY);
     }
 
     private Traffic traffic() {

@@ -94,6 +94,12 @@ public record Cluster(
         return new Cluster(id, nodes, others, settings, members, memberList, addedAddresses);
     }
 
+    /** As a gateway sees it whose cluster file names that relay as its {@code publish_relay}. */
+    public Cluster publishingThrough(long relay) {
+        Settings changed = settings.toBuilder().publishRelay(Address.toString(relay)).build();
+        return new Cluster(id, nodes, relays, changed, members, memberList, addedAddresses);
+    }
+
     /** The IDs of the voters and the standbys, in order. */
     public List<Integer> ids() {
         return memberList.ids();

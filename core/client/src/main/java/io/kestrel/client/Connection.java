@@ -228,6 +228,11 @@ public final class Connection implements AutoCloseable {
         return leader == null ? Via.AUTO : leader.sharesMemory() ? Via.SHM : Via.UDP;
     }
 
+    /** Whether messages go through this host's relay at present, as the setting {@code publish_relay} asks. {@link #via} then says {@link Via#SHM}. */
+    public boolean isRelayed() {
+        return leader != null && leader.isRelayed();
+    }
+
     /** What a node has claimed to be wrong with this connection, if any has: a hint for an error message. */
     public Optional<Rejection> rejection() {
         return Arrays.stream(lines)

@@ -32,6 +32,9 @@ import java.util.stream.Collectors;
  * @param cold where segments go before the disk is full, so that the stream can outgrow the disks. It is off because it needs a
  *     store. Turn it on if the retention does not fit on one disk. See journal/cold-tier.md.
  * @param sharedMemory the folder under which shared memory is kept
+ * @param publishRelay the {@code HOST:PORT} of the relay on this host through which its gateways publish, or empty. The leader then gets few, full datagrams, and
+ *     takes twice the rate from thousands of gateways. It is off because the relay adds a hand-off, and is trusted with the gateways' bytes. Turn it on
+ *     on hosts with dozens of gateways, in a venue with over a thousand. See journal/forwarding-relays.md.
  * @param impairment trouble that every process injects into its links, for tests
  * @param behindAfterNs how long a live subscriber's next message may wait before it is told that it has fallen behind
  * @param multicast the first of the nodes' multicast groups, as an address with a port, or 0. With it, a follower sends one copy of the stream for any number of
@@ -60,6 +63,7 @@ public record Settings(
         long scrubBytesPerSecond,
         Cold cold,
         String sharedMemory,
+        String publishRelay,
         Impairment impairment,
         long behindAfterNs,
         long gatewayTimeoutNs,
@@ -131,6 +135,7 @@ public record Settings(
                 16 << 20,
                 Cold.NONE,
                 "/dev/shm",
+                "",
                 Impairment.NONE,
                 DEFAULT_BEHIND_AFTER_NS,
                 TimeUnit.SECONDS.toNanos(3),

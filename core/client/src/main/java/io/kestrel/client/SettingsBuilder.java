@@ -27,6 +27,7 @@ public final class SettingsBuilder {
     private long scrubBytesPerSecond;
     private Settings.Cold cold;
     private String sharedMemory;
+    private String publishRelay;
     private Impairment impairment;
     private long behindAfterNs;
     private long gatewayTimeoutNs;
@@ -51,6 +52,7 @@ public final class SettingsBuilder {
         scrubBytesPerSecond = from.scrubBytesPerSecond();
         cold = from.cold();
         sharedMemory = from.sharedMemory();
+        publishRelay = from.publishRelay();
         impairment = from.impairment();
         behindAfterNs = from.behindAfterNs();
         gatewayTimeoutNs = from.gatewayTimeoutNs();
@@ -134,6 +136,11 @@ public final class SettingsBuilder {
         return this;
     }
 
+    public SettingsBuilder publishRelay(String value) {
+        publishRelay = value;
+        return this;
+    }
+
     public SettingsBuilder sharedMemory(String value) {
         sharedMemory = value;
         return this;
@@ -187,6 +194,7 @@ public final class SettingsBuilder {
                 scrubBytesPerSecond,
                 cold,
                 sharedMemory,
+                publishRelay,
                 impairment,
                 behindAfterNs,
                 gatewayTimeoutNs,

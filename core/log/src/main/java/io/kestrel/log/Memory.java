@@ -68,6 +68,9 @@ public interface Memory {
         /** Hands over the region that has been offered under that name, once. Returns null if none has arrived. It never waits. */
         Region take(String name);
 
+        /** As {@link #take}, for an owner that wants every region, whatever its name. */
+        Region takeNext();
+
         /** What keeps senders out that only the operator can mend, or null. */
         default String trouble() {
             return null;

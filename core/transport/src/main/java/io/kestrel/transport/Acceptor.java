@@ -51,6 +51,12 @@ public final class Acceptor {
         /** Replaces any session with that ID. Returns false if there is no room. */
         boolean admit(Session session, boolean offersSharedMemory, long nowNs);
 
+        /** As {@link #admit}, for a client that claims a relay's tunnel. Without such a tunnel, the session uses UDP. */
+        default boolean admitThroughRelay(Session session, long tunnelName, long nowNs) {
+            return admit(session, false, nowNs);
+        }
+
+        /** Whether the client's end of the pipe is in memory, which it shares with this server or with a relay. */
         boolean sharesMemory(long id);
 
         /** The size of window with which it shares memory; 0 if it never does. */
@@ -188,7 +194,10 @@ public final class Acceptor {
                     wire.agreeOn(hello.datagramBytes()),
                     wire.commonVersion(),
                     proof);
-            if (!sessions.admit(session, hello.shared() != 0, nowNs)) {
+            boolean isAdmitted = hello.tunnel() == TunnelRegion.UNNAMED
+                    ? sessions.admit(session, hello.shared() != 0, nowNs)
+                    : sessions.admitThroughRelay(session, hello.tunnel(), nowNs);
+            if (!isAdmitted) {
                 reject(from, Rejection.FULL, helloMac);
                 return;
             }

@@ -22,7 +22,9 @@ public record Grant(long keyId, Role role, int firstClient, int lastClient, Read
         RELAY,
         ADMIN,
         NODE,
-        PUBLISH_SUBSCRIBE
+        PUBLISH_SUBSCRIBE,
+        /** Carries the pipes of gateways that choose it. It can neither publish nor read. */
+        FORWARD
     }
 
     /** From a datagram's fields; null if the role is unknown. */
@@ -56,7 +58,7 @@ public record Grant(long keyId, Role role, int firstClient, int lastClient, Read
     }
 
     public boolean maySubscribe() {
-        return role != Role.PUBLISH;
+        return role != Role.PUBLISH && role != Role.FORWARD;
     }
 
     public boolean mayReadEverything() {

@@ -34,6 +34,8 @@ public final class Handshake {
     private PacketMac mac;
     private byte[] ticket = {};
     private long pass;
+    private long tunnelName;
+    private boolean keepsTarget;
     private boolean running;
     private int attempt;
     private long cookie;
@@ -87,10 +89,34 @@ public final class Handshake {
             attempt++;
             cookie = 0;
             target = server;
+            keepsTarget = false;
             tries = 0;
             startedNs = nowNs;
             dueNs = nowNs;
         }
+    }
+
+    /** As {@link #start}, but it stays with that session's port, so that the new session takes the old one's place. */
+    public void replace(Session old, long nowNs) {
+        if (!running) {
+            start(nowNs);
+            target = old.address();
+            keepsTarget = true;
+        }
+    }
+
+    /** Gives the present attempt up, whatever the server has made of it. */
+    public void stop() {
+        running = false;
+    }
+
+    /** From now on each Hello asks for a pipe through that tunnel of a relay, or for none if it is {@link TunnelRegion#UNNAMED}. */
+    public void claimTunnel(long name) {
+        tunnelName = name;
+    }
+
+    public boolean claimsTunnel() {
+        return tunnelName != TunnelRegion.UNNAMED;
     }
 
     /** From now on it proves its key with that secret, and shows that ticket, which may be empty. It must be started again. */
@@ -160,7 +186,7 @@ public final class Handshake {
         if (nowNs < dueNs()) {
             return;
         }
-        if (cookie != 0 && tries >= TRIES_PER_COOKIE && nowNs >= cookieEndsNs) {
+        if ((cookie != 0 || keepsTarget) && tries >= TRIES_PER_COOKIE && nowNs >= cookieEndsNs) {
             restart(nowNs);
         }
         Grant grant = key.grant();
@@ -179,6 +205,7 @@ public final class Handshake {
                 .shared(Wire.flag(offersSharedMemory))
                 .datagramBytes(wire.datagramBytes())
                 .gateway(gateway)
+                .tunnel(tunnelName)
                 .pass(pass);
         wire.out().putBytes(wire.extend(ticket.length), ticket);
         wire.send(socket, target, mac);
@@ -253,7 +280,7 @@ public final class Handshake {
     private void onChallenge(long nowNs) {
         if (cookie == 0) {
             windowBytes = challenge.windowBytes();
-            target = Address.withPort(server, challenge.port() & 0xFFFF);
+            target = keepsTarget ? target : Address.withPort(server, challenge.port() & 0xFFFF);
             tries = 0;
             dueNs = nowNs;
             cookieEndsNs = nowNs + Math.min(MAX_COOKIE_NS, 2 * (nowNs - startedNs));

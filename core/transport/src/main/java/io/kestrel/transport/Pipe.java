@@ -6,7 +6,7 @@ import io.kestrel.log.Ring;
  * One end of a reliable two-way stream of bytes, over UDP or through memory. Its owner writes into {@link #out} at
  * {@link #written} and reads from {@link #in} at {@link #consumed}, and then says how much.
  */
-public abstract sealed class Pipe permits MemoryPipe, UdpPipe {
+public abstract sealed class Pipe permits MemoryPipe, TunnelPipe, UdpPipe {
     private Ring out;
     private Ring in;
 

@@ -157,6 +157,16 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
         paceToAskUs = paceUs;
     }
 
+    /** How long the other end has asked this one to leave between datagrams that are not full. */
+    public long paceNs() {
+        return paceNs;
+    }
+
+    /** For an owner that has kept the pace itself: the next {@link #flush} sends all that is written. */
+    public void skipPace() {
+        nextSendNs = Long.MIN_VALUE;
+    }
+
     /** When {@link #flush} next has something to do without further input. */
     public long dueNs() {
         long dueNs = sendWindow.sendable(written()) > 0 ? nextSendNs : Long.MAX_VALUE;

@@ -22,6 +22,8 @@ import org.agrona.IoUtil;
  * their shared memory; the folder is the caller's. For any thread.
  */
 public final class Site implements AutoCloseable {
+    private static final String FORWARD_KEY = "forward.key";
+
     private final Path file;
     private final Path logs;
     private final Ports ports;
@@ -38,6 +40,7 @@ public final class Site implements AutoCloseable {
         key = nodeKey.issue(new Grant(random.nextLong(), Grant.Role.ADMIN, 0, Integer.MAX_VALUE));
         KeyFile.write(folder.resolve(KeyFile.NODE), nodeKey);
         KeyFile.write(folder.resolve(KeyFile.OPERATOR), key);
+        KeyFile.write(folder.resolve(FORWARD_KEY), nodeKey.issue(new Grant(nodeKey.newKeyId(random), Grant.Role.FORWARD, 0, 0)));
         ports = Ports.claim((nodes + relays) * Cluster.PORTS);
         ClusterFile.write(
                 file, key.clusterId(), ports.endpoints(0, nodes), ports.endpoints(nodes, nodes + relays), settings);
@@ -55,6 +58,11 @@ public final class Site implements AutoCloseable {
     /** The operator's. */
     public Key key() {
         return key;
+    }
+
+    /** The file of a key with which relays may forward gateways. */
+    public Path forwardKey() {
+        return file.resolveSibling(FORWARD_KEY);
     }
 
     /** Makes every node a founding member, each in its data folder. */

@@ -72,6 +72,8 @@ public record SettingHelp(String name, String defaultValue, String limits, Strin
                 "A multicast address and port, such as 239.192.0.1:7500, through which a follower sends its relays one copy of the stream. The nodes use eight addresses from that one upward. Any host in the subnet can then read the stream.";
             case "shared_memory" ->
                 "The folder under which a host keeps its shared memory: an absolute path on a tmpfs.";
+            case "publish_relay" ->
+                "For gateways only: the HOST:PORT of a relay on their own host, through which they [publish](forwarding.md) while it runs. Each host's copy of the file names its own relay.";
             case "loss" -> "The share of datagrams that each process drops instead of sending, such as `\"1%\"`.";
             case "duplication" -> "The share of datagrams that each process sends twice.";
             case "reordering" -> "The share of datagrams that each process holds back, so that later ones pass them.";

@@ -66,6 +66,7 @@ final class SettingsTable {
         all.put("cold_scrub_per_second", Quantities.formatBytes(settings.cold().scrubBytesPerSecond()));
         all.put("multicast", settings.multicast() == 0 ? "" : Address.toString(settings.multicast()));
         all.put("shared_memory", settings.sharedMemory());
+        all.put("publish_relay", settings.publishRelay());
         all.put("loss", String.valueOf(impairment.loss()));
         all.put("duplication", String.valueOf(impairment.duplication()));
         all.put("reordering", String.valueOf(impairment.reordering()));
@@ -126,6 +127,7 @@ final class SettingsTable {
                         count("cold_streams", 1, 16),
                         size("cold_scrub_per_second", 0, 1024 * GIB)),
                 values.get("shared_memory"),
+                read("publish_relay", text -> text.isEmpty() ? text : Endpoint.parse(text).toString()),
                 new Impairment(
                         read("loss", Quantities::share),
                         read("duplication", Quantities::share),

@@ -64,6 +64,9 @@ public final class NodeSession {
     private final Ring out;
     private final Ring in;
 
+    /** Null unless the cluster file names a relay to publish through. */
+    private final RelayRoute route;
+
     private final LongArrayList memberWords = new LongArrayList();
     private Session session;
     private UdpPipe udp;
@@ -87,6 +90,10 @@ public final class NodeSession {
     private long silentSinceNs = NOT_WAITING;
 
     public NodeSession(Host host, Cluster cluster, int node, Key key, Via via, Wire wire, Socket socket) {
+        this(host, cluster, node, 0, key, via, wire, socket);
+    }
+
+    private NodeSession(Host host, Cluster cluster, int node, int lane, Key key, Via via, Wire wire, Socket socket) {
         this.node = node;
         this.host = host;
         this.memory = host.memory();
@@ -99,8 +106,15 @@ public final class NodeSession {
         this.out = new Ring(new UnsafeBuffer(rings, 0, windowBytes));
         this.in = new Ring(new UnsafeBuffer(rings, windowBytes, Answer.ringBytes(windowBytes)));
         this.handshake =
-                new Handshake(host.random().nextLong(), key, key.write(), cluster.laneAddress(node, 0), wire, socket);
+                new Handshake(host.random().nextLong(), key, key.write(), cluster.laneAddress(node, lane), wire, socket);
+        boolean mayUseRelay = via != Via.SHM && key.grant().mayPublish() && !cluster.settings().publishRelay().isEmpty();
+        this.route = mayUseRelay ? new RelayRoute(host, cluster, node, handshake) : null;
         handshake.start(host.clock().nanoTime());
+    }
+
+    /** A forwarding relay's session with one lane, always over UDP. */
+    public static NodeSession ofRelay(Host host, Cluster cluster, int node, int lane, Key key, Wire wire, Socket socket) {
+        return new NodeSession(host, cluster, node, lane, key, Via.UDP, wire, socket);
     }
 
     /** Null until there is a session. A new session has a new pipe. */
@@ -144,8 +158,13 @@ public final class NodeSession {
         return list;
     }
 
+    /** Whether the pipe is in memory that is shared with the node, or with this host's relay. */
     public boolean sharesMemory() {
-        return region != null;
+        return region != null || isRelayed();
+    }
+
+    public boolean isRelayed() {
+        return route != null && route.isInUse();
     }
 
     /** Tells the node a client ID of this connection, so that if it dies, that gateway's next connection can have its place. */
@@ -162,7 +181,8 @@ public final class NodeSession {
         awayUntilNs = untilNs;
     }
 
-    void onDatagram(int type, long nowNs) {
+    /** Takes the open datagram, which names this session. */
+    public void onDatagram(int type, long nowNs) {
         if (Handshake.handles(type)) {
             Session opened = handshake.onDatagram(type, nowNs);
             if (opened != null) {
@@ -174,7 +194,7 @@ public final class NodeSession {
                     udp.widenOut(new Ring(memory.allocate(UdpPipe.WIDE_WINDOW_BYTES)));
                 }
                 silentSinceNs = NOT_WAITING;
-                if (nowNs < offerAgainNs) {
+                if (nowNs < offerAgainNs && (route == null || !route.isSwitching())) {
                     handshake.abandon();
                 }
             }
@@ -182,7 +202,11 @@ public final class NodeSession {
     }
 
     /** Probes unless it has just done so. The longer the node has been silent, the more rarely. */
-    void probe(long gapNs, long nowNs) {
+    public void probe(long gapNs, long nowNs) {
+        // The relay repairs a tunnel's losses. Were its gateways to probe too, thousands would do so at each stall of the leader.
+        if (isRelayed() && silentSinceNs == NOT_WAITING && nowNs - probedNs < KEEP_ALIVE_NS) {
+            return;
+        }
         long silenceNs = silentSinceNs == NOT_WAITING ? 0 : nowNs - silentSinceNs;
         if (session != null && nowNs - probedNs >= Math.max(gapNs, Math.min(MAX_PROBE_GAP_NS, silenceNs))) {
             udp.probe();
@@ -208,7 +232,8 @@ public final class NodeSession {
         if (session == null || (silent && nowNs - silentSinceNs >= SILENCE_NS) || nowNs >= offerAgainNs) {
             handshake.start(nowNs);
         }
-        long handshakeDueNs = shakeHands(nowNs);
+        long routeDueNs = route == null || session == null ? Long.MAX_VALUE : route.poll(session, nowNs);
+        long handshakeDueNs = Math.min(routeDueNs, shakeHands(nowNs));
         if (session == null) {
             return handshakeDueNs;
         }
@@ -234,6 +259,9 @@ public final class NodeSession {
         }
         withdrawOffer();
         dropRegion();
+        if (route != null) {
+            route.close();
+        }
         lookAgainNs = NOT_WAITING;
         session = null;
         pipe = null;
@@ -242,7 +270,7 @@ public final class NodeSession {
     /** Returns when to call again. */
     private long shakeHands(long nowNs) {
         if (nowNs >= handshake.dueNs()) {
-            boolean offers = handshake.isChallenged() && offerRegion(nowNs);
+            boolean offers = handshake.isChallenged() && !handshake.claimsTunnel() && offerRegion(nowNs);
             if (offers && nowNs - offeredNs < ARRIVAL_NS && !offered.hasArrived()) {
                 return nowNs + ARRIVAL_LOOK_NS;
             }
@@ -264,6 +292,8 @@ public final class NodeSession {
             offered = null;
             pipe = MemoryPipe.asking(region.buffer(), offeredWindowBytes);
         }
+        Pipe relayed = route == null ? null : route.onSession(nowNs);
+        pipe = relayed == null ? pipe : relayed;
         offerAgainNs = pipe == null && (offered != null || offerFailure != null) ? nowNs + OFFER_GAP_NS : NOT_WAITING;
         lookAgainNs = pipe == null && offerAgainNs == NOT_WAITING ? nowNs + OFFER_GAP_NS : NOT_WAITING;
         withdrawOffer();

@@ -47,6 +47,15 @@ final class SocketInbox implements Memory.Inbox, DescriptorListener.Receiver {
     }
 
     @Override
+    public Memory.Region takeNext() {
+        String oldest;
+        synchronized (this) {
+            oldest = held.isEmpty() ? null : held.firstEntry().getKey();
+        }
+        return oldest == null ? null : take(oldest);
+    }
+
+    @Override
     public String trouble() {
         String own = listener.failure();
         return own != null ? "New publishers get no shared memory: " + own : folderTrouble.get();

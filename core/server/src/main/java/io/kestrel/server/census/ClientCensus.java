@@ -57,7 +57,7 @@ public final class ClientCensus {
                 address,
                 keyId,
                 loggedCap > 0 ? loggedCap : capsOfFile.getOrDefault(keyId, 0L),
-                holder.usesSharedMemory,
+                holder.path,
                 hasDeparted ? 0 : Math.clamp(holder.heldBackPercent, 0, 100));
     }
 

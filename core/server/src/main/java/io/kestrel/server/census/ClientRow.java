@@ -1,5 +1,6 @@
 package io.kestrel.server.census;
 
+import io.kestrel.server.runtime.GatewayPath;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -21,7 +22,7 @@ public record ClientRow(
         long address,
         long keyId,
         long capBytesPerSecond,
-        boolean usesSharedMemory,
+        GatewayPath path,
         int heldBackPercent) {
 
     public static ClientRow read(DataInput in) throws IOException {
@@ -33,7 +34,7 @@ public record ClientRow(
                 in.readLong(),
                 in.readLong(),
                 in.readLong(),
-                in.readBoolean(),
+                GatewayPath.values()[in.readByte()],
                 in.readByte());
     }
 
@@ -45,7 +46,7 @@ public record ClientRow(
         out.writeLong(address);
         out.writeLong(keyId);
         out.writeLong(capBytesPerSecond);
-        out.writeBoolean(usesSharedMemory);
+        out.writeByte(path.ordinal());
         out.writeByte(heldBackPercent);
     }
 }

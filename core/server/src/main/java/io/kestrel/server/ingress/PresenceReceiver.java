@@ -1,5 +1,6 @@
 package io.kestrel.server.ingress;
 
+import io.kestrel.server.runtime.GatewayPath;
 import io.kestrel.server.runtime.GatewayReports;
 import io.kestrel.server.runtime.Leadership;
 import io.kestrel.transport.Grant;
@@ -39,7 +40,7 @@ final class PresenceReceiver {
                 continue;
             }
             holder.heldBackPercent = entry.heldBackPercent();
-            holder.usesSharedMemory = sender.region != null;
+            holder.path = sender instanceof RelayedSession ? GatewayPath.RELAY : sender.region != null ? GatewayPath.SHM : GatewayPath.UDP;
             holder.keyId = grant.keyId();
             holder.address = sender.session.address();
             if (leadership.gateways.onPresence(

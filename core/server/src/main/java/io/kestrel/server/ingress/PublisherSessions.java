@@ -80,7 +80,7 @@ final class PublisherSessions implements Acceptor.Sessions {
 
     @Override
     public Rejection screen(Grant grant) {
-        if (!grant.mayPublish()) {
+        if (!grant.mayPublish() && grant.role() != Grant.Role.FORWARD) {
             return Rejection.BAD_KEY;
         }
         return replicatedState.isRevoked(grant.keyId())
@@ -88,10 +88,11 @@ final class PublisherSessions implements Acceptor.Sessions {
                 : null;
     }
 
+    /** A relay stays with the lane that it has asked, since its gateways' sessions are there. */
     @Override
     public int assignPort(Grant grant, int gateway) {
-        return Address.port(node.cluster()
-                .laneAddress(node.id(), directory.chooseLane(new Gateway(grant.keyId(), gateway), node.nowNs())));
+        int chosen = grant.role() == Grant.Role.FORWARD ? laneIndex : directory.chooseLane(new Gateway(grant.keyId(), gateway), node.nowNs());
+        return Address.port(node.cluster().laneAddress(node.id(), chosen));
     }
 
     @Override
@@ -156,6 +157,24 @@ final class PublisherSessions implements Acceptor.Sessions {
 
     @Override
     public boolean admit(Session session, boolean offersSharedMemory, long nowNs) {
+        admit(session, offersSharedMemory && session.grant().mayPublish() ? takeRegion(session) : null, null, nowNs);
+        return true;
+    }
+
+    @Override
+    public boolean admitThroughRelay(Session session, long tunnelName, long nowNs) {
+        PublisherSession old = byId.get(session.id());
+        LaneTunnel claimed = null;
+        if (old != null && old.offeredTunnel != null && old.offeredTunnel.isClaimedBy(tunnelName)) {
+            claimed = old.offeredTunnel;
+            old.offeredTunnel = null;
+        }
+        admit(session, null, claimed, nowNs);
+        return true;
+    }
+
+    /** With neither a region nor a tunnel, the session's pipe goes over UDP. */
+    private void admit(Session session, Memory.Region region, LaneTunnel tunnel, long nowNs) {
         if (byId.containsKey(session.id())) {
             close(byId.get(session.id()));
         }
@@ -164,9 +183,16 @@ final class PublisherSessions implements Acceptor.Sessions {
             slot = slots.size();
             slots.add(null);
         }
-        Memory.Region region = offersSharedMemory ? takeRegion(session) : null;
-        PublisherSession publisherSession = new PublisherSession(
-                session, slot, lane, region, region == null ? takeRings() : null, node.settings(), nowNs);
+        UnsafeBuffer rings = region == null ? takeRings() : null;
+        PublisherSession publisherSession;
+        if (tunnel != null) {
+            publisherSession = new RelayedSession(session, slot, lane, tunnel, rings, node.settings(), nowNs);
+            lane.markDirty(publisherSession);
+        } else if (session.grant().role() == Grant.Role.FORWARD) {
+            publisherSession = new RelaySession(session, slot, lane, this, rings, node.settings(), node.host().random(), nowNs);
+        } else {
+            publisherSession = new PublisherSession(session, slot, lane, region, rings, null, node.settings(), nowNs);
+        }
         slots.set(slot, publisherSession);
         byId.put(session.id(), publisherSession);
         counts.add(publisherSession.keyId());
@@ -182,7 +208,7 @@ final class PublisherSessions implements Acceptor.Sessions {
 
     @Override
     public boolean sharesMemory(long id) {
-        return byId.get(id).region != null;
+        return byId.get(id).pipe != byId.get(id).udp;
     }
 
     /** Lets go of those that have fallen silent, or whose key has been revoked and which the sequencer ignores. */

@@ -1,5 +1,6 @@
 package io.kestrel.server.relay;
 
+import io.kestrel.server.forwarding.Forwarder;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
@@ -45,7 +46,11 @@ public final class Relay implements AutoCloseable {
     private final TermBuffers terms;
     private final ReaderCensus readers;
     private final Key key;
+    private final Host host;
+    private final long listenAddress;
+    private final MemberDirectory directory;
     private final List<Worker> workers = new ArrayList<>();
+    private Forwarder forwarder;
 
     /**
      * How a relay sends.
@@ -94,6 +99,8 @@ public final class Relay implements AutoCloseable {
         boolean ofNodes = givenKey.grant().role() == Grant.Role.NODE;
         this.key = ofNodes ? givenKey.issue(new Grant(givenKey.grant().keyId(), Grant.Role.RELAY, 0, 0)) : givenKey;
         this.clock = host.clock();
+        this.host = host;
+        this.listenAddress = listenAddress;
         this.resources = new Resources(host);
         Settings settings = cluster.settings();
         try {
@@ -106,7 +113,7 @@ public final class Relay implements AutoCloseable {
             DiskScheduler scheduler = new DiskScheduler(clock, settings, terms::commit, counters);
             ArchiveReader archive =
                     new ArchiveReader(host, terms, StrideSource.NONE, settings.geometry(), scheduler, null, _ -> -1);
-            MemberDirectory directory = new MemberDirectory(host, cluster);
+            this.directory = new MemberDirectory(host, cluster);
             boolean sharesSender = settings.multicast() != 0;
             List<Long> shuffled = cluster.feeds(0, host.random());
             List<Long> ofTheNodes = sharesSender
@@ -178,6 +185,18 @@ public final class Relay implements AutoCloseable {
             sockets.put(network, network.open(address));
         }
         return sockets;
+    }
+
+    /** Adds a worker that forwards this host's gateways, with a key that is granted for that. Call it before the workers start. */
+    public void forwardGateways(Key forwardKey) {
+        forwarder = new Forwarder(host, resources.network(), directory::cluster, forwardKey, listenAddress);
+        resources.add(forwarder::close);
+        workers.add(forwarder);
+    }
+
+    /** For any thread: how many of its gateways' sessions it forwards. */
+    public int tunnels() {
+        return forwarder == null ? 0 : forwarder.tunnels();
     }
 
     public List<Worker> workers() {

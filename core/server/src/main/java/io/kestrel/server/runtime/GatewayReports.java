@@ -38,7 +38,7 @@ public final class GatewayReports {
         public volatile long keyId;
 
         public volatile long address;
-        public volatile boolean usesSharedMemory;
+        public volatile GatewayPath path = GatewayPath.UDP;
         public volatile int heldBackPercent;
 
         public Holder(ClientRecord record) {

@@ -59,6 +59,16 @@ final class SimMemory implements Memory {
             }
 
             @Override
+            public Region takeNext() {
+                String prefix = inbox + "/";
+                return regions.keySet().stream()
+                        .filter(name -> name.startsWith(prefix))
+                        .findFirst()
+                        .map(name -> take(name.substring(prefix.length())))
+                        .orElse(null);
+            }
+
+            @Override
             public void close() {
                 remove(inbox);
             }

@@ -1,0 +1,151 @@
+package io.kestrel.server.forwarding;
+
+import io.kestrel.client.publish.NodeSession;
+import io.kestrel.transport.Trunk;
+import io.kestrel.transport.TunnelRegion;
+import io.kestrel.transport.UdpPipe;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** A relay's session with one lane of one node, and the tunnels in it. A link that has failed is closed and never mended: its gateways ask for new tunnels. */
+final class LaneLink implements AutoCloseable {
+    /** Longer than the pauses that a node outlives, since each gateway shakes hands again when its tunnel closes. */
+    private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long MIN_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MAX_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Gateways write only to the leader, so a link that has carried nothing for this long is swept less often. */
+    private static final long IDLE_AFTER_NS = TimeUnit.SECONDS.toNanos(1);
+
+    static final long IDLE_SWEEP_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    final NodeSession session;
+
+    private final List<TunnelRegion> awaitingSession = new ArrayList<>();
+    private final List<GatewayTunnel> tunnels = new ArrayList<>();
+    private final long startedNs;
+
+    /** Both are null until the handshake has ended. */
+    private UdpPipe pipe;
+
+    private Trunk trunk;
+    private boolean isBroken;
+    private int lastNumber;
+    private int nextTurn;
+    private long movedNs;
+    private long sweepDueNs;
+
+    LaneLink(NodeSession session, long nowNs) {
+        this.session = session;
+        this.startedNs = nowNs;
+        this.movedNs = nowNs;
+        this.sweepDueNs = nowNs;
+    }
+
+    void add(TunnelRegion region) {
+        awaitingSession.add(region);
+    }
+
+    /** How many regions the lane has yet to accept. */
+    int unnamedTunnels() {
+        int count = awaitingSession.size();
+        for (int i = tunnels.size() - 1; i >= 0 && !tunnels.get(i).isNamed(); i--) {
+            count++;
+        }
+        return count;
+    }
+
+    int tunnels() {
+        return tunnels.size();
+    }
+
+    boolean hasFailed(long nowNs) {
+        return isBroken || nowNs - inTouchNs() > TIMEOUT_NS;
+    }
+
+    /** Moves bytes both ways, and returns whether there were any. */
+    boolean poll(long nowNs) {
+        if (pipe == null && session.pipe() instanceof UdpPipe opened) {
+            pipe = opened;
+            trunk = new Trunk(opened, LaneLink::onNamed);
+        }
+        isBroken |= pipe != session.pipe();
+        boolean hasMoved = pipe != null && !isBroken && move(nowNs);
+        movedNs = hasMoved ? nowNs : movedNs;
+        // The relay cannot tell whether answers are awaited, so it probes after any silence, with exponential backoff.
+        long gapNs = Math.clamp((nowNs - movedNs) / 2, MIN_PROBE_GAP_NS, MAX_PROBE_GAP_NS);
+        if (nowNs - inTouchNs() >= gapNs) {
+            session.probe(gapNs, nowNs);
+        }
+        long _ = session.poll(nowNs);
+        return hasMoved;
+    }
+
+    /** Shows each gateway that the relay is running. */
+    void beat(long nowNs) {
+        tunnels.removeIf(GatewayTunnel::isClosed);
+        for (int i = 0; i < tunnels.size(); i++) {
+            tunnels.get(i).beat(nowNs);
+        }
+    }
+
+    @Override
+    public void close() {
+        awaitingSession.forEach(TunnelRegion::close);
+        if (trunk != null) {
+            trunk.end();
+        }
+        session.close();
+    }
+
+    private boolean move(long nowNs) {
+        long before = pipe.consumed() + pipe.written();
+        while (!awaitingSession.isEmpty()) {
+            tunnels.add(new GatewayTunnel(awaitingSession.removeLast(), trunk, ++lastNumber));
+        }
+        isBroken = !trunk.receive();
+        if (nowNs - movedNs > IDLE_AFTER_NS && pipe.consumed() + pipe.written() != before) {
+            movedNs = nowNs;
+            sweepDueNs = nowNs;
+        }
+        if (nowNs >= sweepDueNs) {
+            sweep(nowNs);
+        }
+        trunk.flush();
+        return pipe.consumed() + pipe.written() != before;
+    }
+
+    /**
+     * Round robin: when the trunk fills, the next sweep starts with the next gateway. A busy lane's pace is kept here and not in the pipe,
+     * so that each gateway's requests gather into one record, which the leader handles at the cost of one.
+     */
+    private void sweep(long nowNs) {
+        boolean hasSent = false;
+        boolean isFull = trunk.isFull();
+        for (int left = tunnels.size(); left > 0 && !isFull; left--) {
+            nextTurn = nextTurn < tunnels.size() ? nextTurn : 0;
+            if (tunnels.get(nextTurn++).forward(nowNs) > 0) {
+                hasSent = true;
+                isFull = trunk.isFull();
+            }
+        }
+        if (hasSent) {
+            sweepDueNs = nowNs + (isFull ? 0 : pipe.paceNs());
+            pipe.skipPace();
+        } else if (nowNs - movedNs > IDLE_AFTER_NS) {
+            sweepDueNs = nowNs + IDLE_SWEEP_GAP_NS;
+        }
+    }
+
+    private long inTouchNs() {
+        return pipe == null ? startedNs : Math.max(startedNs, pipe.inTouchNs());
+    }
+
+    private static void onNamed(int number, Trunk.Receiver known, long name) {
+        if (known instanceof GatewayTunnel tunnel) {
+            tunnel.onNamed(name);
+        }
+    }
+}
