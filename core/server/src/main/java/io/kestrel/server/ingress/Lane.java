@@ -56,6 +56,7 @@ public final class Lane implements Worker, AutoCloseable {
     private final Socket.Listener receiver = this::onDatagram;
     private final ArrayDeque<PublisherSession> ready = new ArrayDeque<>();
     private final FlushQueue<PublisherSession> dirty = new FlushQueue<>(this::flush);
+    private final ArrayDeque<RelaySession> relaysToFlush = new ArrayDeque<>();
 
     private Leadership leadership;
     private long nowNs;
@@ -133,6 +134,7 @@ public final class Lane implements Worker, AutoCloseable {
         work += releaseAnswers(commit);
         work += hasSendsLeft ? 1 : 0;
         hasSendsLeft = dirty.flushRound(datagrams);
+        flushRelays();
         socket.flush();
         answerStage.reach(commit);
         coalescingDelay.onCycle(datagrams, work > 0, nowNs);
@@ -178,7 +180,7 @@ public final class Lane implements Worker, AutoCloseable {
 
     /** Asks that client for a sign of life. */
     void probe(PublisherSession publisherSession) {
-        publisherSession.udp.probe();
+        publisherSession.probe();
         dirty.add(publisherSession);
     }
 
@@ -215,7 +217,7 @@ public final class Lane implements Worker, AutoCloseable {
                     ? presence.onPresence(wire, publisherSession, leadership)
                     : wire.isFromLaterVersion();
         }
-        if (!publisherSession.udp.onPiece(nowNs)) {
+        if (!publisherSession.onPiece(nowNs)) {
             return false;
         }
         publisherSession.heardNs = nowNs;
@@ -290,15 +292,29 @@ public final class Lane implements Worker, AutoCloseable {
             return false;
         }
         publisherSession.tellCredit(leadership, nowNs);
-        if (publisherSession.pipe != publisherSession.udp) {
-            publisherSession.pipe.flush(nowNs);
-        }
-        publisherSession.udp.askForPace(coalescingDelay.micros());
-        boolean hasSent = publisherSession.udp.flush(nowNs);
-        if (publisherSession.udp.hasBacklog()) {
+        boolean hasSent = publisherSession.flush(coalescingDelay.micros(), nowNs);
+        if (publisherSession.hasBacklog()) {
             dirty.add(publisherSession);
         }
         return hasSent;
+    }
+
+    /** Has that relay's trunk sent at the end of this cycle. */
+    void flushLast(RelaySession relay) {
+        if (!relay.hasRecordsToSend) {
+            relay.hasRecordsToSend = true;
+            relaysToFlush.add(relay);
+        }
+    }
+
+    private void flushRelays() {
+        while (!relaysToFlush.isEmpty()) {
+            RelaySession relay = relaysToFlush.remove();
+            relay.hasRecordsToSend = false;
+            if (!relay.isClosed && relay.sendRecords(coalescingDelay.micros(), nowNs)) {
+                markDirty(relay);
+            }
+        }
     }
 
     /** Clients keep a session with every node, so a new leader calls them rather than waiting to be found. */
@@ -311,7 +327,11 @@ public final class Lane implements Worker, AutoCloseable {
         }
     }
 
-    private void markReady(PublisherSession publisherSession) {
+    void markDirty(PublisherSession publisherSession) {
+        dirty.add(publisherSession);
+    }
+
+    void markReady(PublisherSession publisherSession) {
         if (!publisherSession.isReady) {
             publisherSession.isReady = true;
             ready.add(publisherSession);

@@ -1,5 +1,7 @@
 package io.kestrel.server.ingress;
 
+import io.kestrel.transport.TunnelPipe;
+import io.kestrel.transport.Trunk;
 import io.kestrel.client.Settings;
 import io.kestrel.log.MemberList;
 import io.kestrel.log.Memory;
@@ -19,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One connection's session with a lane: its pipe, and what it has in flight. */
-final class PublisherSession extends FlushQueue.Entry {
+sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, RelayedSession {
     /** What {@link #forward} made of the waiting requests. */
     enum Progress {
         DRAINED,
@@ -57,6 +59,9 @@ final class PublisherSession extends FlushQueue.Entry {
     /** Null unless the connection has named a gateway. */
     GatewayPlace place;
 
+    /** The tunnel that this connection's next session may claim, or null. */
+    LaneTunnel offeredTunnel;
+
     long heardNs;
     long presenceSerial;
     boolean isReady;
@@ -83,6 +88,7 @@ final class PublisherSession extends FlushQueue.Entry {
             Lane lane,
             Memory.Region region,
             UnsafeBuffer rings,
+            Trunk.Tunnel tunnel,
             Settings settings,
             long nowNs) {
         this.heardNs = nowNs;
@@ -93,20 +99,55 @@ final class PublisherSession extends FlushQueue.Entry {
         int windowBytes = settings.sessionWindowBytes();
         this.maxPayloadBytes = settings.geometry().maxPayloadBytes();
         this.account = lane.sequencerPipe.openAccount(slot);
-        if (region == null) {
-            Ring in = new Ring(new UnsafeBuffer(rings, 0, windowBytes));
-            Ring out = new Ring(new UnsafeBuffer(rings, windowBytes, Answer.ringBytes(windowBytes)));
+        Ring in = rings == null ? null : new Ring(new UnsafeBuffer(rings, 0, windowBytes));
+        Ring out = rings == null ? null : new Ring(new UnsafeBuffer(rings, windowBytes, Answer.ringBytes(windowBytes)));
+        if (region == null && tunnel == null) {
             this.udp = new UdpPipe(session, lane.wire, lane.socket, out, in, false);
             this.pipe = udp;
         } else {
             Ring unused = new Ring(new UnsafeBuffer(new byte[Long.BYTES]));
             this.udp = new UdpPipe(session, lane.wire, lane.socket, unused, unused, false);
-            this.pipe = MemoryPipe.answering(region.buffer(), windowBytes);
+            this.pipe = region == null ? new TunnelPipe(tunnel, out, in) : MemoryPipe.answering(region.buffer(), windowBytes);
         }
     }
 
     long keyId() {
         return session.grant().keyId();
+    }
+
+    /** Takes the open datagram, whose tag has been checked. Returns false if it is malformed. */
+    boolean onPiece(long nowNs) {
+        return udp.onPiece(nowNs);
+    }
+
+    /** The next flush asks the client for a sign of life. */
+    void probe() {
+        udp.probe();
+    }
+
+    /** Sends what is due, and returns whether that took a datagram. */
+    boolean flush(int paceUs, long nowNs) {
+        if (pipe != udp) {
+            pipe.flush(nowNs);
+        }
+        udp.askForPace(paceUs);
+        return udp.flush(nowNs);
+    }
+
+    /** Whether another flush would send more. */
+    boolean hasBacklog() {
+        return udp.hasBacklog();
+    }
+
+    void onClosed() {
+        withdrawTunnelOffer();
+    }
+
+    final void withdrawTunnelOffer() {
+        if (offeredTunnel != null) {
+            offeredTunnel.tunnel.close();
+            offeredTunnel = null;
+        }
     }
 
     /** Tells the client, once, that this node leads. Returns whether it did so now. */
@@ -165,7 +206,7 @@ final class PublisherSession extends FlushQueue.Entry {
      * each session's backlog. Backlogs that span the same time are thus served nearly oldest first, however unequal their sizes.
      */
     Progress forward(SequencerPipe sequencerPipe, Leadership leadership, Lane lane, long nowNs) {
-        if (region == null) {
+        if (pipe == udp) {
             sequencerPipe.wideWindows.offerTo(udp);
         }
         long end = pipe.consumed() + pipe.readable();

@@ -203,7 +203,6 @@ final class PublisherSessions implements Acceptor.Sessions {
         }
         node.counters().increment(Counter.SESSIONS_OPENED);
         lane.call(publisherSession);
-        return true;
     }
 
     @Override
