@@ -42,7 +42,7 @@ abstract class Actor implements Worker {
     /** For a process that publishes little. */
     final Connection connect(Key key) {
         Connection.Options options = new Connection.Options(Via.AUTO, World.SECOND, OUTBOX_BYTES);
-        return new Connection(program.host(), network, venue.cluster, key, options);
+        return new Connection(program.host(), network, venue.forwarders.clusterFor(program.machine()), key, options);
     }
 
     final boolean isAlive() {

@@ -23,9 +23,13 @@ final class Faults {
     private int heals;
 
     Faults(Venue venue) {
+        this(venue, venue.world.stream("echoes"));
+    }
+
+    Faults(Venue venue, RandomStream random) {
         this.venue = venue;
         this.world = venue.world;
-        this.random = world.stream("echoes");
+        this.random = random;
     }
 
     void heal() {

@@ -28,6 +28,7 @@ final class Gateway extends Actor {
 
     private long burstDueNs;
     private boolean finishing;
+    private boolean wasRelayed;
 
     /**
      * What a gateway does, and its successor after it.
@@ -46,7 +47,7 @@ final class Gateway extends Actor {
         Key key = venue.key(Grant.Role.PUBLISH, load.firstClient, load.firstClient + load.clients - 1);
         venue.keyChanges.onGateway(key);
         Connection.Options options = new Connection.Options(via, load.timeoutNs, OUTBOX_BYTES);
-        this.connection = new Connection(program.host(), network(), venue.cluster, key, options);
+        this.connection = new Connection(program.host(), network(), venue.forwarders.clusterFor(machine), key, options);
         for (int i = 0; i < load.clients; i++) {
             desks.add(new Desk(venue, connection, load.firstClient + i, load.twin));
         }
@@ -62,6 +63,10 @@ final class Gateway extends Actor {
 
     Via via() {
         return connection.via();
+    }
+
+    boolean isRelayed() {
+        return connection.isRelayed();
     }
 
     long acknowledged() {
@@ -110,7 +115,13 @@ final class Gateway extends Actor {
             desk.check.requireAnswersWithin(load.timeoutNs, nowNs);
         }
         if (acknowledged() > before) {
-            if (via() == Via.SHM) {
+            if (wasRelayed && !isRelayed()) {
+                world.mark(Mark.LEFT_ITS_RELAY);
+            }
+            wasRelayed = isRelayed();
+            if (wasRelayed) {
+                world.mark(Mark.ACKNOWLEDGED_THROUGH_RELAY);
+            } else if (via() == Via.SHM) {
                 world.mark(Mark.ACKNOWLEDGED_THROUGH_MEMORY);
             }
             if (venue.isAiming()) {

@@ -87,6 +87,7 @@ public final class Simulation {
     private static void play(Venue venue) {
         World world = venue.world;
         RandomStream random = world.stream("phases");
+        venue.forwarders.useInSomeRuns();
         Nemesis nemesis = new Nemesis(venue, new Crowd(venue));
         long faultsNs = random.nextLong(1000 * MS, 2500 * MS);
         nemesis.start(faultsNs);
@@ -97,6 +98,7 @@ public final class Simulation {
         world.runFor(faultsNs);
         nemesis.stop();
         changes.stop();
+        venue.forwarders.stopFaults();
         venue.keyChanges.stop();
         if (venue.plan.retention() == Plan.Retention.FILL_UP) {
             Cluster old = venue.cluster;

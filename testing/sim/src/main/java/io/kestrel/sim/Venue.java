@@ -73,6 +73,7 @@ final class Venue {
     final List<Gateway> gateways = new ArrayList<>();
     final List<Reader> readers = new ArrayList<>();
     final Program[] relays;
+    final Forwarders forwarders;
     final Chronicle chronicle;
     final CommitHistory commits;
     final History history;
@@ -109,6 +110,7 @@ final class Venue {
         lists.setListener(this::onMembers);
         lists.setLookAtNodes(() -> this.members.forEach(Member::showMemberList));
         this.elections = new Elections(lists);
+        this.forwarders = new Forwarders(this);
         this.relays = new Program[plan.relays()];
         IntStream.range(0, plan.nodes()).forEach(id -> addMember(id, fabric.addMachine()));
         IntStream.range(0, CLIENT_HOSTS).forEach(i -> clientHosts.add(fabric.addMachine()));
