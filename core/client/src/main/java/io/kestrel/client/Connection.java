@@ -403,13 +403,13 @@ public final class Connection implements AutoCloseable {
         }
     }
 
-    /** Any node's pipe may hold news, since a new leader announces itself in its own. Unsent requests wait for room in the leader's. */
+    /** Once an answer is overdue, any node's pipe may hold news, since a new leader announces itself in its own. Unsent requests wait for room in the leader's. */
     private boolean hasWorkInMemory() {
         if (!watchesMemory()) {
             return false;
         }
         for (NodeSession line : lines) {
-            if (line.answers() != null && line.answers().readable() > 0) {
+            if ((line == leader || prober.isOverdue()) && line.answers() != null && line.answers().readable() > 0) {
                 return true;
             }
         }

@@ -21,6 +21,9 @@ public final class TunnelRegion implements AutoCloseable {
     private static final int HEARTBEAT = 24;
     private static final int CONTROL_BYTES = 128;
 
+    /** Page colouring: each pipe starts at one of this many offsets, or the counters of hundreds would compete for one set of the cache. */
+    private static final int COLOURS = 32;
+
     /** The smallest ring that holds the largest request. The relay empties it at once, and the lane has the session's window. */
     private static final int MAX_REQUEST_RING_BYTES = 128 << 10;
 
@@ -35,16 +38,15 @@ public final class TunnelRegion implements AutoCloseable {
     }
 
     public static int bytes(int sessionWindowBytes) {
-        int answerBytes = Math.min(MAX_ANSWER_RING_BYTES, Answer.ringBytes(sessionWindowBytes));
-        return CONTROL_BYTES + MemoryPipe.regionBytes(requestBytes(sessionWindowBytes), answerBytes);
+        return COLOURS * CONTROL_BYTES + pipeBytes(sessionWindowBytes);
     }
 
-    public MemoryPipe gatewayEnd() {
-        return MemoryPipe.asking(pipeBytes(), requestBytes(windowBytes));
+    public MemoryPipe gatewayEnd(long sessionId) {
+        return MemoryPipe.asking(pipeOf(sessionId), requestBytes(windowBytes));
     }
 
-    public MemoryPipe relayEnd() {
-        return MemoryPipe.answering(pipeBytes(), requestBytes(windowBytes));
+    public MemoryPipe relayEnd(long sessionId) {
+        return MemoryPipe.answering(pipeOf(sessionId), requestBytes(windowBytes));
     }
 
     /** For the gateway: asks for a tunnel to its session with that lane of that node. */
@@ -95,7 +97,13 @@ public final class TunnelRegion implements AutoCloseable {
         return Math.min(MAX_REQUEST_RING_BYTES, sessionWindowBytes);
     }
 
-    private UnsafeBuffer pipeBytes() {
-        return new UnsafeBuffer(region.buffer(), CONTROL_BYTES, region.buffer().capacity() - CONTROL_BYTES);
+    private static int pipeBytes(int sessionWindowBytes) {
+        int answerBytes = Math.min(MAX_ANSWER_RING_BYTES, Answer.ringBytes(sessionWindowBytes));
+        return MemoryPipe.regionBytes(requestBytes(sessionWindowBytes), answerBytes);
+    }
+
+    private UnsafeBuffer pipeOf(long sessionId) {
+        int offset = (1 + Math.floorMod(sessionId, COLOURS)) * CONTROL_BYTES;
+        return new UnsafeBuffer(region.buffer(), offset, pipeBytes(windowBytes));
     }
 }

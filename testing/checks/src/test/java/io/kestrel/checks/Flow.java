@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
@@ -26,6 +27,11 @@ final class Flow implements Publisher.Listener {
         private final List<Flow> flows = new ArrayList<>();
 
         Socket(Rig rig, Key key) {
+            this(rig, rig.cluster, key);
+        }
+
+        /** With a cluster file of its own. */
+        Socket(Rig rig, Cluster cluster, Key key) {
             Program program = rig.outside.start("gateways");
             Connection.Options defaults = Connection.Options.DEFAULTS;
             this.rig = rig;
@@ -33,10 +39,14 @@ final class Flow implements Publisher.Listener {
             this.connection = new Connection(
                     program.host(),
                     network,
-                    rig.cluster,
+                    cluster,
                     key,
                     new Connection.Options(Via.UDP, defaults.timeoutNs(), defaults.outboxBytes()));
             program.run(this);
+        }
+
+        boolean isRelayed() {
+            return connection.isRelayed();
         }
 
         void close() {

@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
@@ -42,12 +43,17 @@ final class Sender implements Publisher.Listener {
     }
 
     Sender(Rig rig, Machine machine, Key key, int client, boolean twin) {
+        this(rig, rig.cluster, machine, key, client, twin);
+    }
+
+    /** With a cluster file of its own. */
+    Sender(Rig rig, Cluster cluster, Machine machine, Key key, int client, boolean twin) {
         this.rig = rig;
         this.key = key;
         this.program = machine.start("publisher " + client);
         Network network = program.host().networks().get();
         Connection.Options options = new Connection.Options(Via.AUTO, 5 * World.SECOND, 128 << 10);
-        this.connection = new Connection(program.host(), network, rig.cluster, key, options);
+        this.connection = new Connection(program.host(), network, cluster, key, options);
         this.publisher = twin ? connection.twin(client, this) : connection.publisher(client, this);
         Rig.run(program, network, this::poll);
     }

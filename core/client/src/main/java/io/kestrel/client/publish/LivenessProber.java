@@ -9,6 +9,12 @@ public final class LivenessProber {
 
     private long waitingSinceNs;
     private long usualWaitNs;
+    private boolean isOverdue;
+
+    /** Whether the last {@link #probeIfOverdue} found the answer late. */
+    public boolean isOverdue() {
+        return isOverdue;
+    }
 
     public void waitFrom(long nowNs) {
         waitingSinceNs = nowNs;
@@ -26,7 +32,8 @@ public final class LivenessProber {
         }
         long waitedNs = nowNs - waitingSinceNs;
         long firstGapNs = MIN_GAP_NS + 2 * usualWaitNs;
-        if (waitedNs < firstGapNs && waitedNs >= 0 && outbox.awaitsAnswer()) {
+        isOverdue = waitedNs >= firstGapNs || waitedNs < 0 || !outbox.awaitsAnswer();
+        if (!isOverdue) {
             return waitingSinceNs + firstGapNs;
         }
         long gapNs = Math.max(firstGapNs, Math.min(waitedNs / 4, MAX_GAP_NS));

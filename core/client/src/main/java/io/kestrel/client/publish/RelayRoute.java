@@ -37,6 +37,7 @@ final class RelayRoute {
 
     private static final long MAX_BACKOFF_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int TICKS_UNTIL_STALLED = 2;
+    private static final int LOOKS_UNTIL_STALLED = 3;
 
     private final Host host;
     private final Handshake handshake;
@@ -95,7 +96,7 @@ final class RelayRoute {
             backoffNs = MIN_BACKOFF_NS;
             dueNs = nowNs;
             giveUpNs = nowNs + stallNs;
-            return region.gatewayEnd();
+            return region.gatewayEnd(handshake.id());
         }
         backOff(nowNs);
         // Memory that is shared with the node itself is better than any relay.
@@ -147,6 +148,7 @@ final class RelayRoute {
     }
 
     private void leaveIfFailed(Session session, long nowNs) {
+        dueNs = nowNs + stallNs / LOOKS_UNTIL_STALLED;
         long latest = region.heartbeat();
         if (latest != heartbeat) {
             heartbeat = latest;

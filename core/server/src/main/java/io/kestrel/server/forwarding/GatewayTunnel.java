@@ -19,7 +19,7 @@ final class GatewayTunnel implements Trunk.Receiver {
 
     GatewayTunnel(TunnelRegion region, Trunk trunk, int number) {
         this.region = region;
-        this.pipe = region.relayEnd();
+        this.pipe = region.relayEnd(region.sessionId());
         this.tunnel = trunk.open(number, region.sessionId(), this);
     }
 
