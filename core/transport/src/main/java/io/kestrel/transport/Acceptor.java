@@ -147,11 +147,12 @@ public final class Acceptor {
         } else if (hello.cookie() == cookie(from, period) || hello.cookie() == cookie(from, period - 1)) {
             welcome(from, grant, proof, nowNs);
         } else {
+            boolean claimsTunnelHere = hello.tunnel() != TunnelRegion.UNNAMED && sessions.find(hello.session()) != null;
             wire.begin(new ChallengeEncoder())
                     .session(hello.session())
                     .cookie(cookie(from, period))
                     .attempt(hello.attempt())
-                    .port(sessions.assignPort(grant, hello.gateway()))
+                    .port(claimsTunnelHere ? Address.port(socket.address()) : sessions.assignPort(grant, hello.gateway()))
                     .windowBytes(sessions.windowBytes());
             wire.send(socket, from, helloMac);
         }

@@ -162,6 +162,11 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
         return paceNs;
     }
 
+    /** It is {@link Long#MAX_VALUE} until one has been timed. */
+    public long leastRoundTripNs() {
+        return leastRoundTripNs;
+    }
+
     /** For an owner that has kept the pace itself: the next {@link #flush} sends all that is written. */
     public void skipPace() {
         nextSendNs = Long.MIN_VALUE;

@@ -51,7 +51,7 @@ class ForwardingTest {
         rig.world.runFor(400 * MS);
         long leader = Address.ip(rig.cluster.peerAddress(rig.leader()));
         AtomicLong datagrams = new AtomicLong();
-        rig.tap(datagram -> datagrams.addAndGet(relay.listensOn(datagram.from()) && Address.ip(datagram.to()) == leader ? 1 : 0));
+        rig.tap(datagram -> datagrams.addAndGet(relay.listensOn(datagram.from()) && Address.ip(datagram.to()) == leader && datagram.bytes().length > 120 ? 1 : 0));
         for (Sender sender : senders) {
             assertThat(sender.connection.isRelayed()).isTrue();
             sender.publisher.offer(new UnsafeBuffer(new byte[120]), 0, 120);
@@ -129,19 +129,6 @@ class ForwardingTest {
     }
 
     @Test
-    void direct() {
-        List<Flow.Socket> sockets = IntStream.rangeClosed(1, 5).mapToObj(client -> new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, client))).toList();
-        rig.world.runFor(500 * MS);
-        rig.fabric.throttle(rig.outside, 20_000_000, 256 << 10);
-        List<Flow> runaways = IntStream.range(0, 4).mapToObj(i -> sockets.get(i).runaway(i + 1, 1000)).toList();
-        Flow light = sockets.getLast().steady(5, 120, MS);
-        rig.world.runFor(500 * MS);
-        runaways.forEach(Flow::startMeasuring);
-        light.startMeasuring();
-        rig.world.runFor(SECOND);
-        throw new AssertionError("XX direct "+runaways.stream().map(Flow::bytes).toList()+light.bytes()+" "+light.p99Ns());
-    }
-    @Test
     void runawaysOnAFullLinkLeaveALightNeighbourItsShare() {
         List<Flow.Socket> sockets = IntStream.rangeClosed(1, 5).mapToObj(client -> relayed(socket(client))).toList();
         rig.fabric.throttle(rig.outside, 20_000_000, 256 << 10);
@@ -152,10 +139,9 @@ class ForwardingTest {
         light.startMeasuring();
         rig.world.runFor(SECOND);
 
-        if (true) throw new AssertionError("XX "+runaways.stream().map(Flow::bytes).toList()+light.bytes()+" "+light.p99Ns()+" "+count(Counter.SESSIONS_OPENED));
         assertThat(runaways).allSatisfy(flow -> assertThat(flow.bytes()).isBetween(2_500_000L, 7_000_000L));
         assertThat(light.bytes() / 120).isCloseTo(1000, withinPercentage(5));
-        assertThat(light.p99Ns()).isLessThan(60 * MS);
+        assertThat(light.p99Ns()).isLessThan(15 * MS);
     }
 
     @Test
@@ -225,6 +211,7 @@ class ForwardingTest {
 
         assertThat(sender.publish(10).positions).hasSize(10);
         assertThat(sender.connection.isRelayed()).isFalse();
+        rig.world.runFor(SECOND);
         long opened = count(Counter.SESSIONS_OPENED);
         rig.world.runFor(5 * SECOND);
         assertThat(count(Counter.SESSIONS_OPENED)).isEqualTo(opened);

@@ -33,10 +33,11 @@ class ClusterFileTest {
     }
 
     @Test
-    void nodesCompareEverySettingButThoseThatInjectFaults() {
+    void nodesCompareEverySettingButThoseOfGatewaysAndThoseThatInjectFaults() {
         List<String> names =
                 new ArrayList<>(SettingsTable.describe(Settings.defaults(2)).keySet());
         names.removeAll(List.of("loss", "duplication", "reordering", "delay", "jitter", "isolation_switch"));
+        names.remove("publish_relay");
 
         assertThat(Setting.values()).extracting(Setting::key).containsExactlyInAnyOrderElementsOf(names);
     }

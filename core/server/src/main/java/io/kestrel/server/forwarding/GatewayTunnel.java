@@ -40,8 +40,8 @@ final class GatewayTunnel implements Trunk.Receiver {
         region.setHeartbeat(nowNs);
     }
 
-    /** Moves the gateway's requests into the trunk, and returns how many bytes. */
-    int forward(long nowNs) {
+    /** Moves up to that many bytes of the gateway's requests into the trunk, and returns how many it moved. */
+    int forward(int maxBytes, long nowNs) {
         if (isClosed) {
             return 0;
         }
@@ -54,7 +54,7 @@ final class GatewayTunnel implements Trunk.Receiver {
         if (waitingBytes == 0) {
             return 0;
         }
-        int bytes = tunnel.send(pipe.in(), pipe.consumed(), waitingBytes);
+        int bytes = tunnel.send(pipe.in(), pipe.consumed(), Math.min(waitingBytes, maxBytes));
         pipe.consume(bytes);
         pipe.flush(nowNs);
         return bytes;

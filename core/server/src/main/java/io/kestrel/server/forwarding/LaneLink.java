@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 /** A relay's session with one lane of one node, and the tunnels in it. A link that has failed is closed and never mended: its gateways ask for new tunnels. */
 final class LaneLink implements AutoCloseable {
     /** Longer than the pauses that a node outlives, since each gateway shakes hands again when its tunnel closes. */
-    private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long MIN_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -21,10 +21,13 @@ final class LaneLink implements AutoCloseable {
 
     static final long IDLE_SWEEP_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    private static final int TURN_BYTES = 16 << 10;
+
     final NodeSession session;
 
     private final List<TunnelRegion> awaitingSession = new ArrayList<>();
     private final List<GatewayTunnel> tunnels = new ArrayList<>();
+    private final TrunkLimit limit = new TrunkLimit();
     private final long startedNs;
 
     /** Both are null until the handshake has ended. */
@@ -118,25 +121,36 @@ final class LaneLink implements AutoCloseable {
     }
 
     /**
-     * Round robin: when the trunk fills, the next sweep starts with the next gateway. A busy lane's pace is kept here and not in the pipe,
+     * Round robin until no gateway has more, or the trunk is full. The next sweep starts with the next gateway. A busy lane's pace is kept here and not in the pipe,
      * so that each gateway's requests gather into one record, which the leader handles at the cost of one.
      */
     private void sweep(long nowNs) {
         boolean hasSent = false;
-        boolean isFull = trunk.isFull();
+        boolean isFull = roomBytes() <= 0;
         for (int left = tunnels.size(); left > 0 && !isFull; left--) {
             nextTurn = nextTurn < tunnels.size() ? nextTurn : 0;
-            if (tunnels.get(nextTurn++).forward(nowNs) > 0) {
+            int bytes = tunnels.get(nextTurn++).forward(TURN_BYTES, nowNs);
+            if (bytes > 0) {
                 hasSent = true;
-                isFull = trunk.isFull();
+                isFull = roomBytes() <= 0;
+                left = bytes == TURN_BYTES ? tunnels.size() + 1 : left;
             }
         }
+        limit.onSweep(isFull, pipe.written() - unacknowledgedBytes(), pipe.leastRoundTripNs(), nowNs);
         if (hasSent) {
             sweepDueNs = nowNs + (isFull ? 0 : pipe.paceNs());
             pipe.skipPace();
         } else if (nowNs - movedNs > IDLE_AFTER_NS) {
             sweepDueNs = nowNs + IDLE_SWEEP_GAP_NS;
         }
+    }
+
+    private int roomBytes() {
+        return trunk.isFull() ? 0 : limit.bytes() - unacknowledgedBytes();
+    }
+
+    private int unacknowledgedBytes() {
+        return pipe.out().capacity() - pipe.writable();
     }
 
     private long inTouchNs() {
