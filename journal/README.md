@@ -113,6 +113,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [What one delivery from shared memory costs](cost-of-a-delivery.md)
 - [A relay's threads, its turns, and one digest for all its readers](sharing-a-datagrams-digest.md)
 - [Multicast from a follower to relays](multicast.md)
+- [Gateways publish through their host's relay](forwarding-relays.md)
 - [Readers of a crowded follower](a-crowded-follower.md)
 - [Overload must cost readers time, never progress](leaving-a-relay.md)
 - [A crowd that trails must weigh less than one flow](one-allowance.md)

@@ -48,8 +48,8 @@ final class Round {
         Map<String, String> settings = settings();
         try (Rig rig = new Rig(folder, plan.nodes(), plan.multicast() ? MULTICAST_RELAYS : 1, settings)) {
             rig.found();
-            Trial trial = new Trial(
-                    new Venue(rig.cluster, rig.key, record), 0, plan.perSecond(), random.nextLong(), progress);
+            Venue venue = new Venue(rig.cluster, rig.key, record);
+            Trial trial = new Trial(venue, 0, plan.perSecond(), random.nextLong(), progress);
             // The copies draw their own random numbers, so that they do not change which node faults a seed gives.
             ServiceCopies copies = new ServiceCopies(rig, trial, ~seed);
             try (trial;
@@ -58,6 +58,8 @@ final class Round {
                 play(rig, trial, copies, seconds);
             }
             tallies.putAll(copies.counts());
+            tallies.put("publishers' moves onto the relay", venue.movesOntoRelay.get());
+            tallies.put("publishers' moves off the relay", venue.movesOffRelay.get());
             Chaos.tallyRarePaths(trial.watch, tallies::put);
         }
         Verdict verdict = Checker.check(record);

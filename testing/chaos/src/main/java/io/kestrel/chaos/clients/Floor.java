@@ -1,5 +1,6 @@
 package io.kestrel.chaos.clients;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.chaos.history.Diary;
 import io.kestrel.chaos.history.Event;
 import io.kestrel.client.Connection;
@@ -28,6 +29,7 @@ final class Floor implements AutoCloseable {
         final double gapNs;
         long dueNs = System.nanoTime();
         long closesNs = Long.MAX_VALUE;
+        boolean wasRelayed;
 
         Desk(Connection connection, double perSecond) {
             this.connection = connection;
@@ -50,11 +52,21 @@ final class Floor implements AutoCloseable {
     }
 
     Desk open(Via via, List<Account> accounts, double perSecond) {
+        return open(venue.cluster, via, accounts, perSecond);
+    }
+
+    /** The connection publishes through the first relay while that runs, and otherwise over UDP. */
+    Desk openThroughRelay(List<Account> accounts, double perSecond) {
+        List<Long> relays = venue.cluster.relays();
+        return open(relays.isEmpty() ? venue.cluster : venue.cluster.publishingThrough(relays.getFirst()), Via.UDP, accounts, perSecond);
+    }
+
+    private Desk open(Cluster cluster, Via via, List<Account> accounts, double perSecond) {
         Connection.Options options = new Connection.Options(via, Venue.TIMEOUT_NS, OUTBOX_BYTES);
         boolean twin = accounts.getFirst().habit == Event.Habit.TWIN;
         Desk desk = new Desk(
                 new Connection(
-                        venue.host, twin ? notingWelcomes(publishers) : network, venue.cluster, venue.key, options),
+                        venue.host, twin ? notingWelcomes(publishers) : network, cluster, venue.key, options),
                 perSecond);
         for (Account account : accounts) {
             desk.senders.add(new Sender(venue, diary, random, publishers++, account, desk.connection));
@@ -81,6 +93,10 @@ final class Floor implements AutoCloseable {
         long napNs = MAX_NAP_NS;
         for (Desk desk : desks) {
             work += desk.connection.poll();
+            if (desk.wasRelayed != desk.connection.isRelayed()) {
+                desk.wasRelayed = !desk.wasRelayed;
+                (desk.wasRelayed ? venue.movesOntoRelay : venue.movesOffRelay).incrementAndGet();
+            }
             napNs = Math.min(napNs, desk.connection.patienceNs());
         }
         if (work == 0) {

@@ -12,14 +12,16 @@ import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** The publishers of a run: steady ones, a pair of twins, and some that keep restarting, often with a rival. */
+/** The publishers of a run: steady ones, twins, and some that keep restarting, often with a rival. Some of each kind publish through the relay. */
 public final class Gateways implements AutoCloseable {
     /** How many client IDs a run uses, from its first upward. */
     public static final int CLIENTS = 100;
 
     private static final int STEADY_CONNECTIONS = 24;
+    private static final int RELAYED_CONNECTIONS = 6;
     private static final int FIRST_PASSING = 80;
     private static final int PASSING = 6;
+    private static final int RELAYED_PASSING = 2;
     private static final int TWINS = 90;
     private static final int RUNAWAY = 91;
     private static final int DOOMED = 92;
@@ -38,7 +40,7 @@ public final class Gateways implements AutoCloseable {
         this.firstClient = firstClient;
         this.perSecond = perSecond;
         this.seeds = new SplittableRandom(seed);
-        for (int connection = 0, client = firstClient; connection < STEADY_CONNECTIONS; connection++) {
+        for (int connection = 0, client = firstClient; connection < STEADY_CONNECTIONS + RELAYED_CONNECTIONS; connection++) {
             int sharers = connection % 3 == 0 ? 4 : 1;
             steady.add(IntStream.range(client, client + sharers)
                     .mapToObj(id -> new Account(id, Event.Habit.STEADY, 0))
@@ -97,9 +99,11 @@ public final class Gateways implements AutoCloseable {
     }
 
     private void runSteady(Floor floor, RandomGenerator random) {
-        for (int i = 0; i < steady.size(); i++) {
-            floor.open(i % 2 == 0 ? Via.UDP : Via.AUTO, steady.get(i), 0.7 * perSecond / steady.size());
+        double eachPerSecond = 0.7 * perSecond / STEADY_CONNECTIONS;
+        for (int i = 0; i < STEADY_CONNECTIONS; i++) {
+            floor.open(i % 2 == 0 ? Via.UDP : Via.AUTO, steady.get(i), eachPerSecond);
         }
+        steady.stream().skip(STEADY_CONNECTIONS).forEach(accounts -> floor.openThroughRelay(accounts, eachPerSecond));
         while (running) {
             floor.cycle(true);
         }
@@ -109,18 +113,21 @@ public final class Gateways implements AutoCloseable {
         List<Account> twins = List.of(new Account(firstClient + TWINS, Event.Habit.TWIN, 0));
         floor.open(Via.UDP, twins, 0.02 * perSecond);
         floor.open(Via.AUTO, twins, 0.02 * perSecond);
-        List<Account> accounts = IntStream.range(0, PASSING)
+        floor.openThroughRelay(twins, 0.02 * perSecond);
+        List<Account> accounts = IntStream.range(0, PASSING + RELAYED_PASSING)
                 .mapToObj(i -> new Account(firstClient + FIRST_PASSING + i, Event.Habit.PASSING, 0))
                 .toList();
-        long[] restartNs = new long[PASSING];
+        long[] restartNs = new long[accounts.size()];
         Arrays.fill(restartNs, Long.MIN_VALUE);
         while (running) {
             long nowNs = System.nanoTime();
-            for (int i = 0; i < PASSING; i++) {
+            for (int i = 0; i < accounts.size(); i++) {
                 if (nowNs >= restartNs[i]) {
                     restartNs[i] = nowNs + randomNs(random, random.nextInt(5) == 0 ? 5 : 4000);
                     Via via = random.nextBoolean() ? Via.UDP : Via.AUTO;
-                    Floor.Desk desk = floor.open(via, List.of(accounts.get(i)), 0.26 * perSecond / PASSING);
+                    List<Account> own = List.of(accounts.get(i));
+                    double rate = 0.26 * perSecond / PASSING;
+                    Floor.Desk desk = i < PASSING ? floor.open(via, own, rate) : floor.openThroughRelay(own, rate);
                     // One that outstays its successor's start is a rival.
                     desk.closesNs = restartNs[i] + (random.nextBoolean() ? 0 : randomNs(random, 1500));
                 }

@@ -34,6 +34,11 @@ public final class Venue {
     /** The highest position that any publisher was told. */
     public final AtomicLong newest = new AtomicLong();
 
+    /** How often a connection has begun, and ceased, to publish through the relay. */
+    public final AtomicLong movesOntoRelay = new AtomicLong();
+
+    public final AtomicLong movesOffRelay = new AtomicLong();
+
     private final Path folder;
     private final AtomicInteger diaries = new AtomicInteger();
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
