@@ -216,7 +216,8 @@ final class Loader implements Worker {
     private void publishProgress() {
         answers.setRelease(answered);
         if (!open) {
-            open = gateways.stream().allMatch(gateway -> gateway.state() == Publisher.State.OPEN) && (!usesRelays || Arrays.stream(links).allMatch(link -> link.connection.isRelayed()));
+            open = gateways.stream().allMatch(gateway -> gateway.state() == Publisher.State.OPEN)
+                    && (!usesRelays || Arrays.stream(links).allMatch(link -> link.connection.isRelayed()));
         }
         if (nextDueNs() == Arrivals.NEVER && blocked == 0 && answered == accepted) {
             done = true;

@@ -122,7 +122,8 @@ final class Publishers implements AutoCloseable {
         Cluster cluster = rig.cluster();
         boolean usesRelay = rig.plan().load().usesRelays();
         if (usesRelay) {
-            cluster = cluster.publishingThrough(cluster.relays().get(connections++ % cluster.relays().size()));
+            cluster = cluster.publishingThrough(
+                    cluster.relays().get(connections++ % cluster.relays().size()));
         }
         return loader.addLink(new Connection(rig.host(), loader.network(), cluster, rig.key(), options), usesRelay);
     }

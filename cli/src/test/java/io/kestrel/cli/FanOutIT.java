@@ -66,6 +66,16 @@ class FanOutIT {
     }
 
     @Test
+    void gatewaysBehindRelaysLoseNothingThroughLossAndTheDeathsOfARelayAndTheLeader() {
+        JsonNode result = run("--rate 2000 --seconds 3 --subscribers 2 --publish-via relay --relays 2"
+                + " --loss 1% --fault 1s:kill-relay --fault 2s:kill-leader");
+
+        assertThat(result.get("subscribers_complete").asInt()).isEqualTo(2);
+        assertThat(result.get("unacknowledged").asLong()).isZero();
+        assertThat(result.get("relayed_share").asDouble()).isStrictlyBetween(0.2, 1.0);
+    }
+
+    @Test
     void subscriberThatIsAlwaysTooSlowIsToldAndHoldsNobodyBack() {
         JsonNode result = run(BULKY + "--seconds 3 --subscribers 20 --fault 0s:slow-subscriber");
 

@@ -108,7 +108,10 @@ public final class Metrics {
                 .metricSnapshot(gauge(
                         "relay_current", "1 while the relay is in touch with a leader.", relay.isCurrent() ? 1 : 0))
                 .metricSnapshot(commitPosition(relay.commit()))
-                .metricSnapshot(gauge("relay_tunnels", "Sessions of this host's gateways that the relay forwards. A connection has one with each node.", relay.tunnels()))
+                .metricSnapshot(gauge(
+                        "relay_tunnels",
+                        "Sessions of this host's gateways that the relay forwards. A connection has one with each node.",
+                        relay.tunnels()))
                 .metricSnapshot(gauge("soup_sessions", "Open SoupBinTCP sessions.", soupSessions.getAsInt()))
                 .build();
     }

@@ -1,6 +1,5 @@
 package io.kestrel.cli.serve;
 
-import io.kestrel.transport.Worker;
 import io.kestrel.cli.census.ListingService;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.doctor.AddressCheck;
@@ -20,6 +19,7 @@ import io.kestrel.server.relay.Relay;
 import io.kestrel.soupbintcp.SoupServer;
 import io.kestrel.soupbintcp.Users;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.Worker;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.kestrel.cli.trial;
 
-import io.kestrel.server.runtime.GatewayPath;
 import static io.kestrel.cli.trial.BenchCommand.require;
 
 import io.kestrel.bench.Plan;
@@ -10,6 +9,7 @@ import io.kestrel.bench.Traffic;
 import io.kestrel.cli.process.SizeConverter;
 import io.kestrel.client.Via;
 import io.kestrel.log.Geometry;
+import io.kestrel.server.runtime.GatewayPath;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -71,7 +71,8 @@ final class BenchLoad {
             names = "--publish-via",
             paramLabel = "udp|shm|relay",
             defaultValue = "udp",
-            description = "How gateways reach the leader; with relay, they are spread over the relays. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "How gateways reach the leader; with relay, they are spread over the relays. Default: ${DEFAULT-VALUE}.")
     GatewayPath publishVia;
 
     @Option(
@@ -95,7 +96,13 @@ final class BenchLoad {
         require(
                 firstClient >= 0 && firstClient + traffic.gateways() > 0,
                 "--first-client leaves no room for the gateways; choose another.");
-        return new Plan.Load(traffic, sockets, publishVia == GatewayPath.SHM ? Via.SHM : Via.UDP, firstClient, runaway, publishVia == GatewayPath.RELAY);
+        return new Plan.Load(
+                traffic,
+                sockets,
+                publishVia == GatewayPath.SHM ? Via.SHM : Via.UDP,
+                firstClient,
+                runaway,
+                publishVia == GatewayPath.RELAY);
     }
 
     private Traffic traffic() {

@@ -96,7 +96,8 @@ public record Cluster(
 
     /** As a gateway sees it whose cluster file names that relay as its {@code publish_relay}. */
     public Cluster publishingThrough(long relay) {
-        Settings changed = settings.toBuilder().publishRelay(Address.toString(relay)).build();
+        Settings changed =
+                settings.toBuilder().publishRelay(Address.toString(relay)).build();
         return new Cluster(id, nodes, relays, changed, members, memberList, addedAddresses);
     }
 

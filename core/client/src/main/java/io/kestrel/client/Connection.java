@@ -409,7 +409,9 @@ public final class Connection implements AutoCloseable {
             return false;
         }
         for (NodeSession line : lines) {
-            if ((line == leader || prober.isOverdue()) && line.answers() != null && line.answers().readable() > 0) {
+            if ((line == leader || prober.isOverdue())
+                    && line.answers() != null
+                    && line.answers().readable() > 0) {
                 return true;
             }
         }

@@ -152,7 +152,10 @@ public final class Acceptor {
                     .session(hello.session())
                     .cookie(cookie(from, period))
                     .attempt(hello.attempt())
-                    .port(claimsTunnelHere ? Address.port(socket.address()) : sessions.assignPort(grant, hello.gateway()))
+                    .port(
+                            claimsTunnelHere
+                                    ? Address.port(socket.address())
+                                    : sessions.assignPort(grant, hello.gateway()))
                     .windowBytes(sessions.windowBytes());
             wire.send(socket, from, helloMac);
         }

@@ -193,7 +193,8 @@ public final class Trunk {
     private void receiveControl(int kind, int size, int number) {
         Tunnel tunnel = tunnels.get(number);
         if (kind == OPEN) {
-            openListener.onOpen(number, tunnel == null ? null : tunnel.receiver, pipe.in().getLong(pipe.consumed() + WORD));
+            openListener.onOpen(
+                    number, tunnel == null ? null : tunnel.receiver, pipe.in().getLong(pipe.consumed() + WORD));
         } else if (tunnel != null && kind == WINDOW) {
             tunnel.sendRoom = Math.min(tunnel.sendRoom + size, Integer.MAX_VALUE);
             tunnel.receiver.onWindow();

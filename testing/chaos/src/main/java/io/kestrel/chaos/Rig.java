@@ -149,7 +149,8 @@ final class Rig implements AutoCloseable {
                 relays[i] = launch(
                         "relay-" + i,
                         "relay",
-"--forward-key", site.forwardKey(),
+                        "--forward-key",
+                        site.forwardKey(),
                         "--listen",
                         Address.toString(cluster.relays().get(i)));
             }

@@ -1,7 +1,5 @@
 package io.kestrel.checks;
 
-import org.agrona.concurrent.UnsafeBuffer;
-import io.kestrel.client.Via;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static io.kestrel.sim.world.World.US;
@@ -13,6 +11,7 @@ import io.kestrel.client.Event;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** Gateways that publish through their host's relay. */
@@ -47,11 +47,17 @@ class ForwardingTest {
 
     @Test
     void gatewaysThatPublishTogetherFillTheRelaysDatagrams() {
-        List<Sender> senders = IntStream.rangeClosed(1, 40).mapToObj(client -> new Sender(rig, cluster, rig.outside, rig.key(Grant.Role.PUBLISH, client), client, false)).toList();
+        List<Sender> senders = IntStream.rangeClosed(1, 40)
+                .mapToObj(client ->
+                        new Sender(rig, cluster, rig.outside, rig.key(Grant.Role.PUBLISH, client), client, false))
+                .toList();
         rig.world.runFor(400 * MS);
         long leader = Address.ip(rig.cluster.peerAddress(rig.leader()));
         AtomicLong datagrams = new AtomicLong();
-        rig.tap(datagram -> datagrams.addAndGet(relay.listensOn(datagram.from()) && Address.ip(datagram.to()) == leader && datagram.bytes().length > 120 ? 1 : 0));
+        rig.tap(datagram -> datagrams.addAndGet(
+                relay.listensOn(datagram.from()) && Address.ip(datagram.to()) == leader && datagram.bytes().length > 120
+                        ? 1
+                        : 0));
         for (Sender sender : senders) {
             assertThat(sender.connection.isRelayed()).isTrue();
             sender.publisher.offer(new UnsafeBuffer(new byte[120]), 0, 120);
@@ -130,9 +136,13 @@ class ForwardingTest {
 
     @Test
     void runawaysOnAFullLinkLeaveALightNeighbourItsShare() {
-        List<Flow.Socket> sockets = IntStream.rangeClosed(1, 5).mapToObj(client -> relayed(socket(client))).toList();
+        List<Flow.Socket> sockets = IntStream.rangeClosed(1, 5)
+                .mapToObj(client -> relayed(socket(client)))
+                .toList();
         rig.fabric.throttle(rig.outside, 20_000_000, 256 << 10);
-        List<Flow> runaways = IntStream.range(0, 4).mapToObj(i -> sockets.get(i).runaway(i + 1, 1000)).toList();
+        List<Flow> runaways = IntStream.range(0, 4)
+                .mapToObj(i -> sockets.get(i).runaway(i + 1, 1000))
+                .toList();
         Flow light = sockets.getLast().steady(5, 120, MS);
         rig.world.runFor(500 * MS);
         runaways.forEach(Flow::startMeasuring);
@@ -146,7 +156,9 @@ class ForwardingTest {
 
     @Test
     void gatewaysThatStallDieOrScribbleHarmNoNeighbour() {
-        List<Sender> faulty = IntStream.rangeClosed(1, 6).mapToObj(client -> sender(client, false)).toList();
+        List<Sender> faulty = IntStream.rangeClosed(1, 6)
+                .mapToObj(client -> sender(client, false))
+                .toList();
         Flow.Socket socket = relayed(socket(7));
         Flow neighbour = socket.steady(7, 120, MS);
         rig.world.runFor(10 * MS);
@@ -155,7 +167,10 @@ class ForwardingTest {
         faulty.forEach(sender -> sender.program.pause());
         faulty.subList(2, 4).forEach(sender -> sender.program.kill());
         for (int round = 0; round < 100; round++) {
-            faulty.subList(4, 6).forEach(sender -> sender.program.regions().forEach(region -> rig.world.random().nextBytes(region.byteArray())));
+            faulty.subList(4, 6)
+                    .forEach(sender -> sender.program
+                            .regions()
+                            .forEach(region -> rig.world.random().nextBytes(region.byteArray())));
             rig.world.runFor(5 * MS);
             assertThat(socket.isRelayed()).isTrue();
         }
@@ -173,7 +188,13 @@ class ForwardingTest {
         List<TunnelRegion> regions = new ArrayList<>();
         List<MemoryPipe> pipes = new ArrayList<>();
         victim.program.regions().forEach(known -> {
-            TunnelRegion region = new TunnelRegion(intruder.memory().offer(Cluster.inboxName(relayAddress), "x" + regions.size(), TunnelRegion.bytes(windowBytes)), windowBytes);
+            TunnelRegion region = new TunnelRegion(
+                    intruder.memory()
+                            .offer(
+                                    Cluster.inboxName(relayAddress),
+                                    "x" + regions.size(),
+                                    TunnelRegion.bytes(windowBytes)),
+                    windowBytes);
             region.request(known.getLong(0), known.getInt(8), known.getInt(12));
             MemoryPipe pipe = region.gatewayEnd(known.getLong(0));
             // This would end the victim's session, whose key does not allow client 2.
@@ -221,7 +242,8 @@ class ForwardingTest {
     void keyForForwardingCanNeitherPublishNorRead() {
         Grant grant = relayKey.grant();
 
-        assertThat(List.of(grant.mayPublish(), grant.maySubscribe(), grant.mayAdminister(), grant.keepsCopy())).containsOnly(false);
+        assertThat(List.of(grant.mayPublish(), grant.maySubscribe(), grant.mayAdminister(), grant.keepsCopy()))
+                .containsOnly(false);
     }
 
     @Test
@@ -253,7 +275,9 @@ class ForwardingTest {
                 events.add(event.kind() + " " + event.client());
             }
         });
-        List<Sender> senders = IntStream.rangeClosed(1, 3).mapToObj(client -> sender(client, false)).toList();
+        List<Sender> senders = IntStream.rangeClosed(1, 3)
+                .mapToObj(client -> sender(client, false))
+                .toList();
         senders.get(0).connection.close();
         senders.get(1).program.kill();
         rig.world.runFor(5 * SECOND);
@@ -280,7 +304,11 @@ class ForwardingTest {
 
         assertThat(flow.failures).isEmpty();
         assertThat(flow.longestWaitNs()).isLessThan(120 * MS);
-        assertThat(delivered).hasSize((int) (flow.bytes() / 120)).isSorted().doesNotHaveDuplicates().endsWith((long) delivered.size());
+        assertThat(delivered)
+                .hasSize((int) (flow.bytes() / 120))
+                .isSorted()
+                .doesNotHaveDuplicates()
+                .endsWith((long) delivered.size());
     }
 
     private void subscribe(Subscriber.Handler handler) {
@@ -290,7 +318,8 @@ class ForwardingTest {
 
     private Program startRelay() {
         Program program = rig.outside.start("relay");
-        program.run(new Forwarder(program.host(), program.host().networks().get(), () -> rig.cluster, relayKey, relayAddress));
+        program.run(new Forwarder(
+                program.host(), program.host().networks().get(), () -> rig.cluster, relayKey, relayAddress));
         return program;
     }
 
@@ -313,6 +342,8 @@ class ForwardingTest {
     }
 
     private long count(Counter counter) {
-        return IntStream.range(0, Rig.NODES).mapToLong(id -> rig.nodes[id].counters().get(counter)).sum();
+        return IntStream.range(0, Rig.NODES)
+                .mapToLong(id -> rig.nodes[id].counters().get(counter))
+                .sum();
     }
 }

@@ -40,7 +40,9 @@ public final class Site implements AutoCloseable {
         key = nodeKey.issue(new Grant(random.nextLong(), Grant.Role.ADMIN, 0, Integer.MAX_VALUE));
         KeyFile.write(folder.resolve(KeyFile.NODE), nodeKey);
         KeyFile.write(folder.resolve(KeyFile.OPERATOR), key);
-        KeyFile.write(folder.resolve(FORWARD_KEY), nodeKey.issue(new Grant(nodeKey.newKeyId(random), Grant.Role.FORWARD, 0, 0)));
+        KeyFile.write(
+                folder.resolve(FORWARD_KEY),
+                nodeKey.issue(new Grant(nodeKey.newKeyId(random), Grant.Role.FORWARD, 0, 0)));
         ports = Ports.claim((nodes + relays) * Cluster.PORTS);
         ClusterFile.write(
                 file, key.clusterId(), ports.endpoints(0, nodes), ports.endpoints(nodes, nodes + relays), settings);

@@ -127,7 +127,9 @@ final class SettingsTable {
                         count("cold_streams", 1, 16),
                         size("cold_scrub_per_second", 0, 1024 * GIB)),
                 values.get("shared_memory"),
-                read("publish_relay", text -> text.isEmpty() ? text : Endpoint.parse(text).toString()),
+                read(
+                        "publish_relay",
+                        text -> text.isEmpty() ? text : Endpoint.parse(text).toString()),
                 new Impairment(
                         read("loss", Quantities::share),
                         read("duplication", Quantities::share),

@@ -105,15 +105,18 @@ public final class NodeSession {
         UnsafeBuffer rings = memory.allocateForSession(windowBytes + Answer.ringBytes(windowBytes));
         this.out = new Ring(new UnsafeBuffer(rings, 0, windowBytes));
         this.in = new Ring(new UnsafeBuffer(rings, windowBytes, Answer.ringBytes(windowBytes)));
-        this.handshake =
-                new Handshake(host.random().nextLong(), key, key.write(), cluster.laneAddress(node, lane), wire, socket);
-        boolean mayUseRelay = via != Via.SHM && key.grant().mayPublish() && !cluster.settings().publishRelay().isEmpty();
+        this.handshake = new Handshake(
+                host.random().nextLong(), key, key.write(), cluster.laneAddress(node, lane), wire, socket);
+        boolean mayUseRelay = via != Via.SHM
+                && key.grant().mayPublish()
+                && !cluster.settings().publishRelay().isEmpty();
         this.route = mayUseRelay ? new RelayRoute(host, cluster, node, handshake) : null;
         handshake.start(host.clock().nanoTime());
     }
 
     /** A forwarding relay's session with one lane, always over UDP. */
-    public static NodeSession ofRelay(Host host, Cluster cluster, int node, int lane, Key key, Wire wire, Socket socket) {
+    public static NodeSession ofRelay(
+            Host host, Cluster cluster, int node, int lane, Key key, Wire wire, Socket socket) {
         return new NodeSession(host, cluster, node, lane, key, Via.UDP, wire, socket);
     }
 
@@ -203,7 +206,8 @@ public final class NodeSession {
 
     /** Probes unless it has just done so. The longer the node has been silent, the more rarely. */
     public void probe(long gapNs, long nowNs) {
-        // The relay repairs a tunnel's losses. Were its gateways to probe too, thousands would do so at each stall of the leader.
+        // The relay repairs a tunnel's losses. Were its gateways to probe too, thousands would do so at each stall of
+        // the leader.
         if (isRelayed() && silentSinceNs == NOT_WAITING && nowNs - probedNs < KEEP_ALIVE_NS) {
             return;
         }

@@ -129,7 +129,8 @@ final class RelayRoute {
     private Memory.Offer tryOffer() {
         String name = HexFormat.of().toHexDigits(host.random().nextLong()) + ".pipe";
         try {
-            return host.memory().offer(Cluster.inboxName(host.current(relayAddress)), name, TunnelRegion.bytes(windowBytes));
+            return host.memory()
+                    .offer(Cluster.inboxName(host.current(relayAddress)), name, TunnelRegion.bytes(windowBytes));
         } catch (UncheckedIOException e) {
             // The relay's queue may be full, or the host short of memory. The session works without it.
             return null;

@@ -66,8 +66,10 @@ public final class Forwarder implements Worker, AutoCloseable {
 
     /** Gateways find it by the relay's address. {@code cluster} gives the present members. */
     public Forwarder(Host host, Network network, Supplier<Cluster> cluster, Key key, long relayAddress) {
-        if (key.grant().role() != Grant.Role.FORWARD || key.clusterId() != cluster.get().id()) {
-            throw new KestrelException("This key cannot forward gateways; make one with `kestrel key add --role forward`.");
+        if (key.grant().role() != Grant.Role.FORWARD
+                || key.clusterId() != cluster.get().id()) {
+            throw new KestrelException(
+                    "This key cannot forward gateways; make one with `kestrel key add --role forward`.");
         }
         this.host = host;
         this.cluster = cluster;
@@ -157,7 +159,8 @@ public final class Forwarder implements Worker, AutoCloseable {
         }
         Rejection rejection = link.session.handshake.rejection();
         if (rejection != null) {
-            warnOnce("Gateways publish directly, because a node refuses the relay's --forward-key: " + rejection.advice());
+            warnOnce("Gateways publish directly, because a node refuses the relay's --forward-key: "
+                    + rejection.advice());
         }
         link.close();
         return true;

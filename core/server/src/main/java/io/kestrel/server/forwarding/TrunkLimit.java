@@ -36,7 +36,10 @@ final class TrunkLimit {
                 return;
             }
             long allowedNs = TARGET_NS + Math.min(leastRoundTripNs, LaneLink.TIMEOUT_NS);
-            bytes = Math.clamp((delivered - deliveredAtStart) * allowedNs / (nowNs - backlogSinceNs), MIN_BYTES, Integer.MAX_VALUE);
+            bytes = Math.clamp(
+                    (delivered - deliveredAtStart) * allowedNs / (nowNs - backlogSinceNs),
+                    MIN_BYTES,
+                    Integer.MAX_VALUE);
         }
         backlogSinceNs = nowNs;
         deliveredAtStart = delivered;

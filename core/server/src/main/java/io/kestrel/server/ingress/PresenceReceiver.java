@@ -40,7 +40,9 @@ final class PresenceReceiver {
                 continue;
             }
             holder.heldBackPercent = entry.heldBackPercent();
-            holder.path = sender instanceof RelayedSession ? GatewayPath.RELAY : sender.region != null ? GatewayPath.SHM : GatewayPath.UDP;
+            holder.path = sender instanceof RelayedSession
+                    ? GatewayPath.RELAY
+                    : sender.region != null ? GatewayPath.SHM : GatewayPath.UDP;
             holder.keyId = grant.keyId();
             holder.address = sender.session.address();
             if (leadership.gateways.onPresence(

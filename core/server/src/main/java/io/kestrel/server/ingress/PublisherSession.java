@@ -1,7 +1,5 @@
 package io.kestrel.server.ingress;
 
-import io.kestrel.transport.TunnelPipe;
-import io.kestrel.transport.Trunk;
 import io.kestrel.client.Settings;
 import io.kestrel.log.MemberList;
 import io.kestrel.log.Memory;
@@ -16,6 +14,8 @@ import io.kestrel.transport.Open;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Session;
+import io.kestrel.transport.Trunk;
+import io.kestrel.transport.TunnelPipe;
 import io.kestrel.transport.UdpPipe;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -107,7 +107,9 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
         } else {
             Ring unused = new Ring(new UnsafeBuffer(new byte[Long.BYTES]));
             this.udp = new UdpPipe(session, lane.wire, lane.socket, unused, unused, false);
-            this.pipe = region == null ? new TunnelPipe(tunnel, out, in) : MemoryPipe.answering(region.buffer(), windowBytes);
+            this.pipe = region == null
+                    ? new TunnelPipe(tunnel, out, in)
+                    : MemoryPipe.answering(region.buffer(), windowBytes);
         }
     }
 

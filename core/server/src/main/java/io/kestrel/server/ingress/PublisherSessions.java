@@ -91,7 +91,9 @@ final class PublisherSessions implements Acceptor.Sessions {
     /** A relay stays with the lane that it has asked, since its gateways' sessions are there. */
     @Override
     public int assignPort(Grant grant, int gateway) {
-        int chosen = grant.role() == Grant.Role.FORWARD ? laneIndex : directory.chooseLane(new Gateway(grant.keyId(), gateway), node.nowNs());
+        int chosen = grant.role() == Grant.Role.FORWARD
+                ? laneIndex
+                : directory.chooseLane(new Gateway(grant.keyId(), gateway), node.nowNs());
         return Address.port(node.cluster().laneAddress(node.id(), chosen));
     }
 
@@ -189,7 +191,15 @@ final class PublisherSessions implements Acceptor.Sessions {
             publisherSession = new RelayedSession(session, slot, lane, tunnel, rings, node.settings(), nowNs);
             lane.markDirty(publisherSession);
         } else if (session.grant().role() == Grant.Role.FORWARD) {
-            publisherSession = new RelaySession(session, slot, lane, this, rings, node.settings(), node.host().random(), nowNs);
+            publisherSession = new RelaySession(
+                    session,
+                    slot,
+                    lane,
+                    this,
+                    rings,
+                    node.settings(),
+                    node.host().random(),
+                    nowNs);
         } else {
             publisherSession = new PublisherSession(session, slot, lane, region, rings, null, node.settings(), nowNs);
         }

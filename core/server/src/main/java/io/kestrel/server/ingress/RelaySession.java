@@ -26,7 +26,15 @@ final class RelaySession extends PublisherSession {
     private final Queue<RelayedSession> awaitingRoom = new ArrayDeque<>();
     private boolean isBroken;
 
-    RelaySession(Session session, int slot, Lane lane, PublisherSessions sessions, UnsafeBuffer rings, Settings settings, RandomGenerator random, long nowNs) {
+    RelaySession(
+            Session session,
+            int slot,
+            Lane lane,
+            PublisherSessions sessions,
+            UnsafeBuffer rings,
+            Settings settings,
+            RandomGenerator random,
+            long nowNs) {
         super(session, slot, lane, null, rings, null, settings, nowNs);
         this.lane = lane;
         this.sessions = sessions;
@@ -51,8 +59,8 @@ final class RelaySession extends PublisherSession {
             return false;
         }
         if (!isBroken && (!trunk.receive() || trunk.controlBacklog() > MAX_CONTROL_BACKLOG)) {
- isBroken = true;
-}
+            isBroken = true;
+        }
         while (!awaitingRoom.isEmpty() && !trunk.isFull()) {
             RelayedSession waiting = awaitingRoom.remove();
             waiting.awaitsTrunk = false;

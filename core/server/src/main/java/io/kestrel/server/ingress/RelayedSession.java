@@ -19,7 +19,14 @@ final class RelayedSession extends PublisherSession {
     /** Datagrams are rare here, and asking the UDP pipe whether it owes one would cost each answer three cache misses. */
     private boolean owesDatagram;
 
-    RelayedSession(Session session, int slot, Lane lane, LaneTunnel tunnel, UnsafeBuffer rings, Settings settings, long nowNs) {
+    RelayedSession(
+            Session session,
+            int slot,
+            Lane lane,
+            LaneTunnel tunnel,
+            UnsafeBuffer rings,
+            Settings settings,
+            long nowNs) {
         super(session, slot, lane, null, rings, tunnel.tunnel, settings, nowNs);
         this.tunnelPipe = (TunnelPipe) pipe;
         this.tunnel = tunnel;

@@ -1,6 +1,5 @@
 package io.kestrel.server.relay;
 
-import io.kestrel.server.forwarding.Forwarder;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
@@ -17,6 +16,7 @@ import io.kestrel.server.feed.Feed;
 import io.kestrel.server.feed.FeedGroup;
 import io.kestrel.server.feed.RelayFeeds;
 import io.kestrel.server.feed.RevocationGuard;
+import io.kestrel.server.forwarding.Forwarder;
 import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.runtime.Resources;
 import io.kestrel.server.runtime.SharedStream;

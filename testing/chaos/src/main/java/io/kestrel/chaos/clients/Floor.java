@@ -1,8 +1,8 @@
 package io.kestrel.chaos.clients;
 
-import io.kestrel.client.Cluster;
 import io.kestrel.chaos.history.Diary;
 import io.kestrel.chaos.history.Event;
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Via;
 import io.kestrel.transport.Network;
@@ -58,15 +58,18 @@ final class Floor implements AutoCloseable {
     /** The connection publishes through the first relay while that runs, and otherwise over UDP. */
     Desk openThroughRelay(List<Account> accounts, double perSecond) {
         List<Long> relays = venue.cluster.relays();
-        return open(relays.isEmpty() ? venue.cluster : venue.cluster.publishingThrough(relays.getFirst()), Via.UDP, accounts, perSecond);
+        return open(
+                relays.isEmpty() ? venue.cluster : venue.cluster.publishingThrough(relays.getFirst()),
+                Via.UDP,
+                accounts,
+                perSecond);
     }
 
     private Desk open(Cluster cluster, Via via, List<Account> accounts, double perSecond) {
         Connection.Options options = new Connection.Options(via, Venue.TIMEOUT_NS, OUTBOX_BYTES);
         boolean twin = accounts.getFirst().habit == Event.Habit.TWIN;
         Desk desk = new Desk(
-                new Connection(
-                        venue.host, twin ? notingWelcomes(publishers) : network, cluster, venue.key, options),
+                new Connection(venue.host, twin ? notingWelcomes(publishers) : network, cluster, venue.key, options),
                 perSecond);
         for (Account account : accounts) {
             desk.senders.add(new Sender(venue, diary, random, publishers++, account, desk.connection));

@@ -40,7 +40,9 @@ public final class Gateways implements AutoCloseable {
         this.firstClient = firstClient;
         this.perSecond = perSecond;
         this.seeds = new SplittableRandom(seed);
-        for (int connection = 0, client = firstClient; connection < STEADY_CONNECTIONS + RELAYED_CONNECTIONS; connection++) {
+        for (int connection = 0, client = firstClient;
+                connection < STEADY_CONNECTIONS + RELAYED_CONNECTIONS;
+                connection++) {
             int sharers = connection % 3 == 0 ? 4 : 1;
             steady.add(IntStream.range(client, client + sharers)
                     .mapToObj(id -> new Account(id, Event.Habit.STEADY, 0))
