@@ -22,6 +22,11 @@ public final class MeteredSocket implements Socket {
     }
 
     @Override
+    public java.util.function.ToIntFunction<Listener> secondReader() {
+        return socket.secondReader();
+    }
+
+    @Override
     public int receive(Listener listener) {
         return socket.receive(listener);
     }
