@@ -12,11 +12,6 @@ public interface Socket extends AutoCloseable {
 
     void flush();
 
-    /** A means for another thread to receive in this socket's place. */
-    default java.util.function.ToIntFunction<Listener> secondReader() {
-        throw new UnsupportedOperationException();
-    }
-
     /** The address that this socket is bound to. */
     long address();
 

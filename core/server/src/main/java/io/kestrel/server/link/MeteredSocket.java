@@ -22,11 +22,6 @@ public final class MeteredSocket implements Socket {
     }
 
     @Override
-    public java.util.function.ToIntFunction<Listener> secondReader() {
-        return socket.secondReader();
-    }
-
-    @Override
     public int receive(Listener listener) {
         return socket.receive(listener);
     }

@@ -36,9 +36,6 @@ public final class PeerChannel {
     /** Changes with the history. */
     public PacketMac mac;
 
-    /** The same key, for another thread. */
-    public volatile PacketMac secondMac;
-
     private final NodeContext node;
 
     private final int id;
@@ -83,7 +80,6 @@ public final class PeerChannel {
 
     public void enter(History history) {
         mac = mac(node, history);
-        secondMac = mac(node, history);
     }
 
     /** Sends the datagram that has been begun. */

@@ -50,8 +50,6 @@ final class PeerDispatcher implements Socket.Listener {
 
     private long nowNs;
     private int dataReceived;
-    private ReceiveAhead ahead;
-    boolean isTagChecked;
 
     PeerDispatcher(
             NodeContext node,
@@ -74,14 +72,7 @@ final class PeerDispatcher implements Socket.Listener {
     int poll(long atNs) {
         nowNs = atNs;
         dataReceived = 0;
-        if (ahead != null && ahead.hasSocket()) {
-            return ahead.receive(this);
-        }
         int datagrams = peers.socket.receive(this);
-        if (ReceiveAhead.IS_ON && dataReceived > 400) {
-            ahead = ahead == null ? new ReceiveAhead(node, peers) : ahead;
-            ahead.start();
-        }
         return Math.min(datagrams, dataReceived);
     }
 
@@ -114,7 +105,7 @@ final class PeerDispatcher implements Socket.Listener {
         int epoch = (int) (wire.session() >>> Integer.SIZE);
         boolean isAnnouncement = type == AnnouncementDecoder.TEMPLATE_ID || type == RevocationsDecoder.TEMPLATE_ID;
         if (!peers.isPeer(sender)
-                || !(isTagChecked || wire.bears(isAnnouncement ? peers.announcementMac : peers.mac))
+                || !wire.bears(isAnnouncement ? peers.announcementMac : peers.mac)
                 || !wire.readTrailer()) {
             return false;
         }

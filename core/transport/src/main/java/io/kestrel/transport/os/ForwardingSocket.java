@@ -12,11 +12,6 @@ public abstract class ForwardingSocket implements Socket {
     }
 
     @Override
-    public java.util.function.ToIntFunction<Listener> secondReader() {
-        return socket.secondReader();
-    }
-
-    @Override
     public int receive(Listener listener) {
         return socket.receive(listener);
     }

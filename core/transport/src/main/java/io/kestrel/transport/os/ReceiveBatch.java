@@ -41,7 +41,7 @@ final class ReceiveBatch {
         try {
             for (int slot = 0; slot < used; slot++) {
                 long from = Structs.address(memory, detail(slot));
-                if (limiter != null) limiter.onReceived(from);
+                limiter.onReceived(from);
                 datagrams += deliver(slot, from, listener);
             }
         } finally {

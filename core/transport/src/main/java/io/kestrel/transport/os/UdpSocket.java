@@ -61,12 +61,6 @@ final class UdpSocket implements Socket {
     }
 
     @Override
-    public java.util.function.ToIntFunction<Listener> secondReader() {
-        ReceiveBatch batch = new ReceiveBatch();
-        return listener -> batch.receive(descriptor, null, listener);
-    }
-
-    @Override
     public int receive(Listener listener) {
         if (closed || (network.isSelecting() && !ready)) {
             return 0;
