@@ -65,8 +65,14 @@ The first run at 8M exited with 1, as a subscriber that trailed was told that it
 
 **What is left.** From 8 sockets a message still waits 4 to 7 ms for a follower, whose consensus thread is full at 7 to 8.6M. Its profile now has 93 ns, and no large part: 20 for tags, 18 for the client table,
 16 in the kernel, 11 for the checksum, 9 to copy into cold term buffers, and 19 spread over dispatching and the cycle. By the same profile a replicator has 47 without its idle cycles, and the sequencer about 85.
-Receiving and tags on a thread of their own would take about 30 off the follower, after the cost of fetching from another core. That was not built. The sequencer and the benchmark come right behind it:
+The sequencer and the benchmark come right behind the follower:
 the busiest gateway sends 15% of all messages, and on this processor its thread drained a backlog at about 1.45M a second, which allows 9.5M. So 11M needs all three to be redesigned, or a faster processor.
+
+## A second thread for a follower
+
+In the commit "Try receiving a follower's datagrams on a second thread", an overloaded follower hands its socket to another thread, which checks the tags and passes the datagrams on through a ring.
+It was reverted. On the newer processor, beside 4 to 7 cores of other work, one pair of profiled runs at 5M from 8 sockets had a p50 / p99 of 0.33 / 8.6 ms without it, and 1.6 / 39 with it.
+The consensus thread lost 27 ns of tags and its receive calls, and gained 10 for fetching from the other core. Heartbeats then also wait whenever that thread has no core.
 
 ## A light gateway on a runaway's socket
 
