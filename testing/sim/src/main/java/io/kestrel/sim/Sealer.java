@@ -6,6 +6,7 @@ import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 
 /**
@@ -26,7 +27,8 @@ final class Sealer extends Actor {
         this.nodes = new ArchiveStatusClient(
                 program.host(),
                 network(),
-                venue.cluster,
+                // The verb asks the nodes who votes, as a cluster file names only the founders as voters.
+                venue.cluster.with(venue.lists.committed(), Address::parse),
                 venue.key(Grant.Role.ADMIN, 0, Integer.MAX_VALUE),
                 this::onAnswer);
         program.run(this);
