@@ -75,4 +75,4 @@ A sweep of 1,000 seeds that all change members then failed three more.
 
 - In 6300610 a new node began to copy before it had heard the present list, and kept the founders as its sources after the last had gone. A copy now takes new sources whenever the list changes.
 - In 6300928 a reader got no more turns, which had nothing to do with members. A feed's round started after the last reader that had sent. Once readers had left, that start lay beyond the list, and the round could end early for good.
-- In 6300446 a reader that was tied to one node was told that the stream's start was missing there. That was true, as a slow standby still kept more, so it had not expired. The checker allows only "expired"; we left it as strict.
+- In 6300446 a reader that was tied to one node was told that the stream's start was missing there. That was true, as a slow voter still kept more, so it had not expired. [The checker was wrong](check-of-fix-snapshots-and-elections.md#where-the-check-was-wrong-and-not-the-system).
