@@ -25,4 +25,12 @@ public interface Worker {
     default boolean mayShareThread() {
         return false;
     }
+
+    /**
+     * What a cycle with work costs however little it does, for a worker that does more in each cycle when it runs less often. That time
+     * is no reason to keep a thread to itself.
+     */
+    default long fixedCycleNs() {
+        return 0;
+    }
 }

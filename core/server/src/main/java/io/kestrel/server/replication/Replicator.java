@@ -45,6 +45,9 @@ public final class Replicator implements Worker, SendWindow.Source {
     /** Nobody wakes the replicator of a standby, which so costs the consensus thread nothing, and sends full datagrams. */
     private static final long STANDBY_POLL_NS = TimeUnit.MICROSECONDS.toNanos(400);
 
+    /** About what the kernel takes for one send, whether of one message or of a run of datagrams. */
+    private static final long SEND_CALL_NS = TimeUnit.MICROSECONDS.toNanos(5);
+
     private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
 
     /**
@@ -139,6 +142,11 @@ public final class Replicator implements Worker, SendWindow.Source {
     @Override
     public boolean mayShareThread() {
         return true;
+    }
+
+    @Override
+    public long fixedCycleNs() {
+        return SEND_CALL_NS;
     }
 
     @Override

@@ -71,7 +71,7 @@ final class ThreadSharing implements AutoCloseable {
             sampledNs += cycleNs;
             if (worked) {
                 busyWorkers++;
-                busyNs += cycleNs;
+                busyNs += Math.max(0, cycleNs - next.fixedCycleNs());
                 behindNs += cycleNs;
             }
             nowNs = endNs;

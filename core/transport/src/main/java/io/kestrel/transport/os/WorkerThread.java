@@ -120,6 +120,10 @@ public final class WorkerThread implements AutoCloseable {
         return running;
     }
 
+    long fixedCycleNs() {
+        return worker.fixedCycleNs();
+    }
+
     void unpark() {
         LockSupport.unpark(thread);
     }

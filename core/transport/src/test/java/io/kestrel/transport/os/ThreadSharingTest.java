@@ -50,6 +50,18 @@ class ThreadSharingTest {
     }
 
     @Test
+    void workersThatAreBusyOnlyWithTheFixedCostOfTheirCyclesShareOneThread() {
+        for (Probe worker : workers) {
+            worker.fixedCycleNs = 10_000;
+            worker.cycle = () -> worker.cycles.get() % 2 == 0 ? 0 : spinFor(worker.fixedCycleNs);
+        }
+
+        start(HOUR_NS);
+
+        until(() -> threadsInUse() < workers.size());
+    }
+
+    @Test
     void guestGoesOnWhenItsHostIsClosed() {
         start(HOUR_NS);
         until(() -> threadsInUse() == 1);
@@ -122,6 +134,13 @@ class ThreadSharingTest {
                 .until(condition);
     }
 
+    private static int spinFor(long durationNs) {
+        for (long endNs = System.nanoTime() + durationNs; System.nanoTime() < endNs; ) {
+            Thread.onSpinWait();
+        }
+        return 1;
+    }
+
     private static int workForAMillisecond() {
         LockSupport.parkNanos(MILLISECOND_NS);
         return 1;
@@ -135,6 +154,12 @@ class ThreadSharingTest {
         volatile IntSupplier cycle = () -> 0;
         volatile Thread thread;
         volatile boolean ranTwiceAtOnce;
+        long fixedCycleNs;
+
+        @Override
+        public long fixedCycleNs() {
+            return fixedCycleNs;
+        }
 
         @Override
         public int doWork() {
