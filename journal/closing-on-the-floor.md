@@ -29,3 +29,28 @@ Now, if the last synced write took under 40 µs, the writer makes the copy itsel
 ## A lane's answers held up each other, and what was arriving
 
 [That has its own entry.](order-of-answers.md) It gained a fifth of the median, on tmpfs and on disk.
+
+## Tried, and no gain
+
+Each row is beside its own run's baseline, as p50 / p90 / p99. The commits named are reverted at once.
+
+| change | case | without | with |
+|---|---|--:|--:|
+| A pace of at most 100 µs, as the floor has | tmpfs | 458 / 871 / 1,326 | 679 / 1,124 / 1,541 |
+| The same at 150, with short rounds of sends | tmpfs | 404 / 802 / 1,220 | 506 / 916 / 1,348 |
+| Lanes aim at 80% busy, or at 96% | tmpfs | 394 / 792 / 1,338 | 389 / 822 / 1,569, and 395 / 794 / 1,360 |
+| A gateway sends the sooner the more it has, from 300 bytes on ("Try a pace that shrinks with what is waiting") | tmpfs | 394 / 792 / 1,338 | 411 / 897 / 1,598 |
+| The same from 450 bytes | tmpfs | 394 / 792 / 1,338 | 385 / 838 / 1,562 |
+| The same from 300, with a pace of up to 900 µs | tmpfs | 394 / 792 / 1,338 | 345 / 813 / 1,578 |
+| The sequencer never rests | tmpfs | 458 / 871 / 1,326 | 433 / 836 / 1,494 |
+| | shared memory, four runs, p50 | 166, 119, 217, 98 | 150, 118, 225, 97 |
+| Idle threads yield only every 20 µs, and pause in between | tmpfs | 404 / 802 / 1,220 | 404 / 801 / 1,172 |
+| A thread that finds its core shared sleeps instead of spinning, for 2 ms ("Try sleeping on a shared core") | five nodes | 612 / 1,418 / 3,006 | 712 / 1,440 / 2,441 |
+| | disk, beside six busy loops | 1,189 / 2,203 / 3,760 | 1,575 / 3,106 / 5,508 |
+| Background threads yield after each step | tmpfs | 394 / 792 / 1,338 | 426 / 910 / 2,062 |
+| No thread runs on the core that takes the disk's interrupts | disk | 939 / 1,450 / 2,134 | 989 / 1,519 / 2,389 |
+| No commit record, only to see its cost | disk | 939 / 1,450 / 2,134 | 913 / 1,431 / 2,193 |
+| No scrub, likewise | disk | 939 / 1,450 / 2,134 | 927 / 1,435 / 2,358 |
+
+A shorter pace only moves the wait: `inbound` fell from 146 to 87, and the offer and the way back rose from 110 to 239. Lanes and load threads are both nearly out of time for packets.
+The longer pace that shrinks buys the median with the p99, which matters more.
