@@ -174,15 +174,8 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
 
     /** When {@link #flush} next has something to do without further input. */
     public long dueNs() {
-        long dueNs = sendWindow.sendable(written()) > 0 ? sendDueNs(sendWindow.sendable(written())) : Long.MAX_VALUE;
+        long dueNs = sendWindow.sendable(written()) > 0 ? nextSendNs : Long.MAX_VALUE;
         return sendWindow.needsRepair() ? Long.MIN_VALUE : Math.min(dueNs, receiveWindow.nakDueNs());
-    }
-
-    private long sendDueNs(int waitingBytes) {
-        int fullPaceBytes = 300;
-        return waitingBytes <= fullPaceBytes || nextSendNs == Long.MIN_VALUE
-                ? nextSendNs
-                : nextSendNs - paceNs + paceNs * fullPaceBytes / waitingBytes;
     }
 
     /** Whether one {@link #flush} was not enough. */
@@ -195,8 +188,8 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
         nowNs = atNs;
         int bytes = sendWindow.needsRepair() ? sendWindow.repair(BURST_BYTES, this) : 0;
         int waiting = sendWindow.sendable(written());
-        if (waiting > 0 && (atNs >= sendDueNs(waiting) || waiting >= fullBytes)) {
-            int whole = atNs >= nextSendNs || waiting < fullBytes ? waiting : waiting - waiting % fullBytes;
+        if (waiting > 0 && (atNs >= nextSendNs || waiting >= fullBytes)) {
+            int whole = atNs >= nextSendNs ? waiting : waiting - waiting % fullBytes;
             bytes += sendWindow.advance(written(), Math.min(whole, BURST_BYTES), this);
             nextSendNs = atNs + paceNs;
         }
