@@ -151,7 +151,6 @@ public final class WorkerThread implements AutoCloseable {
             }
             boolean shares = spinNs > 0 && worker.mayShareThread();
             boolean worked = false;
-            long sharedUntilNs = Long.MIN_VALUE;
             long spinEndNs = System.nanoTime();
             for (long round = 1; running; round++) {
                 if ((shares ? sharing.runRound() : runCycle()) > 0) {
@@ -170,14 +169,8 @@ public final class WorkerThread implements AutoCloseable {
                 boolean wouldSpin = nowNs - spinEndNs < 0 && worker.latencyMatters();
                 if (!wouldSpin || !detector.allowsSpinning(nowNs)) {
                     sleep(wouldSpin ? CROWDED_NAP_NS : 0);
-                } else if (nowNs < sharedUntilNs) {
-                    sleep(TimeUnit.MICROSECONDS.toNanos(20));
                 } else {
                     worker.network().giveWay();
-                    long afterNs = System.nanoTime();
-                    if (afterNs - nowNs > TimeUnit.MICROSECONDS.toNanos(50)) {
-                        sharedUntilNs = afterNs + TimeUnit.MILLISECONDS.toNanos(2);
-                    }
                     worked = sharing.mergeIfLight();
                 }
             }
