@@ -34,7 +34,7 @@ collector was pinned to the same core at the same time, as runs on separate core
 | Shenandoah | +19% and +24% |
 
 So ZGC costs about 5%. Three alternating benches at 2M messages a second on tmpfs could not tell the two apart, but the host was so disturbed that they show little: the p99 was 13 to 653 ms
-with serial, and 13 to 343 ms with ZGC. That comparison should be repeated on a quiet machine.
+with serial, and 13 to 343 ms with ZGC. [A later comparison](closing-on-the-floor.md#the-collector-is-not-the-cause) found no clear difference either.
 
 - A pause begins only when every running thread has stopped. With that wait, the median was 0.3 ms, but one in ten took 4 to 7 ms, and the worst 27 and 52 ms, when other work or a profiler had the cores.
   Any collector has that wait, but ZGC has three pauses for each collection. Proactive collections are off for this reason.
