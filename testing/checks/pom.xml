@@ -15,7 +15,7 @@
 
   <properties>
     <tests.parallel>true</tests.parallel>
-    <tests.memory>-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:InitialRAMPercentage=5 -XX:MaxRAMPercentage=25</tests.memory>
+    <tests.memory>-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:InitialRAMPercentage=5 -XX:MaxRAMPercentage=45</tests.memory>
   </properties>
 
   <dependencies>

@@ -12,7 +12,6 @@ import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
-import io.kestrel.sim.world.Weather;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
@@ -100,7 +99,9 @@ class SecondSiteTest {
 
     private void catchUp(LongSupplier copied, double loss, long limitNs) {
         rig.world.runFor(SECOND);
-        rig.fabric.setWeather(new Weather(loss, 0, 0, 0, 0));
+        for (Machine host : rig.hosts) {
+            rig.fabric.makeLossy(host, far, loss);
+        }
         List<Flow> flows = IntStream.rangeClosed(1, 8)
                 .mapToObj(id -> new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, id)).steady(id, 7000, 204_000))
                 .toList();

@@ -89,6 +89,12 @@ public final class Fabric {
         link(other.index, one.index).delayNs = roundTripNs / 2;
     }
 
+    /** Loses that share of the datagrams between two hosts, in each direction. */
+    public void makeLossy(Machine one, Machine other, double loss) {
+        link(one.index, other.index).loss = loss;
+        link(other.index, one.index).loss = loss;
+    }
+
     /** A rate of 0 lifts the limit. */
     public void throttle(Machine from, Machine to, long bytesPerSecond, long queueBytes) {
         link(from.index, to.index).bytesPerSecond = bytesPerSecond;
@@ -175,6 +181,8 @@ public final class Fabric {
             long waitNs = ownNs < 0 ? ownNs : link(from, to).enqueue(datagram.bytes().length, world.nowNs() + ownNs);
             if (waitNs < 0) {
                 world.mark(Mark.LINK_QUEUE_OVERFLOWED);
+            } else if (link(from, to).losesNext()) {
+                world.mark(Mark.DATAGRAM_LOST);
             } else {
                 carry(link(from, to).random, datagram, ownNs + waitNs + latencyNs + link(from, to).delayNs);
             }

@@ -9,6 +9,8 @@ final class Link {
     /** How many partitions cut it at present. */
     int cuts;
 
+    double loss;
+
     int maxDatagramBytes = Integer.MAX_VALUE;
 
     /** 0 unless it is slow. */
@@ -40,5 +42,9 @@ final class Link {
         }
         busyUntilNs = nowNs + waitNs + bytes * World.SECOND / bytesPerSecond;
         return busyUntilNs - nowNs;
+    }
+
+    boolean losesNext() {
+        return loss > 0 && random.chance(loss);
     }
 }
