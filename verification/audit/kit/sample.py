@@ -194,6 +194,7 @@ def of_members_filters_and_services() -> dict[str, Any]:
         "uncommitted change": {"id": 3, "status": None},
         "removed node": {"id": 2, "log": ["Node 2 was removed.", "AUDIT 0 stopped after its removal with status 1"]},
         "part": {"name": "part-key", "part": {"topics": [0], "events": True, "limited": True}},
+        "paths": {"after": "the start", "expected": "relay", "paths": ["relay"]},
         "multicast": {"after": "the start", "stream": 1000, "sent": 1200},
         "copy of the service": result(None, [{"start": 0}, {"start": 640}]),
         "read beyond a key's limit": result(1),

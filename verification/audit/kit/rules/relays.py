@@ -22,3 +22,21 @@ def stream_goes_by_multicast(record: Record) -> str:
             f"after {sample['after']}, {sample['sent']:,.0f} of {sample['stream']:,} bytes were multicast",
         )
     return f"{len(samples)} times"
+
+
+@rule(
+    5,
+    "gateways publish through their host's relay while it works, and directly while it does not",
+    "forwarding",
+    forged("paths", "paths", ["udp"]),
+    forged("paths", "paths", []),
+)
+def gateways_follow_their_relay(record: Record) -> str:
+    samples = record.every("paths")
+    demand(samples, "nothing was observed")
+    for sample in samples:
+        demand(
+            set(sample["paths"]) == {sample["expected"]},
+            f"after {sample['after']}, the gateways used {sample['paths']}, not {sample['expected']}",
+        )
+    return f"{len(samples)} times"

@@ -1,4 +1,5 @@
-"""Relays share one multicast copy of the stream while its sender, the network and the relays themselves fail."""
+"""Relays share a multicast copy of the stream, or forward gateways, while nodes, the network and the relays fail."""
+import signal
 import sys
 from time import sleep
 from typing import Any
@@ -12,6 +13,8 @@ GROUPS = "239.192.0.0/24"
 RELAY_HOST = "10.213.0.100"
 RELAYS = 3
 SETTLING_S = 3
+RETURN_S = 4
+STEADY_CLIENTS = range(100, 103)
 FETCH = "import http.client as h, sys; c = h.HTTPConnection(sys.argv[1]); c.request('GET', '/metrics');"
 FETCH += "print(c.getresponse().read().decode())"
 
@@ -86,3 +89,53 @@ def multicast(cluster: Cluster) -> None:
     kill_all(cluster)
     end_outage(cluster, cluster.ids, "forget start")
     observe_multicast(cluster, "a reboot of all nodes")
+
+
+def observe_paths(cluster: Cluster, expected: str, after: str) -> None:
+    sleep(RETURN_S)
+    rows = cluster.must(cluster.clients.run("clients", "--json"), "clients")["lines"]
+    paths = [row["via"] for row in rows if row["client"] in STEADY_CLIENTS]
+    cluster.observe("paths", {"after": after, "expected": expected, "paths": paths})
+
+
+@scenario(80)
+def forwarding(cluster: Cluster) -> None:
+    """Gateways publish through a relay that is killed, paused and revoked, alone and together with the leader."""
+
+    def start_relay(key_name: str) -> Any:
+        key = cluster.folder / key_name
+        if not key.exists():
+            cluster.must(cluster.clients.run("key", "add", "--role", "forward", "--out", key), "key add")
+        return cluster.clients.kestrel("relay", "--listen", address, "--threads", 1, "--forward-key", key)
+
+    cluster.found()
+    address = f"127.0.0.1:{cluster.first_port + 6 * PORTS_PER_NODE}"
+    cluster.file.write_text(f'{cluster.file.read_text()}publish_relay = "{address}"\n')
+    relay = start_relay("first.key")
+    cluster.load(clients=8, rate=4000)
+    observe_paths(cluster, "relay", "the start")
+
+    for seconds in 0.05, 0.3, 2:
+        relay.process.send_signal(signal.SIGSTOP)
+        sleep(seconds)
+        relay.process.send_signal(signal.SIGCONT)
+        sleep(1)
+    observe_paths(cluster, "relay", "pauses of the relay")
+    pause(cluster, [cluster.leader()], 1)
+    for also_relay in False, True:
+        leader = cluster.leader()
+        cluster.node(leader, "kill")
+        if also_relay:
+            relay.kill()
+        observe_paths(cluster, "udp" if also_relay else "relay", "the death of the leader")
+        bring_back(cluster, [leader])
+
+    relay = start_relay("first.key")
+    observe_paths(cluster, "relay", "a restart of the relay")
+    cluster.must(cluster.clients.run("key", "revoke", cluster.folder / "first.key", seconds=60), "key revoke")
+    observe_paths(cluster, "udp", "the revocation of the relay's key")
+    relay.kill()
+    start_relay("second.key")
+    kill_all(cluster)
+    end_outage(cluster, cluster.ids, "forget start")
+    observe_paths(cluster, "relay", "a new key and a reboot of all nodes")
