@@ -104,3 +104,25 @@ Each row is beside its own run's baseline, as p50 / p90 / p99. The commits named
 
 A shorter pace only moves the wait: `inbound` fell from 146 to 87, and the offer and the way back rose from 110 to 239. Lanes and load threads are both nearly out of time for packets.
 The longer pace that shrinks buys the median with the p99, which matters more.
+
+## What is left
+
+These are whole runs, as p50 / p99, beside the floor on the same machine. Most are single runs, and the host was seldom quiet. Those marked † are from before the replicators shared a thread.
+
+| case | Kestrel (steal, s) | floor | aim |
+|---|--:|--:|---|
+| disk † | 956 / 3,168 (2.0), with a block trace during 1.5 s of 22 | 714 / 1,309 | 1.25x and 1.5x; it is 1.34x and 2.4x |
+| disk, beside six busy loops † | 1,189 / 3,760 in a usual slice | | twice the quiet p99, which was 2,134 in a usual slice |
+| tmpfs | 377 / 1,436 (2.7); 401 / 1,466 (6.6) | 320 / 970, disturbed; 198 to 283 / 479 to 621 on other such machines | 1.25x and 2x; it is about 1.7x and 2.6x |
+| shared memory | 134 / 548 (3.3); 178 / 1,162 (5.7) | | tens of µs |
+| five nodes | 676 / 3,590 (3.7) †; 893 / 7,664 (11) | | twice the p99 of three; it is 2.5x and 5x |
+| the leader's cores at 100k | 7.2 †; 5.7 in a trial that also let a shared thread fall 600 µs behind | | 4 |
+
+- **Packets.** Of a median of 351 on tmpfs, `inbound` is 134, the offer 30 and the way back 85. Sequencing, replication, the write and the report are 102 together.
+  The floor's six lanes take 1M datagrams a second and answer 0.9M. Ours cannot keep up at the floor's pace, as a quarter or more of their time is outside the kernel, spread thinly.
+  The pace seems to sit at its limit of 500 µs, since the lanes' aim made no difference and 300 was clearly worse. A higher limit by itself was not tried.
+- **Eight lanes** gave 375 / 723 / 1,064, against 448 / 843 / 1,289 and 404 / 802 / 1,220 with six, in different runs. They leave ports for only six members, so the default stays.
+- **The disk** adds about 800 µs to a usual p99, for Kestrel as for the floor. A block trace shows the device never idle under either. A write takes 315 µs.
+- **The p99 of 9 ms on disk** did not recur with three nodes alone on a machine. In a run of 22 s, three of the four longest waits (7 to 9 ms) were in a write, or in the wait for one. We do not know why the device stalled.
+- **Spare segments** are not written ahead at the peak. That would double the writes of a device that is never idle. Fresh files were not measured again.
+- **At 100k msg/s** lanes part because a round of answers looks like falling behind, and never for their load. The writer's copy also doubles the requests to the shared disk, so the median (785) is not far below the peak's.
