@@ -266,6 +266,7 @@ final class PublisherSessions implements Acceptor.Sessions {
 
     void close(PublisherSession publisherSession) {
         publisherSession.isClosed = true;
+        publisherSession.onClosed();
         byId.remove(publisherSession.session.id());
         publishRoom();
         forgetPlace(publisherSession);
