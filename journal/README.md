@@ -112,6 +112,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Replaying 8M messages a second](lending-replays.md)
 - [What one delivery from shared memory costs](cost-of-a-delivery.md)
 - [A relay's threads, its turns, and one digest for all its readers](sharing-a-datagrams-digest.md)
+- [Fan-out at scale: why the benchmark missed by a hundred times](fan-out-at-scale.md)
 - [Multicast from a follower to relays](multicast.md)
 - [Gateways publish through their host's relay](forwarding-relays.md)
 - [Readers of a crowded follower](a-crowded-follower.md)
