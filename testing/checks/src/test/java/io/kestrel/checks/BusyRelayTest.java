@@ -153,11 +153,20 @@ class BusyRelayTest extends RelayFixture {
         killRelayOfSubscribersHost(new Subscriber.Options(Via.AUTO, List.of(addressOn(rig.outside))));
     }
 
+    @Test
+    void subscribersWaitForAnotherRelayThatHasBegunToLetThemIn() {
+        killRelayOfSubscribersHost(Subscriber.Options.DEFAULTS, 20 * World.MS);
+    }
+
     private void killRelayOfSubscribersHost(Subscriber.Options options) {
+        killRelayOfSubscribersHost(options, 4 * World.MS);
+    }
+
+    private void killRelayOfSubscribersHost(Subscriber.Options options, long otherRelayAwayNs) {
         Program ownRelay = rig.outside.start("relay");
         startRelay(ownRelay);
         // The nodes then answer a subscriber long before the other relay does.
-        rig.moveAway(relayHost, 4 * World.MS);
+        rig.moveAway(relayHost, otherRelayAwayNs);
         startRelay(relayHost.start("relay"));
         List<Reader> readers = startReaders(READERS, options, rig.outside, relayHost);
         assertThat(readers).allMatch(reader -> reader.subscriber.via() == Via.SHM);

@@ -34,6 +34,9 @@ final class RelayTicket {
     /** The relay is the reader's own process. */
     boolean isTrusted;
 
+    /** When the source last asked for a ticket, which is a relay's first answer to a new reader. */
+    long referredNs = Long.MIN_VALUE;
+
     /** What the reader shares with the nodes; null until the source has called itself a relay. */
     private PacketMac mac;
     /** Null unless it holds a ticket. */
@@ -78,6 +81,7 @@ final class RelayTicket {
             expiresNs = nowNs;
             return;
         }
+        referredNs = nowNs;
         mac = mac == null ? new PacketMac(key.read()) : mac;
         ask(referral.relayKeyId(), referral.relayFirstClient(), referral.relayLastClient(), nowNs);
     }

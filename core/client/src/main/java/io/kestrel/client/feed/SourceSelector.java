@@ -226,7 +226,8 @@ final class SourceSelector {
 
     /**
      * A relay takes longer to let a reader in than a node does, as it needs a ticket. So the readers of a relay that has died give the
-     * other relays a moment, instead of all fetching what they have missed from the first node that answers.
+     * other relays a moment, instead of all fetching what they have missed from the first node that answers. They wait
+     * longer for a relay that has begun to answer, as it may be letting in a whole host's readers at once.
      */
     private boolean waitsForRelay(FeedSource best) {
         boolean hasLostRelay =
@@ -236,11 +237,14 @@ final class SourceSelector {
             return false;
         }
         nodeIsBestSinceNs = Math.min(nodeIsBestSinceNs, nowNs);
-        boolean anyMayAnswer = false;
+        long patienceNs = 0;
         for (FeedSource source : sources) {
-            anyMayAnswer |= source != active && source.mayBeRelay() && !(source.hasOffered() && isRecent(source));
+            if (source != active && source.mayBeRelay() && !(source.hasOffered() && isRecent(source))) {
+                boolean hasBegun = source.ticket.referredNs > nowNs - GAP_NS;
+                patienceNs = Math.max(patienceNs, hasBegun ? GAP_NS : SILENCE_NS);
+            }
         }
-        return anyMayAnswer && nowNs - nodeIsBestSinceNs < SILENCE_NS;
+        return nowNs - nodeIsBestSinceNs < patienceNs;
     }
 
     private void moveTo(FeedSource next) {
