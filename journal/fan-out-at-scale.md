@@ -31,7 +31,7 @@ That sum is the whole machine, before any thread spins. These cases can keep up 
 | with cheaper deliveries | 1.5 ms, 65 ms | 9.9 | 4.2 s |
 
 `deep` had not regressed: the release fails it on this processor too. `wide` had. The release stopped spinning whenever the host was full. Nodes now [spin unless one of their own threads starves](spinning-on-a-full-host.md), which
-halves the publishers' latency at the peak, and here takes four cores from the readers. @WIDE0@
+halves the publishers' latency at the peak, and here takes four cores from the readers. In sitting C, `wide` had a p99 of 187 ms by default, and 52 ms with `spin = 0`.
 A node could also stop spinning when its readers trail. That was rejected, as a subscriber would then slow the publishers.
 
 ## A delivery from shared memory
@@ -60,11 +60,12 @@ The benchmark kept a table by client for each subscriber, which missed the cache
 | Keep no table of clients, and note one commit time for a turn | the table was 13 to 30% of the receiving thread's samples; no timing by itself | yes |
 | Remove the shared digest, now that a full tag is cheap | one thread sent 1.1 GB/s (B), where it had sent about 1.5 (A); the hash was 26 to 29% of each reader's time | no |
 | **Share digests only while a thread sends over 750 MB/s** | spares the readers that share at all lower rates | yes |
-| **Even out the readers among the threads** | @BAL@ | yes |
+| **Even out the readers among the threads** | one relay feeding 20: none fell behind, against 2; see below (C) | yes |
 
 The losers are in the history, each as a commit and its revert.
 
-**The floor was wrong.** The 6.7 GB/s against which the aim of 3 was set is for one receiver. @FLOOR@
+**The floor was wrong.** The 6.7 GB/s against which the aim of 3 was set is for one receiver. In sitting C, `floor/run fan` sent 6.0 GB/s to one receiver and 3.7 to 28, with no tags and no copy. A relay's thread sent 1.75 to 28. **The aim is missed,** and that is no better than before this work.
+The kernel was 38 to 70% of that thread's samples, and reading a stream that had left the caches up to 28%.
 
 **Uneven threads.** The kernel deals readers to a relay's threads by a hash. Of 20 readers on 8 threads, one thread usually gets five or more, which at the peak is 1.4 GB/s.
 
@@ -75,12 +76,23 @@ The losers are in the history, each as a commit and its revert.
 | A steering program in the kernel | The reader chooses its session's ID, so the handshake would have to change. |
 | **Hand the session to another thread, and pass its datagrams on** | Built, as `FeedBalancer`. The wire does not change, and only moved readers pay, with one copy of each status. |
 
+| one relay feeds 20 at the peak, sitting C | acknowledgments' p99 | deliveries' p99 | fell behind | sent by the nodes |
+|---|--:|--:|--:|--:|
+| without the balancer | 79 ms | 1.1 s | 2 | 3.3 GiB |
+| with it | 4.7 s | 4.9 s | 0 | 1.4 GiB |
+
+The relays added little in the second run, but its publishing had a backlog of seconds from the warm-up on. The host was full in both, so this pair does not settle the balancer's gain.
+In sitting B, without the balancer, 15 subscribers did not finish. The nodes kept only 2 s of the stream, so their place had probably expired, as it had in a like run elsewhere; their errors were not kept.
+
 The first version passed the last offer's serial along with the session. No test noticed when that was left out, so the feeds now share one counter, and there is nothing to pass.
 
 ## The whole topology, and a relay that dies
 
 `WholeVenueTest` simulates 5 inner relays, 100 hosts' relays and 5,000 subscribers. It kills a host's relay, an inner relay and the leader. Every hash is right, and the nodes never supply anyone but five relays. It passed with no change to the system.
-@VENUE@
+As processes at 10k messages a second (B), all 5,000 hashes were right, but 108 JVMs overloaded the host, and deliveries were 7 s late. A run at 1k (C) was stopped after 65 s with no result. No rate that fits was found.
+
+With real processes on four busy cores, 50 subscribers whose relay was killed took 49 MB from the other relay, but also about 8 MB from the nodes. They gave other relays only 100 ms, and being let in takes several round trips.
+The simulator showed the same with the other relay 20 ms away: 11 of 24 subscribers went to a node. They now wait up to 500 ms for a relay that has begun to answer, and none does. The real run was not repeated.
 
 **No run on separate machines was made.** The open question is what a relay's thread sends through a real network card, where it does not pay for its receivers' kernel work as it does on loopback.
 The virtual machines at hand carry a few hundred Mbit/s at an MTU of 1,500, so they cannot answer that.
@@ -94,7 +106,7 @@ The audit's new scenario failed two rules in its first run.
 1. **The scenario was wrong.** It revoked a relay's key, and that relay's subscriber may read from no other, so it rightly never reached the end. The relay now gets a new key afterwards. The rule is unchanged.
 2. Some first messages waited over 5 s, one of them 8 s, before any fault. A wait counts from the start of `pub`, and over a dozen JVMs were starting on four cores of a host with a load of 80. The kit says that such a run does not count.
 
-@AUDIT@
+On eight cores, with the same limits, all 16 rules held.
 
 ## What is left
 
