@@ -10,6 +10,7 @@
 #   stop, kill, pause, resume     SIGTERM, SIGKILL, SIGSTOP and SIGCONT
 #   kill-at=TEXT                  SIGKILL as soon as the node's log has that text; fails after 30 s without it
 #   expect-removal                from now on, note the node's own end as the result of its removal
+#   release=JAR                   start the node from that jar from now on
 #   forget, unlink-witness        remove this node's shared memory, as a reboot does; or only its witness
 #   wipe, backup, restore         remove the data folder, copy it, or put that copy back
 #   swap-host                     exchange the data folder and shared memory for those set aside, at first none
@@ -39,6 +40,7 @@ start() {
     (
         set -m # The node gets a process group of its own, and outlives the shell that started it.
         trap '' HUP
+        if [[ -e $DIR/release ]]; then KESTREL_JAR=$(cat "$DIR/release") && export KESTREL_JAR; fi
         clock=()
         if [[ -e $DIR/clock ]]; then
             clock=("LD_PRELOAD=$(faketime_library)" "FAKETIME_TIMESTAMP_FILE=$DIR/clock" FAKETIME_CACHE_DURATION=1
@@ -99,6 +101,7 @@ for verb; do
     kill) end KILL ;;
     kill-at=*) kill_at "$value" ;;
     expect-removal) touch "$DIR/removal" ;;
+    release=*) echo "$value" >"$DIR/release" ;;
     pause) if p=$(pid); then kill -STOP "$p"; fi ;;
     resume) if p=$(pid); then kill -CONT "$p"; fi ;;
     forget) rm -rf "$(shared)" ;;
@@ -125,7 +128,7 @@ for verb; do
         heal
         rm -rf "$DATA"{,.backup,.aside} "$(shared)"{,.aside}
         if [[ $(shared_root) == */kestrel-audit-* ]]; then rm -rf "$(shared_root)"; fi
-        rm -f "$DIR"/{cluster.toml,node.key,revoked-keys,node.log,pid,hosts,clock,removal}
+        rm -f "$DIR"/{cluster.toml,node.key,revoked-keys,node.log,pid,hosts,clock,removal,release}
         rmdir "$DIR" 2>/dev/null || true
         ;;
     *) echo "node.sh: unknown verb $verb" >&2 && exit 2 ;;

@@ -84,6 +84,11 @@ class Cluster:
         )
         self.must(outcome(hosts.run_script(self.host(n), script)), f"writing {name} for node {n}")
 
+    def add_key(self, name, role, *flags):
+        key = self.folder / f"{name}.key"
+        self.must(self.clients.run("key", "add", "--role", role, "--out", key, *flags), "key add")
+        return key
+
     # Acting on nodes, with the verbs of node.sh
 
     def attempt(self, n, verbs):
@@ -210,6 +215,11 @@ class Cluster:
         self.loading = False
         self.clients.start(sys.executable, KIT / "record", self.record, "finish", "--linger", 0, *self.ids).result(240)
         self.observe("closing verify", self.clients.run("verify", seconds=120))
+
+    def abandon_load(self):
+        """Ends the load of a cluster that is gone, and so can give neither answers nor replays."""
+        self.loading = False
+        self.clients.close()
 
     def close(self):
         self.clients.close()

@@ -62,9 +62,9 @@ class Gateway:
     A restless gateway is also killed every 5 to 15 s with messages in flight.
     """
 
-    def __init__(self, folder, client, rate, timeout_s, restless, scale, topic):
+    def __init__(self, folder, client, rate, timeout_s, restless, scale, topic, key):
         self.folder, self.client, self.rate, self.timeout_s, self.topic = folder, client, rate, timeout_s, topic
-        self.restless, self.scale, self.random = restless, scale, random.Random(client)
+        self.restless, self.scale, self.key, self.random = restless, scale, key, random.Random(client)
         self.variants, self.maybe_in, self.acknowledged = collections.Counter(), set(), set()
         self.waiting, self.feeding, self.log = collections.deque(), True, None
 
@@ -78,6 +78,8 @@ class Gateway:
                 time.sleep(0.3)
 
     def run_process(self, seq, deadline):
+        restart = self.folder / f"restart-pub-{self.client}"
+        restart.unlink(missing_ok=True)
         process = spawn(
             self.folder,
             f"pub-{self.client}",
@@ -89,6 +91,7 @@ class Gateway:
             "--timeout",
             f"{self.timeout_s}s",
             *([] if self.topic is None else ["--topic", self.topic]),
+            *([] if self.key is None else ["--key", self.key]),
             stdin=subprocess.PIPE,
         )
         os.set_blocking(process.stdin.fileno(), False)
@@ -106,7 +109,7 @@ class Gateway:
             unsent = self.write(process, unsent)
             if now > kill_at:
                 process.kill()
-            self.feeding = self.feeding and now <= kill_at and not (self.folder / "stop").exists()
+            self.feeding = self.feeding and now <= kill_at and not ((self.folder / "stop").exists() or restart.exists())
             if not self.feeding and not unsent:
                 process.stdin.close()
             if select.select([process.stdout], [], [], min(0.05, max(0.002, due - now)))[0]:
@@ -156,25 +159,46 @@ class Gateway:
 
 
 def read(folder, name, start, *flags):
-    """Records one run of `kestrel sub`."""
-    process, unread = spawn(folder, name, "sub", "--from", start, *flags), b""
-    (folder / f"pid-{name}").write_text(str(process.pid))
+    """Records one subscriber. That is one run of `kestrel sub`, and one more for each `restart_clients`."""
+    restart = folder / f"restart-{name}"
     with open(folder / name, "w") as log:
         log.write(f"B {time.time():.4f} {start}\n")
-        while chunk := os.read(process.stdout.fileno(), 1 << 16):
-            *lines, unread = (unread + chunk).split(b"\n")
-            for item in map(json.loads, lines):
-                if item.get("event") in STREAM_EVENTS:
-                    log.write(f"N {item['position']} {item.get('client')} {item['event']} {item['time']}\n")
-                elif "event" in item:
-                    log.write(f"V {time.time():.4f} {item['event']} {item.get('position')}\n")
-                else:
-                    content = digest(base64.b64decode(item["payload"]), item.get("topic"))
-                    log.write(f"M {item['position']} {item['client']} {item['seq']} {item['time']} {content}\n")
-            log.flush()
-            time.sleep(0.002 if len(chunk) < 4096 else 0)  # Fewer, larger reads cost less.
-        (folder / f"pid-{name}").unlink()
-        log.write(f"E {time.time():.4f} {process.wait()}\n")
+        status = read_once(folder, name, log, ["--from", start, *flags])
+        while restart.exists():
+            restart.unlink()
+            last = last_position(folder / name)
+            status = read_once(folder, name, log, ["--from", last, *flags], recorded_position=last)
+        log.write(f"E {time.time():.4f} {status}\n")
+
+
+def read_once(folder, name, log, flags, recorded_position=None):
+    """Returns the exit status of `sub`. The first copy of the message at `recorded_position` is left out."""
+    process, unread = spawn(folder, name, "sub", *flags), b""
+    (folder / f"pid-{name}").write_text(str(process.pid))
+    while chunk := os.read(process.stdout.fileno(), 1 << 16):
+        *lines, unread = (unread + chunk).split(b"\n")
+        for item in map(json.loads, lines):
+            if item.get("event") in STREAM_EVENTS:
+                log.write(f"N {item['position']} {item.get('client')} {item['event']} {item['time']}\n")
+            elif "event" in item:
+                log.write(f"V {time.time():.4f} {item['event']} {item.get('position')}\n")
+            elif item["position"] == recorded_position:
+                recorded_position = None
+            else:
+                content = digest(base64.b64decode(item["payload"]), item.get("topic"))
+                log.write(f"M {item['position']} {item['client']} {item['seq']} {item['time']} {content}\n")
+        log.flush()
+        time.sleep(0.002 if len(chunk) < 4096 else 0)  # Fewer, larger reads cost less.
+    (folder / f"pid-{name}").unlink()
+    return process.wait()
+
+
+def restart_clients(folder):
+    """Restarts each `pub` and `sub` where it left off, so that it runs with the present key and release."""
+    for path in [*folder.glob("pub-*"), *folder.glob("sub-*")]:
+        (folder / f"restart-{path.name}").touch()
+    for pid in list(folder.glob("pid-sub-*")):
+        os.kill(int(pid.read_text()), signal.SIGTERM)
 
 
 def start_all(jobs):
@@ -184,7 +208,7 @@ def start_all(jobs):
     return workers
 
 
-def load(folder, first_client, clients, rate, scale, readers, topics):
+def load(folder, first_client, clients, rate, scale, readers, topics, key):
     """Runs until `finish`. `readers` maps a further subscriber's name to its flags."""
     folder.mkdir(parents=True, exist_ok=True)
     reading = start_all(
@@ -202,6 +226,7 @@ def load(folder, first_client, clients, rate, scale, readers, topics):
             i == 3,
             scale,
             topics[i] if i < len(topics) else None,
+            key,
         )
         for i, weight in enumerate(weights)
     ]

@@ -12,6 +12,7 @@ DOWN, UP = 50.2, 50.8
 def sample():
     observations = {**of_nodes(), **of_clients(), **of_losses(), **of_endings(), **of_overload()}
     observations.update(of_members_filters_and_services())
+    observations.update(of_backups(), **of_rolling_changes_and_forwarding())
     return Record(files(), {name: [value] for name, value in observations.items()})
 
 
@@ -193,11 +194,43 @@ def of_members_filters_and_services() -> dict[str, Any]:
         },
         "uncommitted change": {"id": 3, "status": None},
         "removed node": {"id": 2, "log": ["Node 2 was removed.", "AUDIT 0 stopped after its removal with status 1"]},
+        "without the removed node": result(0, messages(1, 1, 1)),
         "part": {"name": "part-key", "part": {"topics": [0], "events": True, "limited": True}},
         "paths": {"after": "the start", "expected": "relay", "paths": ["relay"]},
         "multicast": {"after": "the start", "stream": 1000, "sent": 1200},
         "copy of the service": result(None, [{"start": 0}, {"start": 640}]),
         "read beyond a key's limit": result(1),
+    }
+
+
+def of_backups() -> dict[str, Any]:
+    """The head covers the first half of the stream."""
+    head = 64 * (SECONDS // 2 + 1)
+    kept = [message._asdict() for message in Record(files(), {}).stream if message.position < head]
+    return {
+        "head": {"verb": "seal", "began": START + SECONDS // 2 + 0.5, "result": result(0, [{"position": head}])},
+        "interrupted backup": result(0),
+        "restored": {
+            "replays": [result(0, map(dict, kept)) for _ in range(3)],
+            "first copies": result(0, messages(1, 1, 2)),
+            "retries": result(0, [{**message, "duplicate": True} for message in messages(1, 1, 2)]),
+            "new": result(0, messages(50, 1, 2, 10**6)),
+            "revoked key": result(1, text="The key is revoked."),
+            "true heads": [result(0)],
+            "false head": result(1),
+        },
+    }
+
+
+def of_rolling_changes_and_forwarding() -> dict[str, Any]:
+    burst = {"messages": 2, "bytes": 500, "cap": 100, "status": 0}
+    return {
+        "capped burst": {**burst, "stamps_ns": [0, 5 * 10**9]},
+        "uncapped burst": {**burst, "stamps_ns": [0, 1]},
+        "premature step": result(1),
+        "retired key": result(1),
+        "older node": ["The cluster's version has been raised to 8.", "AUDIT 0 stopped by itself with status 1"],
+        "events of steady gateways": result(0, [{"event": "opened", "client": 100}]),
     }
 
 

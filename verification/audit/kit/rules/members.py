@@ -1,6 +1,6 @@
 """Rules for changes of members. The rules for the whole stream judge what gateways and subscribers saw meanwhile."""
 from kit.record import Record
-from kit.rules import demand, forged, mentions, rule, summary
+from kit.rules import demand, forged, mentions, rule, sequenced, summary
 
 SCOPE = "grow-and-shrink replace-dead-host"
 
@@ -8,7 +8,7 @@ SCOPE = "grow-and-shrink replace-dead-host"
 @rule(
     1,
     "a change of members is made once, as asked, even if the leader dies in the middle of it",
-    SCOPE,
+    f"{SCOPE} removed-and-gone",
     forged("change of members", "result.status", 1),
     forged("change of members", "result.lines.0.id", 7),
     forged("change of members", "listed.lines.0.members.0.role", "standby"),
@@ -56,3 +56,17 @@ def removed_nodes_stop(record: Record) -> int:
         demand(last.endswith("stopped after its removal with status 1"), f"node {node['id']}'s log ends: {last}")
         demand(mentions("\n".join(earlier), "removed"), f"node {node['id']} did not say that it was removed")
     return len(nodes)
+
+
+@rule(
+    5,
+    "a removed node is not needed once `member remove` has returned, even if every host reboots at that moment",
+    "removed-and-gone",
+    forged("without the removed node", "lines.0.outcome", "unknown"),
+    figure="{} removals",
+)
+def removed_node_is_not_needed(record: Record) -> int:
+    results = record.every("without the removed node")
+    for result in results:
+        demand(sequenced(result), f"the remaining nodes did not serve: {summary(result)}")
+    return len(results)

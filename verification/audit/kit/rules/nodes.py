@@ -154,7 +154,8 @@ def nodes_catch_up(record):
     6,
     "no node stops by itself",
     "crashes five-nodes partitions wrong-clock bad-disks forgetful-node returning-host "
-    "full-archive unlinked-witness new-address runaway uneven-turns crowded-links crowded-links-at-peak",
+    "full-archive unlinked-witness new-address runaway uneven-turns crowded-links crowded-links-at-peak "
+    "restored-backup restored-cold-tier changing-keys forwarding removed-and-gone",
     d.crash_a_node,
     figure="{} nodes",
     combine=sum,

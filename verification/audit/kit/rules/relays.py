@@ -1,6 +1,6 @@
 """Rules for relays. What their subscribers get is judged by the rules for the whole stream."""
 from kit.record import Record
-from kit.rules import demand, forged, rule
+from kit.rules import demand, demand_none, forged, rule, summary
 
 LEAST_SHARE = 0.9
 
@@ -40,3 +40,18 @@ def gateways_follow_their_relay(record: Record) -> str:
             f"after {sample['after']}, the gateways used {sample['paths']}, not {sample['expected']}",
         )
     return f"{len(samples)} times"
+
+
+@rule(
+    2,
+    "no failure of its relay makes a live gateway silent or closed",
+    "forwarding",
+    forged("events of steady gateways", "lines", lambda lines: lines + [{"event": "silent", "client": 100}]),
+    forged("events of steady gateways", "lines", []),
+    figure="{} events, all `opened`",
+)
+def relay_silences_nobody(record: Record) -> int:
+    replay = record.one("events of steady gateways")
+    demand(replay["status"] == 0 and replay["lines"], f"the replay of their events: {summary(replay)}")
+    demand_none((line for line in replay["lines"] if line["event"] != "opened"), "events say otherwise")
+    return len(replay["lines"])

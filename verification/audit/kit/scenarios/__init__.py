@@ -38,4 +38,6 @@ from kit.scenarios import (
     filters,
     relays,
     services,
+    backups,
+    rolling,
 )  # noqa: E402 (they register themselves)

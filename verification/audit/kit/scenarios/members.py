@@ -152,3 +152,24 @@ def replace_dead_host(cluster: Cluster) -> None:
     cluster.node(founder, "kill forget wipe")  # Its cluster file does not name the new member.
     cluster.await_level(others)
     bring_back(cluster, [founder])
+
+
+@scenario(35)
+def removed_and_gone(cluster: Cluster) -> None:
+    """As `member remove` returns, every host is rebooted, and the removed follower or leader never comes back."""
+    cluster.found(5)
+    cluster.load()
+    operator = Operator(cluster)
+    for client, rank in (1, 1), (2, 0):
+        removed = cluster.roles()[rank]
+        cluster.node(removed, "expect-removal")
+        cluster.mark("break")
+        command = operator.command("remove", removed)
+        cluster.must({"status": command.process.wait(), "text": "its exit code is not 0"}, "member remove")
+        kill_all(cluster)
+        cluster.node(removed, "forget wipe")
+        cluster.mark("up")
+        cluster.nodes([n for n in cluster.ids if n != removed], "forget start")
+        cluster.observe("without the removed node", cluster.clients.publish(client, 1, 1, "--timeout", "30s"))
+        operator.conclude(command, "remove", removed)
+        cluster.await_level()

@@ -15,6 +15,8 @@ RELAYS = 3
 SETTLING_S = 3
 RETURN_S = 4
 STEADY_CLIENTS = range(100, 103)
+# These outwait any outage, so their processes run from start to end.
+PATIENT_CLIENTS = 100, 102
 FETCH = "import http.client as h, sys; c = h.HTTPConnection(sys.argv[1]); c.request('GET', '/metrics');"
 FETCH += "print(c.getresponse().read().decode())"
 
@@ -47,11 +49,6 @@ def multicast(cluster: Cluster) -> None:
             f"add rule ip audit arriving ip daddr {GROUPS} {condition} drop",
         )
 
-    def add_key(name: str) -> Any:
-        key = cluster.folder / f"{name}.key"
-        cluster.must(cluster.clients.run("key", "add", "--role", "relay", "--out", key), "key add")
-        return key
-
     def start_relay(n: int) -> Any:
         return cluster.clients.kestrel("relay", "--listen", addresses[n], "--threads", 1, "--key", keys[n])
 
@@ -60,7 +57,7 @@ def multicast(cluster: Cluster) -> None:
     on_relay_host("ip", "route", "add", GROUPS, "dev", "bridge0")
     cluster.start_founders()
     addresses = [f"{RELAY_HOST}:{cluster.first_port + (3 + n) * PORTS_PER_NODE}" for n in range(RELAYS)]
-    keys = [add_key(f"relay-{n}") for n in range(RELAYS)]
+    keys = [cluster.add_key(f"relay-{n}", "relay") for n in range(RELAYS)]
     relays = [start_relay(n) for n in range(RELAYS)]
     cluster.load("--relay", *addresses, rate=4000)
     observe_multicast(cluster, "the start")
@@ -83,7 +80,7 @@ def multicast(cluster: Cluster) -> None:
     observe_multicast(cluster, "a cut, a relay's restart and another's revocation")
     # Its subscriber reads from that relay only, so it waits until the relay has a new key.
     relays[1].kill()
-    keys[1] = add_key("replacement")
+    keys[1] = cluster.add_key("replacement", "relay")
     start_relay(1)
 
     kill_all(cluster)
@@ -98,7 +95,7 @@ def observe_paths(cluster: Cluster, expected: str, after: str) -> None:
     cluster.observe("paths", {"after": after, "expected": expected, "paths": paths})
 
 
-@scenario(80)
+@scenario(100)
 def forwarding(cluster: Cluster) -> None:
     """Gateways publish through a relay that is killed, paused and revoked, alone and together with the leader."""
 
@@ -112,7 +109,7 @@ def forwarding(cluster: Cluster) -> None:
     address = f"127.0.0.1:{cluster.first_port + 6 * PORTS_PER_NODE}"
     cluster.file.write_text(f'{cluster.file.read_text()}publish_relay = "{address}"\n')
     relay = start_relay("first.key")
-    cluster.load(clients=8, rate=4000)
+    cluster.load("--key", cluster.add_key("gateways", "publish", "--client", "100-199"), clients=8, rate=4000)
     observe_paths(cluster, "relay", "the start")
 
     for seconds in 0.05, 0.3, 2:
@@ -135,7 +132,17 @@ def forwarding(cluster: Cluster) -> None:
     cluster.must(cluster.clients.run("key", "revoke", cluster.folder / "first.key", seconds=60), "key revoke")
     observe_paths(cluster, "udp", "the revocation of the relay's key")
     relay.kill()
-    start_relay("second.key")
+    relay = start_relay("second.key")
     kill_all(cluster)
     end_outage(cluster, cluster.ids, "forget start")
     observe_paths(cluster, "relay", "a new key and a reboot of all nodes")
+
+    bring_back(cluster, [cluster.leader()], "kill forget wipe start")
+    leader = cluster.leader()
+    cluster.node(leader, "pause")  # The relay then dies with requests in flight.
+    relay.kill()
+    bring_back(cluster, [leader], "resume")
+    observe_paths(cluster, "udp", "the relay's death in the leader's pause")
+    replay = cluster.clients.replay("--events", *(f"--client={client}" for client in PATIENT_CLIENTS))
+    events = [line for line in replay["lines"] if "event" in line and line.get("client") in PATIENT_CLIENTS]
+    cluster.observe("events of steady gateways", {**replay, "lines": events})
