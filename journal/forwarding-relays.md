@@ -38,3 +38,29 @@ The first version filled the trunk's whole ring. In the simulator, with four run
 
 The second row showed a bug: the handshake that claims a tunnel used up a turn of the round robin over lanes, so with two lanes every gateway got the same one.
 Trunks share a link as UDP pipes do, so runaways on different lanes got 6 and 3 MB/s. Direct sockets got 2.5 to 5.6.
+
+## Measurements: 4M is missed
+
+One virtual machine with 32 cores ran everything: three nodes on tmpfs, the relays, 4,000 gateways and four subscribers. Each row is a single run, with 9 s of warm-up and 4 s measured.
+The machine waited for its host's cores for 0.7 to 2 s in each second. Runs marked * had a profiler attached. "6 cores" is `bench/leader-on-cores 6` with `election_timeout=100ms`.
+
+| path | offered | settings | answered a second | p50 / p99 | leader's cores |
+|---|---|---|---|---|---|
+| direct | 2M | default | 2.0M | 8 / 47 ms | 10.5 |
+| direct * | 2M | default | 1.97M | 14 ms / 1.1 s | 10.5 |
+| 8 relays | 2M | default | 1.6M to 1.85M | 36 ms / 3.9 s | 5.8 |
+| 8 relays | 4M | default | 1.0M to 1.5M | stopped while draining | |
+| 8 relays * | 4M | 6 cores, 2 lanes | 2.8M to 3.1M | 109 ms / 5.5 s | 5.2 |
+| 8 relays | 4M | 6 cores, 2 lanes, no spinning | 2.5M to 2.9M | stopped while draining | |
+| 8 relays * | 4M | 6 cores, 3 lanes, no spinning | 1.6M to 3.5M | stopped while draining | |
+
+In the two relayed runs that ended, every answer came through a relay, and some subscribers fell out of the archive of 512 MiB.
+
+- **The datagrams are gone from the lanes.** Sending and receiving took 53% of six lanes at 2M direct, and 15% of two lanes at 2.9M relayed.
+- **The rig is short of cores.** Each relay stands for a host, but here its two busy threads, and the copy of the stream that it takes in, share 26 cores with the followers and ten loaders.
+- **Polling is the largest cost that is left.** Reading the pipes' counters takes 18% of the loaders, and 17 to 30% of a forwarder. Each counter is on a page of its own.
+  Staggering them within their pages, and looking at the followers' pipes only when an answer is overdue, were both in these runs. Neither was measured by itself.
+- **A guess that has not been tested:** the busiest gateway sends a ninth of all, and its ring of 128 KiB holds 2 ms of that at 4M. Any longer wait of its loader or relay for a core is lost for good.
+  The slowest messages spent nearly all their time waiting to be offered, which fits.
+
+To try next: a ring that grows for a busy gateway; relays that forward without reading the stream; and relays on separate machines.
