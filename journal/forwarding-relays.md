@@ -63,4 +63,18 @@ In the two relayed runs that ended, every answer came through a relay, and some 
 - **A guess that has not been tested:** the busiest gateway sends a ninth of all, and its ring of 128 KiB holds 2 ms of that at 4M. Any longer wait of its loader or relay for a core is lost for good.
   The slowest messages spent nearly all their time waiting to be offered, which fits.
 
-To try next: a ring that grows for a busy gateway; relays that forward without reading the stream; and relays on separate machines.
+Two more runs, on 6 cores with 2 lanes, had a machine that did not wait for its host:
+
+| path | offered | answered a second | p50 / p99 | leader's cores |
+|---|---|---|---|---|
+| 8 relays, no spinning | 2M | 1.8M to 2.0M | 12 ms / 2.0 s | 4.4 |
+| 3 relays | 3M | 2.6M to 2.8M | 9 ms / 4.3 s | 5.9 |
+
+The median is short while the tail waits to be offered, so a few gateways fall behind and the rest do not. A shortage of cores is therefore not the whole cause.
+
+## A bug that the tests missed
+
+The first version never called `onClosed` when a lane closed a session. The session's tunnel stayed open, and could write into rings that the next session owned.
+600 random simulations, 16 scripted ones, chaos and the audit all passed. An independent check found it.
+
+To try next: finding out whether the ring or the credit holds the busiest gateways back; relays that forward without reading the stream; and relays on separate machines.

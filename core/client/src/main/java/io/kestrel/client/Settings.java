@@ -33,8 +33,8 @@ import java.util.stream.Collectors;
  *     store. Turn it on if the retention does not fit on one disk. See journal/cold-tier.md.
  * @param sharedMemory the folder under which shared memory is kept
  * @param publishRelay the {@code HOST:PORT} of the relay on this host through which its gateways publish, or empty. The leader then gets few, full datagrams, and
- *     takes twice the rate from thousands of gateways. It is off because the relay adds a hand-off, and is trusted with the gateways' bytes. Turn it on
- *     on hosts with dozens of gateways, in a venue with over a thousand. See journal/forwarding-relays.md.
+ *     needs half the cores for thousands of gateways. It is off because the relay adds a hand-off, and is trusted with the gateways' bytes. Turn it on
+ *     for hosts with dozens of light gateways, when the leader is short of cores. See journal/forwarding-relays.md.
  * @param impairment trouble that every process injects into its links, for tests
  * @param behindAfterNs how long a live subscriber's next message may wait before it is told that it has fallen behind
  * @param multicast the first of the nodes' multicast groups, as an address with a port, or 0. With it, a follower sends one copy of the stream for any number of
