@@ -67,21 +67,22 @@ class TunnelEndTest {
         List<Sender> leaving = List.of(sender(1), sender(2));
         relay.pause();
         for (Sender sender : leaving) {
-            IntStream.range(0, 4).forEach(_ -> assertThat(sender.offer()).isTrue());
+            IntStream.range(0, 14).forEach(_ -> assertThat(sender.offer()).isTrue());
             sender.connection.poll();
             sender.connection.close();
         }
         Machine otherHost = rig.hosts.get((rig.leader() + 1) % Rig.NODES);
         List<Sender> arriving =
                 List.of(new Sender(rig, otherHost, 3).awaitOpen(), new Sender(rig, otherHost, 4).awaitOpen());
+        // The old bytes are still trickling in while a new message has half arrived.
         rig.fabric.throttle(otherHost, 4_000_000, 1 << 20);
+        rig.fabric.throttle(rig.outside, 1_000_000, 1 << 20);
+        relay.resume();
+        rig.world.runFor(5 * MS);
         for (Sender sender : arriving) {
             sender.publisher.offer(new UnsafeBuffer(new byte[LARGE_PAYLOAD_BYTES]), 0, LARGE_PAYLOAD_BYTES);
             sender.connection.poll();
         }
-        // The relay wakes while a message has half arrived.
-        rig.world.runFor(3 * MS);
-        relay.resume();
         rig.world.runFor(SECOND);
 
         assertThat(arriving).allSatisfy(sender -> assertThat(sender.positions).hasSize(1));
