@@ -78,6 +78,7 @@ public final class Connection implements AutoCloseable {
     private NodeSession[] lines = {};
 
     private boolean haveMembersChanged;
+    private boolean hasCommanded;
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
     private long history;
@@ -131,8 +132,7 @@ public final class Connection implements AutoCloseable {
 
     /** Asks the leader of that epoch to hand over to a node, or to any if it is negative. Needs an admin key. It has no timeout, and no later leader acts on it. */
     public CompletableFuture<Void> stepDown(int leaderEpoch, int successor) {
-        touch();
-        return requests.command(Request.STEP_DOWN, successor, leaderEpoch);
+        return command(Request.STEP_DOWN, successor, leaderEpoch);
     }
 
     /**
@@ -143,8 +143,7 @@ public final class Connection implements AutoCloseable {
         if (Key.isNodesId(keyId)) {
             throw new KestrelException("The nodes' own key cannot be revoked.");
         }
-        touch();
-        return requests.command(Request.REVOKE, hasNodesKeyId ? Request.FROM_RESERVE : 0, keyId);
+        return command(Request.REVOKE, hasNodesKeyId ? Request.FROM_RESERVE : 0, keyId);
     }
 
     /** Sends, receives and calls the listeners. Returns 0 if there was nothing to do. If a listener throws, the next poll goes on with the outcome after. */
@@ -382,6 +381,21 @@ public final class Connection implements AutoCloseable {
         return isAdded;
     }
 
+    private CompletableFuture<Void> command(int type, int client, long seq) {
+        CompletableFuture<Void> done = requests.command(type, client, seq);
+        hasCommanded = true;
+        keepCommandsFromRelay();
+        touch();
+        return done;
+    }
+
+    /** A node takes no operator's command through a relay, which could have invented it. */
+    private void keepCommandsFromRelay() {
+        if (hasCommanded) {
+            Arrays.stream(lines).forEach(NodeSession::renounceRelay);
+        }
+    }
+
     /** No datagram announces an answer that comes through shared memory. */
     private boolean watchesMemory() {
         return leader != null && leader.sharesMemory() && !requests.isEmpty();
@@ -397,6 +411,7 @@ public final class Connection implements AutoCloseable {
                 .toArray(NodeSession[]::new);
         old.values().forEach(NodeSession::close);
         places.setSessions(lines);
+        keepCommandsFromRelay();
         if (old.containsValue(leader)) {
             leader = null;
             leaderPipe = null;

@@ -10,20 +10,27 @@ import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
+import io.kestrel.log.Ring;
 import io.kestrel.server.forwarding.Forwarder;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.MemoryPipe;
+import io.kestrel.transport.Request;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
-/** A relay's tunnel must end with the session that it carries, because the lane gives that session's memory to the next one. */
+/**
+ * A relay's tunnel must end with the session that it carries, because the lane gives that session's memory to the next one. It must
+ * also end before an operator's command, which no relay is trusted with.
+ */
 class TunnelEndTest {
     private static final int LARGE_PAYLOAD_BYTES = 30_000;
 
@@ -108,6 +115,46 @@ class TunnelEndTest {
                 .isTrue();
     }
 
+    @Test
+    void relayCannotInventARevocationForAGatewayThatHasAnAdminKey() {
+        Sender bystander = sender(2);
+        inventRevocationOf(bystander.key);
+
+        assertThat(bystander.publish(1).failures).isEmpty();
+        assertThat(leaderCount(Counter.SESSIONS_EXPELLED)).isOne();
+    }
+
+    @Test
+    void commandGoesDirectHoweverFarItsConnectionHasMovedTowardsTheRelay() {
+        for (int client = 1; client <= 60; client++) {
+            Sender admin = new Sender(rig, cluster, rig.outside, rig.key(Grant.Role.ADMIN, client), client, false);
+            rig.world.runFor(client * 5L * MS);
+            CompletableFuture<Void> revoked = admin.connection.revoke(1000 + client);
+            admin.connection.poll();
+
+            assertThat(rig.world.runUntil(revoked::isDone, 100 * MS)).isTrue();
+            assertThat(admin.publish(1).failures).isEmpty();
+            assertThat(admin.connection.isRelayed()).isFalse();
+            admin.connection.close();
+        }
+        assertThat(leaderCount(Counter.SESSIONS_EXPELLED)).isZero();
+    }
+
+    /** Adds a request to the tunnels of a new gateway with an admin key, as a hostile relay could. docs/files.md has the layout. */
+    private void inventRevocationOf(Key key) {
+        Sender admin = sender(Grant.Role.ADMIN, 1);
+        admin.program.pause();
+        int ringBytes = Math.min(128 << 10, cluster.settings().sessionWindowBytes());
+        for (UnsafeBuffer region : admin.program.regions()) {
+            int pipe = 128 * (1 + Math.floorMod(region.getLong(0), 32));
+            long written = region.getLong(pipe);
+            Ring requests = new Ring(new UnsafeBuffer(region, pipe + MemoryPipe.regionBytes(0, 0), ringBytes));
+            Request.putHeader(requests, written, Request.REVOKE, 0, key.grant().keyId(), 0, 0);
+            region.putLong(pipe, written + Request.HEADER_BYTES);
+        }
+        rig.world.runFor(SECOND);
+    }
+
     /** Every message that these tests send is all zeros. */
     private List<Long> watchForAlteredMessages() {
         List<Long> altered = new ArrayList<>();
@@ -121,7 +168,11 @@ class TunnelEndTest {
     }
 
     private Sender sender(int client) {
-        Sender sender = new Sender(rig, cluster, rig.outside, rig.key(Grant.Role.PUBLISH, client), client, false);
+        return sender(Grant.Role.PUBLISH, client);
+    }
+
+    private Sender sender(Grant.Role role, int client) {
+        Sender sender = new Sender(rig, cluster, rig.outside, rig.key(role, client), client, false);
         rig.world.runFor(300 * MS);
         assertThat(sender.connection.isRelayed()).isTrue();
         return sender.awaitOpen();

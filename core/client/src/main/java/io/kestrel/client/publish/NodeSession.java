@@ -120,9 +120,16 @@ public final class NodeSession {
         return new NodeSession(host, cluster, node, lane, key, Via.UDP, wire, socket);
     }
 
-    /** Null until there is a session. A new session has a new pipe. */
+    /** Null until there is a session that may carry requests. A new session has a new pipe. */
     public Pipe pipe() {
-        return pipe;
+        return route != null && route.isRenouncedButInUse() ? null : pipe;
+    }
+
+    /** From now on, no request goes through this host's relay. */
+    public void renounceRelay() {
+        if (route != null) {
+            route.renounce();
+        }
     }
 
     /** Null until there is one. */

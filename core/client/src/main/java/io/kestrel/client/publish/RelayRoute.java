@@ -53,6 +53,7 @@ final class RelayRoute {
     private long dueNs = Long.MAX_VALUE;
     private long heartbeat;
     private long giveUpNs;
+    private boolean isRenounced;
 
     RelayRoute(Host host, Cluster cluster, int node, Handshake handshake) {
         this.host = host;
@@ -67,6 +68,17 @@ final class RelayRoute {
     /** Whether the session's pipe runs through the relay. */
     boolean isInUse() {
         return state == State.RELAYED || state == State.LEAVING;
+    }
+
+    /** The session leaves the relay as soon as it can, and never returns. */
+    void renounce() {
+        isRenounced = true;
+        dueNs = Long.MIN_VALUE;
+    }
+
+    /** Whether the session's pipe still runs through a relay that must be given nothing more. */
+    boolean isRenouncedButInUse() {
+        return isRenounced && isInUse();
     }
 
     /** Whether the handshake must go on although the old session still answers. */
@@ -114,6 +126,10 @@ final class RelayRoute {
     }
 
     private void offer(Session session, long nowNs) {
+        if (isRenounced) {
+            dueNs = Long.MAX_VALUE;
+            return;
+        }
         Memory.Offer offer = handshake.isRunning() ? null : tryOffer();
         if (offer == null) {
             backOff(nowNs);
@@ -138,7 +154,7 @@ final class RelayRoute {
     }
 
     private void claimOnceNamed(Session session, long nowNs) {
-        long name = region.name();
+        long name = isRenounced ? TunnelRegion.CLOSED : region.name();
         if (name > TunnelRegion.UNNAMED && !handshake.isRunning()) {
             state = State.CLAIMING;
             handshake.claimTunnel(name);
@@ -155,7 +171,7 @@ final class RelayRoute {
             heartbeat = latest;
             giveUpNs = nowNs + stallNs;
         }
-        if (nowNs >= giveUpNs || region.name() == TunnelRegion.CLOSED) {
+        if (isRenounced || nowNs >= giveUpNs || region.name() == TunnelRegion.CLOSED) {
             state = State.LEAVING;
             handshake.replace(session, nowNs);
         }

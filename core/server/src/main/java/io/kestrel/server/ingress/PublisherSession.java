@@ -355,6 +355,11 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
         pipe.write(Answer.BYTES);
     }
 
+    /** A relay can write into the tunnels that it carries, so no operator's command is taken from one. */
+    private boolean mayCommand() {
+        return session.grant().role() == Grant.Role.ADMIN && !(pipe instanceof TunnelPipe);
+    }
+
     private boolean isAllowed(Ring ring, long at) {
         boolean empty = Request.payloadBytes(ring, at) == 0;
         Grant grant = session.grant();
@@ -370,11 +375,11 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
                         && Request.token(ring, at) != 0
                         && (grant.isNarrow() || !Open.has(ring, at, Open.USES_RESERVE))
                         && grant.mayPublishAs(Request.client(ring, at));
-            case Request.STEP_DOWN -> empty && grant.role() == Grant.Role.ADMIN;
+            case Request.STEP_DOWN -> empty && mayCommand();
             // The nodes' own key has ID 0, and they could not catch up without it.
             case Request.REVOKE ->
                 empty
-                        && grant.role() == Grant.Role.ADMIN
+                        && mayCommand()
                         && Request.seq(ring, at) != 0
                         && (Request.client(ring, at) != Request.FROM_RESERVE || Key.isNodesId(grant.keyId()));
             case Request.ASK_HOLDER -> empty && grant.mayPublishAs(Request.client(ring, at));
