@@ -70,3 +70,9 @@ At 1M, p99 was 3.9 ms with a backup running, and from 51 to 150 ms in three late
 
 `ops/drill` backs up and seals under load while the leader loses power. It restores a cluster whose members had all changed and that had accepted a loss before, and another on new addresses from its cold tier alone.
 All 178,200 and 61,000 messages that had been acknowledged before the command began were at their positions on every node. In the simulator, 100 seeds of failing backups and restores passed, and 100 of three sealed losses in a row.
+
+## An empty node named the store's stream
+
+`BackupIT` failed once on a busy host. One node had been restored, and two were empty. A fresh copy takes its starting position as committed before it has any byte, and that passed for knowing the stream.
+So an empty node completed the store's claim with the ID of file format 1, and the restored node stopped, as the store seemed to be another stream's.
+A node now completes a claim only once it has read a committed checkpoint. `BackupTest` holds the restored node back to script it.

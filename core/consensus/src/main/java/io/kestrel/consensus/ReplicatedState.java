@@ -102,6 +102,11 @@ public final class ReplicatedState implements Appender.Checkpoints {
         return streamId.committed();
     }
 
+    /** For any thread: whether {@link #streamId} is the log's own word. A fresh copy has a commit position before it has any byte. */
+    public boolean hasReadStreamId() {
+        return streamId.isSettled();
+    }
+
     /** As {@link #streamId}, but committed or not. */
     public long loggedStreamId() {
         return streamId.logged();

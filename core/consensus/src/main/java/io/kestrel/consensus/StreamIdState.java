@@ -15,6 +15,14 @@ final class StreamIdState implements LogState {
     /** Until the first checkpoint is committed, another leader may replace it. */
     private volatile long committed = StreamId.UNKNOWN;
 
+    private boolean isStated;
+    private volatile boolean isSettled;
+
+    /** Whether a committed checkpoint has stated the ID, even if only as unknown. */
+    boolean isSettled() {
+        return isSettled;
+    }
+
     long committed() {
         return committed;
     }
@@ -26,6 +34,8 @@ final class StreamIdState implements LogState {
     void set(long id) {
         logged = id;
         committed = hasCommit ? id : StreamId.UNKNOWN;
+ isStated = true;
+ isSettled = hasCommit;
     }
 
     @Override
@@ -46,13 +56,16 @@ final class StreamIdState implements LogState {
         if (!hasCommit && commit > 0) {
             hasCommit = true;
             committed = logged;
+ isSettled = isStated;
         }
     }
 
     @Override
     public void clear() {
-        hasCommit = false;
+        isSettled = false;
+ hasCommit = false;
         set(StreamId.UNKNOWN);
+ isStated = false;
     }
 
     @Override

@@ -22,6 +22,8 @@ import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Folder;
+import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.log.Counter;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
@@ -230,6 +232,26 @@ class BackupTest {
         operator.loseEveryDiskAndGoOn();
         assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
         operator.verify(head);
+    }
+
+    @Test
+    void nodesThatHaveYetToCopyAnythingDoNotNameAClaimedStoresStream() {
+        begin(14, true).publish(1500);
+        operator.seal();
+        cluster.sites.forEach(Site::wipe);
+        cluster.bucket.objects().remove(StoreIdentity.NAME);
+        cluster.storeCommands().claim(false, StoreClaims.Heir.NONE);
+        Site restored = cluster.sites.getFirst();
+        restore(restored, cluster.bucket, Audit.Progress.NONE);
+        operator.startAcceptingLoss();
+        cluster.await("a node has won", () -> restored.counter(Counter.ELECTIONS_WON) > 0);
+
+        restored.hold("feed", World.SECOND);
+        restored.hold("disk-cold-check", World.SECOND);
+
+        cluster.awaitHealthy();
+        operator.seal();
+        assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
     }
 
     @Test

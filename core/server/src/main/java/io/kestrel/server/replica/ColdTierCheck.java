@@ -165,7 +165,7 @@ public final class ColdTierCheck {
         try {
             boolean knowsItsStream =
                     storage.knownCommit() > 0 || storage.replicatedState.streamId() != StreamId.UNKNOWN;
-            storage.guard.review(knowsItsStream);
+            storage.guard.review(storage.replicatedState.hasReadStreamId());
             forkCheck.advance();
             reviewHistoriesIfDue();
             Comparison asked = comparison;
