@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
         description = "Hand leadership over, and wait until the new leader is confirmed. Needs an admin key.",
         footer = {"", "Example:", "  kestrel step-down --to 2"})
 public final class StepDownCommand implements Runnable {
+    private static final int MAX_ELECTIONS = 3;
     private static final int ANY = -1;
 
     @Mixin
@@ -40,19 +41,27 @@ public final class StepDownCommand implements Runnable {
                 Output.object().put("leader", after.node()).put("epoch", after.epoch()));
     }
 
+    /** On a busy host another node may win the election, and is then asked in its turn. */
     private NodeState handOver(Operator operator, NodeState before, int successor) {
+        NodeState leader = before;
+        for (int election = 0; election < MAX_ELECTIONS; election++) {
+            leader = nextLeader(operator, leader, successor);
+            if (successor == ANY ? leader.node() != before.node() : leader.node() == successor) {
+                return leader;
+            }
+        }
+        throw new KestrelException("The hand-over failed, and node " + leader.node()
+                + " leads; check with `kestrel status` that the successor is an up-to-date follower.");
+    }
+
+    private NodeState nextLeader(Operator operator, NodeState before, int successor) {
         operator.command(connection -> connection.stepDown(before.epoch(), successor), timeout);
-        NodeState after = operator.survey(
+        return operator.survey(
                         answers -> answers.leader()
                                 .filter(leader -> leader.epoch() > before.epoch())
                                 .isPresent(),
                         timeout)
                 .leader()
                 .orElseThrow(() -> new KestrelException("No new leader was confirmed in time; see `kestrel status`."));
-        if (after.node() == before.node() || (successor != ANY && after.node() != successor)) {
-            throw new KestrelException("The hand-over failed, and node " + after.node()
-                    + " leads; check with `kestrel status` that the successor is an up-to-date follower.");
-        }
-        return after;
     }
 }

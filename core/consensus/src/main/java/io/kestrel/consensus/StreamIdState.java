@@ -34,8 +34,8 @@ final class StreamIdState implements LogState {
     void set(long id) {
         logged = id;
         committed = hasCommit ? id : StreamId.UNKNOWN;
- isStated = true;
- isSettled = hasCommit;
+        isStated = true;
+        isSettled = hasCommit;
     }
 
     @Override
@@ -56,16 +56,16 @@ final class StreamIdState implements LogState {
         if (!hasCommit && commit > 0) {
             hasCommit = true;
             committed = logged;
- isSettled = isStated;
+            isSettled = isStated;
         }
     }
 
     @Override
     public void clear() {
         isSettled = false;
- hasCommit = false;
+        hasCommit = false;
         set(StreamId.UNKNOWN);
- isStated = false;
+        isStated = false;
     }
 
     @Override
