@@ -1,6 +1,7 @@
 package io.kestrel.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsException;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
@@ -9,6 +10,7 @@ import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -17,8 +19,42 @@ import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PacketMacTest {
+    /** An independent check computed these from docs/security.md, with Python's integers and OpenSSL's AES. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, a837c53901d3395020358fe89df30958",
+        "1, c1afa6daaaefc323eca7a4d78cf0ba41",
+        "128, 847098e5016f513e5822bce635d5f530",
+        "129, 87bee7e1db275420aa80b62a3213c46a",
+        "136, cf4ef39f36545833f068fd810ddeae34",
+        "137, 6663ccde25130b5e829347e34b4ee971",
+        "1456, aa2af32f32117aa8749d7da4c0c503fa",
+        "1536, 9beae1bb0c247c3625efb46ba71f0ec6",
+        "1537, 2cebda39931cf3b9515224794bf3d2e5",
+        "8956, 0b79fa0f2fbf18e6b76705b6a0cb1814"
+    })
+    void tagsOfCountingBytesUnderACountingKeyMatchAnotherImplementation(int length, String expected) {
+        PacketMac.Scratch scratch = new PacketMac.Scratch();
+
+        new PacketMac(counting(16)).tag(new UnsafeBuffer(counting(length)), 0, length, scratch);
+
+        ByteBuffer tag = littleEndian(HexFormat.of().parseHex(expected));
+        assertThat(tagIn(scratch)).containsExactly(tag.getLong(), tag.getLong());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, 8", "0, -1", "0, 65", "57, 8", "8, 2147483647"})
+    void rangeOutsideTheBufferIsRefusedBeforeAnyUncheckedRead(int offset, int length) {
+        PacketMac mac = new PacketMac(counting(16));
+
+        assertThatIndexOutOfBoundsException()
+                .isThrownBy(() -> mac.tag(new UnsafeBuffer(new byte[64]), offset, length, new PacketMac.Scratch()));
+    }
+
     @Test
     void tagsOfEveryLengthMatchTheDefinitionInTheManualWhicheverKeyUsedTheScratchLast() throws Exception {
         SplittableRandom random = new SplittableRandom(1);
