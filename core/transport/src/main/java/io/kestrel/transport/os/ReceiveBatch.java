@@ -37,6 +37,9 @@ final class ReceiveBatch {
         }
         used = Math.max(0, RECVMMSG.call(descriptor, memory.addressOffset(), SLOTS));
         int datagrams = 0;
+        if (used > 0) {
+            limiter.onBatch();
+        }
         delivering = true;
         try {
             for (int slot = 0; slot < used; slot++) {

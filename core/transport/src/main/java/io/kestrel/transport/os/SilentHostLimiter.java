@@ -28,7 +28,7 @@ final class SilentHostLimiter {
     /** Senders' addresses can be forged. Any hosts beyond this many count as silent. */
     private static final int MAX_HOSTS = 1 << 15;
 
-    private static final int CALLS_PER_CLOCK_READING = 16;
+    private static final int SENDS_PER_CLOCK_READING = 16;
     private static final int NO_HOST = 0;
 
     private final NanoClock clock;
@@ -36,7 +36,7 @@ final class SilentHostLimiter {
     private final IntHashSet probed = new IntHashSet();
     private IntHashSet heard = new IntHashSet();
     private IntHashSet heardBefore = new IntHashSet();
-    private int calls;
+    private int sends;
     private long period;
     private long probeRound;
     private int lastDestination = NO_HOST;
@@ -51,15 +51,21 @@ final class SilentHostLimiter {
         this.period = Math.floorDiv(clock.nanoTime(), PERIOD_NS);
     }
 
-    void onReceived(long from) {
+    /** Before each batch of {@link #onReceived} calls. After a quiet time, its senders would otherwise be noted in a period that is long over. */
+    void onBatch() {
         advancePeriod();
+    }
+
+    void onReceived(long from) {
         if (heard.size() < MAX_HOSTS) {
             heard.add(Address.ip(from));
         }
     }
 
     boolean maySend(long to) {
-        advancePeriod();
+        if (++sends % SENDS_PER_CLOCK_READING == 0) {
+            advancePeriod();
+        }
         int host = Address.ip(to);
         if (host != lastDestination) {
             sharedPeriod = lastDestination == NO_HOST ? sharedPeriod : period;
@@ -88,7 +94,7 @@ final class SilentHostLimiter {
     }
 
     private void advancePeriod() {
-        long present = ++calls % CALLS_PER_CLOCK_READING == 0 ? Math.floorDiv(clock.nanoTime(), PERIOD_NS) : period;
+        long present = Math.floorDiv(clock.nanoTime(), PERIOD_NS);
         if (present == period) {
             return;
         }

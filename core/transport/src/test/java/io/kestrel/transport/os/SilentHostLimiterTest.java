@@ -37,7 +37,7 @@ class SilentHostLimiterTest {
         talkToLiveHost();
         assertThat(sent(SILENT)).isZero();
 
-        limiter.onReceived(Address.withPort(SILENT, 2));
+        hear(Address.withPort(SILENT, 2));
 
         for (int expected : new int[] {BURST, BURST, 0}) {
             assertThat(sent(SILENT)).isEqualTo(expected);
@@ -55,9 +55,26 @@ class SilentHostLimiterTest {
         assertThat(queries).isZero();
     }
 
-    private void talkToLiveHost() {
-        limiter.onReceived(LIVE);
+    @Test
+    void hostThatEndsALongQuietTimeIsUnlimitedAtOnce() {
+        usedPercent = 99;
+        talkToLiveHost();
+        nowNs += 60 * SilentHostLimiter.PERIOD_NS;
+
+        hear(LIVE);
+
+        assertThat(sent(SILENT)).isLessThan(BURST);
         assertThat(sent(LIVE)).isEqualTo(BURST);
+    }
+
+    private void talkToLiveHost() {
+        hear(LIVE);
+        assertThat(sent(LIVE)).isEqualTo(BURST);
+    }
+
+    private void hear(long from) {
+        limiter.onBatch();
+        limiter.onReceived(from);
     }
 
     private long sent(long to) {
