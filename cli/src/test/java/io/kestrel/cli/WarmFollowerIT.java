@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -17,6 +18,7 @@ class WarmFollowerIT {
 
     @Test
     void theRehearsedCodeIsStillOptimisedOnceTheNodeRuns() {
+        assumeTrue(Runtime.getRuntime().availableProcessors() >= 16, "the launcher compiles early only from 16 cores");
         try (ProcessCluster cluster = ProcessCluster.started(3, "spin=10us")) {
             cluster.publish(1, "one\n");
             int follower = (cluster.leader() + 1) % 3;
