@@ -1,5 +1,7 @@
 package io.kestrel.cli;
 
+import org.assertj.core.api.AutoCloseableSoftAssertions;
+import io.kestrel.cli.cluster.RevokedKeysFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -125,6 +127,40 @@ class KeyChangesIT {
             assertThat(cluster.replay()).isEqualTo(stream);
         } finally {
             IoUtil.delete(store.toFile(), false);
+        }
+    }
+
+    @Test
+    void renewingLetsNoRevokedHolderBackInAndASilentNodeIsNotCalledFinished() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path first = add(cluster, "first", "publish");
+            Path second = add(cluster, "second", "publish");
+            Path unconfirmed = add(cluster, "unconfirmed", "publish");
+            Path oldFirst = Files.copy(first, cluster.folder.resolve("old-first.key"));
+            Path oldSecond = Files.copy(second, cluster.folder.resolve("old-second.key"));
+            for (String step : List.of("start", "switch")) {
+                cluster.run("key", "rotate", step).succeeds();
+                restart(cluster, 0, 1, 2);
+            }
+            cluster.run("key", "renew", first, second, cluster.folder.resolve(KeyFile.OPERATOR)).succeeds();
+
+            cluster.run("key", "revoke", oldFirst).succeeds();
+            cluster.run("key", "revoke", second).succeeds();
+            // A revocation that timed out leaves only this note.
+            RevokedKeysFile.beside(cluster.file).add(KeyFile.read(unconfirmed).grant().keyId());
+
+            try (AutoCloseableSoftAssertions softly = new AutoCloseableSoftAssertions()) {
+                for (Path key : List.of(first, oldSecond)) {
+                    softly.assertThat(cluster.pub("late\n", "--client=1", "--key", key).exitCode()).as("pub with " + key).isOne();
+                }
+                for (Path key : List.of(oldSecond, unconfirmed)) {
+                    softly.assertThat(cluster.run("key", "renew", key).exitCode()).as("renew " + key).isOne();
+                }
+                cluster.run("key", "rotate", "finish", "--shut-out").succeeds();
+                restart(cluster, 0, 1);
+                cluster.kill(List.of(2));
+                softly.assertThat(cluster.run("key", "rotate").succeeds().stdout()).doesNotContain("accept only this");
+            }
         }
     }
 

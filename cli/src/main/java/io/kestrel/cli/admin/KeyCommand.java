@@ -1,5 +1,6 @@
 package io.kestrel.cli.admin;
 
+import java.util.List;
 import io.kestrel.cli.cluster.ClientOptions;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.KeyRegister;
@@ -218,12 +219,16 @@ public final class KeyCommand {
                 throw new KestrelException(
                         "The nodes' key cannot be revoked; to change it, see `kestrel key rotate --help`.");
             }
-            if (keyId == client.key().grant().keyId()) {
+            KeyRegister register = new KeyRegister(client.file());
+            List<Long> keyIds = withRenewals(register, keyId);
+            if (keyIds.contains(client.key().grant().keyId())) {
                 throw new KestrelException(
                         "A key cannot revoke itself; make another admin key, and pass it with --key.");
             }
-            new Operator(client.cluster(), revoker()).command(connection -> askAndNote(connection, keyId), timeout);
-            new KeyRegister(client.file()).noteRevoked(keyId);
+            for (long each : keyIds) {
+                new Operator(client.cluster(), revoker()).command(connection -> askAndNote(connection, each), timeout);
+                register.noteRevoked(each);
+            }
             if (grant == null || grant.role() == Grant.Role.RELAY) {
                 Duration wait =
                         Duration.ofNanos(Relay.believedForNs(client.cluster().settings()));
@@ -231,9 +236,19 @@ public final class KeyCommand {
                         + " s, for which the readers of a relay with that key may still believe it.");
                 Thread.sleep(wait);
             }
-            String id = HexFormat.of().toHexDigits(keyId);
-            output.print("Revoked key " + id + ".", Output.object().put("revoked", id));
+            for (long each : keyIds) {
+            String id = HexFormat.of().toHexDigits(each); output.print("Revoked key " + id + ".", Output.object().put("revoked", id)); }
             return null;
+        }
+
+        /** A register that cannot be read is only a warning, as it must not hold a revocation up. */
+        private static List<Long> withRenewals(KeyRegister register, long keyId) {
+            try {
+                return register.idsOfSameKey(keyId);
+            } catch (KestrelException e) {
+                Errors.say(e.getMessage() + " If this key has been renewed, revoke its other ID too.");
+                return List.of(keyId);
+            }
         }
 
         /** The note comes before the request leaves, as that may be committed though this process times out or is killed. */

@@ -1,5 +1,7 @@
 package io.kestrel.cli.admin;
 
+import io.kestrel.cli.cluster.RevokedKeysFile;
+import java.util.Arrays;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.KeyRegister;
 import io.kestrel.cli.cluster.Operator;
@@ -76,21 +78,26 @@ final class KeyRenewCommand implements Runnable {
         }
         Operator operator = new Operator(cluster.cluster(), nodeKey.asClient());
         AdminClient.Report state = KeyCapCommand.commit(operator, AdminChange.nothing(old.keyId()), timeout);
-        if (state.isRevoked()) {
+        long freshId = nodeKey.successorOf(old.keyId());
+        AdminClient.Report freshState = KeyCapCommand.commit(operator, AdminChange.nothing(freshId), timeout);
+        // A revocation that was never confirmed may yet take effect, and would miss the new ID.
+        boolean isNoted = Arrays.stream(RevokedKeysFile.beside(cluster.file()).read()).anyMatch(id -> id == old.keyId());
+        if (state.isRevoked() || freshState.isRevoked() || isNoted) {
             throw new KestrelException(
                     file + " has been revoked; leave it out, or make a new key with `kestrel key add`.");
         }
         Grant fresh = new Grant(
-                nodeKey.successorOf(old.keyId()), old.role(), old.firstClient(), old.lastClient(), old.readLimit());
+                freshId, old.role(), old.firstClient(), old.lastClient(), old.readLimit());
         long cap = state.cap() != 0
                 ? state.cap()
                 : cluster.cluster().settings().keyBytesPerSecond().getOrDefault(old.keyId(), 0L);
-        if (cap != 0) {
+        if (cap != 0 && freshState.cap() == 0) {
             AdminChange change = AdminChange.cap(fresh.keyId(), Math.clamp(cap, 1, Integer.MAX_VALUE));
             AdminClient.Report _ = KeyCapCommand.commit(operator, change, timeout);
         }
         KeyRegister register = new KeyRegister(cluster.file());
         register.noteIssued(register.names().getOrDefault(old.keyId(), KeyCommand.nameOf(file)), fresh);
+ register.noteRenewed(old.keyId(), freshId);
         if (state.cap() != 0) {
             register.noteCapCopied(old.keyId());
         }

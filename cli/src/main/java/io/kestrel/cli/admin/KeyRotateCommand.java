@@ -162,8 +162,10 @@ final class KeyRotateCommand implements Runnable {
         if (roots.next() != null) {
             return "The nodes accept the new secret. Next, run `kestrel key rotate switch`.";
         }
-        return roots.previous() != null
-                ? "The nodes use the new secret. Renew all other keys with `kestrel key renew`, and then run `kestrel key rotate finish`."
+        if (roots.previous() == null && !left.silent().isEmpty()) {
+            return "A node that does not answer may still accept an earlier node.key; give it this one, and start it.";
+        }
+        return roots.previous() != null ? "The nodes use the new secret. Renew all other keys with `kestrel key renew`, and then run `kestrel key rotate finish`."
                 : "The nodes accept only this node.key, and the keys that descend from it.";
     }
 }

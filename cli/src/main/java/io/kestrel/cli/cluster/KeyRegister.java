@@ -1,5 +1,7 @@
 package io.kestrel.cli.cluster;
 
+import java.util.stream.Stream;
+import java.util.HashMap;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -51,6 +53,27 @@ public record KeyRegister(Path clusterFile) {
     /** Call this only once the cluster has committed the revocation. */
     public void noteRevoked(long keyId) {
         append(entry(keyId).put("revoked", now()).put("state", "revoked"));
+    }
+
+    public void noteRenewed(long oldKeyId, long newKeyId) {
+        append(entry(newKeyId).put("renews", HexFormat.of().toHexDigits(oldKeyId)));
+    }
+
+    /** That ID, and then the others that renewals have given the same key, unless they are retired. */
+    public List<Long> idsOfSameKey(long keyId) {
+        List<ObjectNode> keys = keys();
+        Map<String, String> firstIds = new HashMap<>();
+        for (ObjectNode key : keys) {
+            String earlier = key.path(key.has("renews") ? "renews" : "id").asText();
+            firstIds.putIfAbsent(earlier, earlier);
+            firstIds.put(key.path("id").asText(), firstIds.get(earlier));
+        }
+        String firstId = firstIds.get(HexFormat.of().toHexDigits(keyId));
+        keys.stream().filter(key -> key.has("retired")).forEach(key -> firstIds.remove(key.path("id").asText()));
+        Stream<Long> related = firstIds.keySet().stream()
+                .filter(id -> firstIds.get(id).equals(firstId))
+                .map(HexFormat::fromHexDigitsToLong);
+        return Stream.concat(Stream.of(keyId), related).distinct().toList();
     }
 
     /** The key has been renewed, and its cap takes a place in the log until the key is retired. */
