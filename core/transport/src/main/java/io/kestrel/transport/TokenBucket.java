@@ -2,7 +2,7 @@ package io.kestrel.transport;
 
 /** A token bucket of bytes. It may be overdrawn, so that a caller need not know a size in advance. */
 public final class TokenBucket {
-    private final long burstBytes;
+    private long burstBytes;
     private double bytesPerNs;
 
     private double bytes;
@@ -24,6 +24,11 @@ public final class TokenBucket {
     void setRate(long bytesPerSecond, long nowNs) {
         int _ = available(nowNs);
         bytesPerNs = bytesPerSecond / 1e9;
+    }
+
+    /** Changes how much can be saved up, and adds nothing to what has been. */
+    public void setBurst(long newBurstBytes) {
+        burstBytes = newBurstBytes;
     }
 
     public void spend(long spentBytes) {

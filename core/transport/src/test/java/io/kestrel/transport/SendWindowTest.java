@@ -68,7 +68,7 @@ class SendWindowTest {
             sendWindow.advance(Long.MAX_VALUE, 62_000, (_, bytes) -> bytes);
             sentByTick.add(sendWindow.sent());
         }
-        assertThat(sendWindow.sent() - sendWindow.acknowledged()).isGreaterThan(2 * 22_000_000);
+        assertThat(sendWindow.sent() - sendWindow.acknowledged()).isBetween(2 * 22_000_000L, 64_000_000L + (1 << 20));
 
         sendWindow.onStatus(sendWindow.sent(), LongPath.WINDOW_BYTES);
         for (long nowNs = 1_000_000_000; nowNs < 1_010_000_000; nowNs += 10_000) {

@@ -1,5 +1,7 @@
 package io.kestrel.checks;
 
+import io.kestrel.server.relay.Relay;
+import java.util.function.ObjIntConsumer;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -174,22 +176,40 @@ class GreedyKeyTest {
         reader.program.kill();
         Forger.Overheard session = forger.sessions.getFirst();
 
+        askForRepairs(rig, forger, session, (demand, i) -> demand.received(i < 20 ? 8 : Long.MIN_VALUE));
+
+        assertThat(rig.nodes[node].counters().get(Counter.REPAIR_BYTES_SENT)).isBetween(1L << 20, 3L << 20);
+    }
+
+    @Test
+    void relayThatClaimsALongRoundTripEarnsNoRepairs() {
+        Rig rig = new Rig(Long.MAX_VALUE, 16, 1 << 20);
+        new Sender(rig, rig.outside, 1).awaitOpen().publish(200);
+        int node = rig.follower();
+        Key key = rig.key(Grant.Role.RELAY, 0);
+        Forger forger = new Forger(rig).overhear(key.read());
+        Program program = rig.outside.start("relay");
+        Relay relay = new Relay(program.host(), rig.cluster, key, rig.outside.address(8000), List.of(rig.cluster.feedAddress(node)));
+        relay.workers().forEach(program::run);
+        rig.await("it has the stream", () -> relay.commit() > 0);
+        program.kill();
+        Forger.Overheard session = forger.sessions.stream().filter(it -> it.server() == rig.cluster.feedAddress(node)).findFirst().orElseThrow();
+
+        askForRepairs(rig, forger, session, (demand, _) -> demand.received(8).leastRoundTripUs(80_000));
+
+        assertThat(rig.nodes[node].counters().get(Counter.REPAIR_BYTES_SENT)).isBetween(1L << 20, 3L << 20);
+    }
+
+    /** Asks for the same range each millisecond for a second. */
+    private static void askForRepairs(Rig rig, Forger forger, Forger.Overheard session, ObjIntConsumer<DemandEncoder> claim) {
         for (int i = 0; i < 1000; i++) {
-            forger.wire
-                    .begin(new DemandEncoder())
-                    .session(session.id())
-                    .received(i < 20 ? 8 : Long.MIN_VALUE)
-                    .window(1 << 20)
-                    .flow(1000)
-                    .history(0);
+            claim.accept(forger.wire.begin(new DemandEncoder()).session(session.id()).window(1 << 20).flow(1000).history(0), i);
             // Not the first gap, of which less is sent each time that it is asked for.
             forger.wire.out().putLong(forger.wire.extend(Long.BYTES), 16);
             forger.wire.out().putLong(forger.wire.extend(Long.BYTES), 200_000);
             forger.send(session.client(), session.server(), session.mac());
             rig.world.runFor(MS);
         }
-
-        assertThat(rig.nodes[node].counters().get(Counter.REPAIR_BYTES_SENT)).isBetween(1L << 20, 3L << 20);
     }
 
     private static PlainClient plain(Rig rig, Key key) {

@@ -154,6 +154,8 @@ final class SubscriberSession {
         }
         leastRoundTripNs = session.grant().keepsCopy() ? TimeUnit.MICROSECONDS.toNanos(demand.leastRoundTripUs()) : 0;
         sendWindow.pace(leastRoundTripNs, atNs);
+        // One loss on a long path can take a whole window. The round trip is only the reader's word, so it must still earn that.
+        repairs.setBurst(LongPath.isLong(leastRoundTripNs) ? LongPath.WINDOW_BYTES : REPAIR_BURST_BYTES);
         if (demand.flow() > sender.flow() || (demand.flow() == sender.flow() && !flowing)) {
             flowing = sender.startFlow(demand) && demand.received() >= 0;
             joinedNs = atNs + JOINING_NS;
@@ -255,9 +257,9 @@ final class SubscriberSession {
     }
 
     private int repair(int maxBytes) {
-        // One loss on a long path can exceed any allowance, and the pace limits those repairs.
+        // One loss on a long path would use up the budget that all other readers share.
         boolean isPaced = LongPath.isLong(leastRoundTripNs);
-        int own = isStandby || isPaced ? Integer.MAX_VALUE : repairs.available(nowNs);
+        int own = isStandby ? Integer.MAX_VALUE : repairs.available(nowNs);
         if (own == 0 && !wasThrottled) {
             wasThrottled = true;
             feed.counters.increment(Counter.NAKERS_THROTTLED);
