@@ -471,6 +471,8 @@
     <field name="retentionNs" id="28" type="int64"/>
     <field name="objectReadNs" id="40" type="int64"/>
     <field name="tailEnd" id="41" type="int64" description="How far this node has seen the cold tier to have the unfinished segment, or 0"/>
+    <field name="confirmedEnd" id="42" type="int64" description="How far every cold store had the stream when this node last checked for a storeBefore, or 0"/>
+    <field name="confirmedAgeNs" id="43" type="int64" description="How long ago that check began"/>
   </sbe:message>
   <sbe:message name="RangeQuery" id="52" blockLength="64" description="From a peer: the range lies within one stride">
     <field name="nonce" id="1" type="int64"/>

@@ -304,6 +304,27 @@ class BackupTest {
         assertThat(operator.replay(2)).isEqualTo(kept);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupThatSpansAChangeOfTheNodesKeyIsRestoredUnderYetAnother(boolean hasColdTier) {
+        begin(14, hasColdTier).publish(700).program.kill();
+        Head first = backUp().manifest().head();
+        cluster.replaceNodeKey();
+        cluster.sites.forEach(Site::kill);
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+        Map<Long, String> kept = new TreeMap<>(writer.acknowledged);
+        kept.putAll(cluster.writer(2).publish(200).acknowledged);
+        backUp();
+
+        cluster.replaceNodeKey();
+        restoreEveryNode();
+        operator.acceptLoss();
+
+        assertThat(operator.replay(3)).isEqualTo(kept);
+        operator.verify(first);
+    }
+
     private Writer begin(long seed, boolean hasColdTier) {
         return begin(new Disaster(seed, 3, hasColdTier));
     }

@@ -386,7 +386,7 @@ class StoreIdentityTest {
 
         requireWholeStream();
 
-        assertThat(bare.objects().keySet()).isSubsetOf(StoreIdentity.NAME, StoreProbe.NAME);
+        assertThat(bare.objects().keySet()).isSubsetOf(StoreIdentity.NAME, StoreProbe.NAME, StoreClaims.UNFILLED);
     }
 
     @Test

@@ -30,6 +30,7 @@ public final class ColdTier {
     private volatile boolean startIsInDoubt = true;
     private volatile long missed = -1;
     private volatile long storedEnd = -1;
+    private volatile long surveyedClaim;
     private volatile long checkedEnd;
     private volatile long recheckedEnd;
     private volatile int checkedResets;
@@ -58,6 +59,15 @@ public final class ColdTier {
 
     public void setSecondSegmentStart(SegmentStart second) {
         secondSegmentStart = second;
+    }
+
+    /** The latest claim since which this node has listed every store from its start to its end, and found nothing to copy; or 0. */
+    public long surveyedClaim() {
+        return surveyedClaim;
+    }
+
+    public void setSurveyedClaim(long claim) {
+        surveyedClaim = claim;
     }
 
     /** Something that should be in the store was not, perhaps because another node has expired it. */

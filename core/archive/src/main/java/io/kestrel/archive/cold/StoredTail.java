@@ -153,7 +153,8 @@ public final class StoredTail {
                 frameBytes + MAC, signer.signObject(name, object, frameBytes).bytes());
         store.put(name, object, frameBytes + TRAILER_BYTES);
         readBack = readBack == null ? memory.allocate(geometry.strideBytes()) : readBack;
-        if (!read(piece, readBack)) {
+        // While the nodes' key changes, a node with the other key may just have written the same piece.
+        if (!read(piece, readBack, true)) {
             // A restore would take a damaged piece for a sign that messages are missing.
             store.delete(name);
             String message = name + " did not read back from " + store.location() + " as it was written";

@@ -201,10 +201,10 @@ final class ClusterReader implements AutoCloseable {
         return cluster.settings().cold().exists() || any.storeGeneration() > 0;
     }
 
-    /** Has the nodes upload all of the cut now. Returns whether one of them saw it in every cold store in time. */
+    /** Has the nodes upload all of the cut now. Returns whether one of them saw it in every cold store, after this call began and in time. */
     boolean awaitColdTier() {
-        return ask(
-                        node -> node.coldEnd() >= cut.end(),
+        long beganNs = nowNs();
+        return ask(node -> node.confirmation().end() >= cut.end() && node.confirmation().ageNs() <= nowNs() - beganNs,
                         () -> archives.askToStore(cut.streamId(), cut.history().id(), cut.end()))
                 .isPresent();
     }

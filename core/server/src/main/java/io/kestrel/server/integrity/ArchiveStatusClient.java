@@ -175,6 +175,6 @@ public final class ArchiveStatusClient {
                 new ArchiveStatus.Span(account.latelyReadFrom(), account.latelyReadEnd()),
                 account.objectReadNs(),
                 account.retentionNs(),
-                account.tailEnd()));
+                account.tailEnd(), new ArchiveStatus.Confirmation(account.confirmedEnd(), account.confirmedAgeNs())));
     }
 }

@@ -246,7 +246,7 @@ public final class DigestWorker implements Worker {
     private void takeOrder(Grant grant) {
         if (grant.mayAdminister()
                 && query.orderedHistory() == history
-                && query.storeBefore() <= parts.storage.terms.commit()) {
+                && query.storeBefore() > 0 && query.storeBefore() <= parts.storage.terms.commit()) {
             parts.tail.request(query.storeBefore());
         }
 
@@ -275,7 +275,8 @@ public final class DigestWorker implements Worker {
         SegmentDigest imprint = query.segment() > digester.frontier() ? null : digester.get(query.segment());
         imprint = imprint == null ? digester.last() : imprint;
         ExpiryOrder order = parts.expiryRule.order();
-        wire.begin(account)
+        ArchiveStatus.Confirmation confirmation = parts.tail.confirmation();
+wire.begin(account)
                 .nonce(query.nonce())
                 .asked(query.segment())
                 .oldest(mac == peerMac ? firstHeld() : parts.storage.segments.oldest())
@@ -283,7 +284,7 @@ public final class DigestWorker implements Worker {
                 .agreedEnd(parts.agreedEnd())
                 .expiredEnd(parts.storage.segments.expiry().end())
                 .storedEnd(tier == null ? -1 : tier.storedEnd())
-                .tailEnd(parts.tail.storedEnd())
+                .tailEnd(parts.tail.storedEnd()).confirmedEnd(confirmation.end()).confirmedAgeNs(confirmation.ageNs())
                 .uploadLease(parts.lease.number())
                 .retentionNs(parts.peers.retentionInForceNs())
                 .streamId(order.streamId())

@@ -20,6 +20,9 @@ public final class StoreClaims {
     /** The object that marks a store which is being left. A copy of the store has it too, until the copy is claimed. */
     static final String LEFT = "left";
 
+    /** The object that marks a store which was empty or out of date when it was claimed. No {@code seal} returns while a store has it. */
+    public static final String UNFILLED = "unfilled/mark";
+
     private final Cluster cluster;
     private final List<Store> stores;
     private final Host host;
@@ -52,7 +55,7 @@ public final class StoreClaims {
      */
     public void requireUnused(boolean wasFormattedBefore) {
         for (Store store : stores) {
-            if (StoreIdentity.holdsStream(store)) {
+            if (holdsMessages(store)) {
                 throw new KestrelException(
                         "The cold tier holds this cluster's stream, and formatting would found another;"
                                 + " start the nodes on empty folders instead, and if most disks are lost, one with --accept-loss.");
@@ -112,7 +115,7 @@ public final class StoreClaims {
         }
         // A store that is put back on the list, or has lost its identity, must not undo the last hand-over.
         Store source = stores.stream()
-                .filter(StoreIdentity::holdsStream)
+                .filter(StoreClaims::holdsMessages)
                 .max(Comparator.comparingLong(store -> ownIdentityIn(store).generation()))
                 .orElse(mayBeEmpty ? null : stores.getFirst());
         StoreIdentity claim = source == null
@@ -122,6 +125,9 @@ public final class StoreClaims {
         for (Store store : stores) {
             if (source == null) {
                 histories(store).forgetAll();
+            }
+            if (!holdsMessages(store) || ownIdentityIn(store).generation() < claim.generation()) {
+                store.put(UNFILLED, host.memory().allocate(Long.BYTES), 1);
             }
             claim.writeTo(store, host.memory());
             store.delete(LEFT);
@@ -175,8 +181,13 @@ public final class StoreClaims {
 
     private boolean isBlank(Store store) {
         return StoreIdentity.readFrom(store, host.memory()) == null
-                && !StoreIdentity.holdsStream(store)
-                && store.list(StoredTail.FOLDER, 1).stream().noneMatch(name -> name.startsWith(StoredTail.FOLDER));
+                && !holdsMessages(store);
+    }
+
+    /** A stream that has not filled a segment yet is all in the pieces of its tail. */
+    private static boolean holdsMessages(Store store) {
+        return StoreIdentity.holdsStream(store)
+                || store.list(StoredTail.FOLDER, 1).stream().anyMatch(name -> name.startsWith(StoredTail.FOLDER));
     }
 
     private StoredHistories histories(Store store) {

@@ -49,7 +49,7 @@ public record ArchiveStatus(
         Span latelyRead,
         long objectReadNs,
         long retentionNs,
-        long tailEnd) {
+        long tailEnd, Confirmation confirmation) {
     /** How far it knows the cold tier to have the stream. */
     public long coldEnd() {
         return Math.max(storedEnd, tailEnd);
@@ -57,6 +57,11 @@ public record ArchiveStatus(
 
     public int slot() {
         return MemberList.slotOf(node);
+    }
+
+    /** For a {@code seal}, a check that began {@code ageNs} ago found that every cold store has the stream up to {@code end}. */
+    public record Confirmation(long end, long ageNs) {
+        public static final Confirmation NONE = new Confirmation(0, 0);
     }
 
     /** From one position up to another. */

@@ -1,5 +1,6 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.server.runtime.NodeContext;
@@ -29,6 +30,11 @@ public final class StoreSurvey {
     private long position;
     private long dueNs;
 
+    /** The claim under which this pass began, and whether the pass has found a segment to copy. */
+    private long claim;
+
+    private boolean hasFoundLack;
+
     public StoreSurvey(NodeContext node, TieringContext parts) {
         this.node = node;
         this.parts = parts;
@@ -39,20 +45,34 @@ public final class StoreSurvey {
 
     /** Takes a step, and returns whether there was one. Failures are left to the rest of the cold tier's upkeep to report. */
     public boolean advance() {
+        StoreIdentity identity = parts.guard().identity();
+        if (identity != null && identity.claim() != claim) {
+            claim = identity.claim();
+            position = 0;
+            dueNs = node.nowNs();
+        }
         if (node.nowNs() < dueNs
                 || !parts.lease().mayUpload()
                 || parts.schedule().hasWanted()) {
             return false;
         }
         long end = parts.tier().storedEnd();
-        long from = Math.max(position < end ? position : 0, parts.keptFrom());
+        position = position < end ? position : 0;
+        hasFoundLack &= position > 0;
+        long from = Math.max(position, parts.keptFrom());
         if (from >= end) {
+            if (end >= 0) {
+                parts.tier().setSurveyedClaim(claim);
+            }
             return false;
         }
         dueNs = node.nowNs() + PAGE_GAP_NS;
         try {
             long reached = surveyPage(from, Math.min(end, from + (long) NAMES_PER_PAGE * segmentBytes));
             position = reached < end ? reached : 0;
+            if (position == 0 && !hasFoundLack) {
+                parts.tier().setSurveyedClaim(claim);
+            }
             return true;
         } catch (UncheckedIOException _) {
             return false;
@@ -79,6 +99,7 @@ public final class StoreSurvey {
             if (copies < stores.size()
                     && (copies > 0 || !isInHole || segment >= parts.segments().oldest())) {
                 parts.schedule().want(segment);
+ hasFoundLack = true;
             }
             isInHole = copies == 0;
         }

@@ -19,6 +19,8 @@ public final class TailSchedule {
     /** The other nodes step in one after another, this far apart. */
     private static final long TURN_NS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long REQUEST_LIFE_NS = TimeUnit.SECONDS.toNanos(1);
+
     /** An offset in one history, and when it was noted. */
     private record Mark(long history, long end, long atNs) {}
 
@@ -33,6 +35,12 @@ public final class TailSchedule {
     /** What an operator waits for. */
     private volatile Mark requested;
 
+    /** An operator repeats the request until it is met, so one that has not come again by then has been given up. */
+    private volatile long requestLapsesNs = Long.MIN_VALUE;
+
+    /** What this node last checked afresh for an operator, and when it began to. */
+    private volatile Mark confirmed;
+
     public TailSchedule(NodeContext node, PeerArchives peers, LongSupplier history) {
         this.node = node;
         this.peers = peers;
@@ -40,6 +48,7 @@ public final class TailSchedule {
         this.stored = mark(0);
         this.unstored = stored;
         this.requested = stored;
+ this.confirmed = stored;
     }
 
     /** For any thread: this node has seen that every store has the stream up to here, within a segment; or 0. */
@@ -49,9 +58,16 @@ public final class TailSchedule {
 
     /** For the digest worker's thread: an operator waits until the cold tier has all before that offset. */
     public void request(long end) {
-        if (end > endOf(requested)) {
+        if (end > endOf(requested) || !isRequested()) {
             requested = mark(end);
         }
+        requestLapsesNs = node.nowNs() + REQUEST_LIFE_NS;
+    }
+
+    /** For any thread. */
+    public ArchiveStatus.Confirmation confirmation() {
+        Mark latest = confirmed;
+        return new ArchiveStatus.Confirmation(endOf(latest), node.nowNs() - latest.atNs);
     }
 
     /** For the digest worker's thread, which never waits for the store. {@code segmentsEnd} is as {@link io.kestrel.archive.cold.ColdTier#storedEnd}. */
@@ -66,15 +82,25 @@ public final class TailSchedule {
 
     boolean isDue(boolean holdsLease, long segmentsEnd) {
         if (holdsLease) {
-            return isRequested(segmentsEnd) || node.nowNs() - stored.atNs >= HOLDERS_GAP_NS;
+            return isRequested() || node.nowNs() - stored.atNs >= HOLDERS_GAP_NS;
         }
         long known = knownEnd(segmentsEnd);
         long turnNs = (node.slot() + 1) * TURN_NS;
-        return waitNs(requested, known) >= turnNs || waitNs(unstored, known) >= OTHERS_PATIENCE_NS + turnNs;
+        return (isRequested() && node.nowNs() - requested.atNs >= turnNs) || waitNs(unstored, known) >= OTHERS_PATIENCE_NS + turnNs;
     }
 
-    boolean isRequested(long segmentsEnd) {
-        return endOf(requested) > knownEnd(segmentsEnd);
+    /** What was stored before a request does not meet it, as the store may have been emptied or unmounted since. */
+    boolean isRequested() {
+        return node.nowNs() < requestLapsesNs && requested.atNs >= confirmed.atNs;
+    }
+
+    /** Whether an operator waits, and for nothing beyond that offset. */
+    boolean isRequestedWithin(long end) {
+        return isRequested() && endOf(requested) <= end;
+    }
+
+    void onConfirmed(long inHistory, long end, long beganNs) {
+        confirmed = new Mark(inHistory, end, beganNs);
     }
 
     /** @param beganNs when the commit position {@code end} was read */

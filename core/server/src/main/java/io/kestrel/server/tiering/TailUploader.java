@@ -1,5 +1,6 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.Failover;
 import io.kestrel.archive.cold.Store;
@@ -86,17 +87,47 @@ public final class TailUploader {
                 && history.isBegunBy(commit)
                 && parts.guard().mayWrite()
                 && !owesComparison.getAsBoolean();
-        if (!mayUpload || !schedule.isDue(parts.lease().mayUpload(), segment)) {
+        long end = mayUpload ? commit : parts.tier().storedEnd();
+        boolean isRequested = identity != null && schedule.isRequestedWithin(end);
+        if (!(mayUpload || isRequested) || !schedule.isDue(parts.lease().mayUpload(), segment)) {
             return false;
         }
         job.backOff();
-        openTargets(schedule.isRequested(segment));
         parts.guard().confirm();
-        new Failover<>(targets).each(target -> upload(target, history, commit));
-        // A server that has come back with an empty bucket takes uploads too.
-        parts.guard().confirm();
-        schedule.onStored(history.id(), commit, beganNs);
+        if (mayUpload) {
+            openTargets(isRequested);
+            new Failover<>(targets).each(target -> upload(target, history, commit));
+            // A server that has come back with an empty bucket takes uploads too.
+            parts.guard().confirm();
+            schedule.onStored(history.id(), commit, beganNs);
+        }
+        if (isRequested && parts.store().copies().stream().allMatch(this::isFilled)) {
+            schedule.onConfirmed(history.id(), end, beganNs);
+        }
         return true;
+    }
+
+    /** A store that was claimed empty takes new uploads at once, and gets the older segments only through the {@link StoreSurvey}. */
+    private boolean isFilled(Store store) {
+        if (store.get(StoreClaims.UNFILLED, 0, theirs, 1) == Store.MISSING) {
+            return true;
+        }
+        // The mark may come from a claim that was made during this round.
+        parts.guard().confirm();
+        boolean isSurveyed = parts.tier().surveyedClaim() == parts.guard().identity().claim();
+        if (isSurveyed) {
+            deleteIfAllowed(() -> store.delete(StoreClaims.UNFILLED));
+        }
+        return isSurveyed;
+    }
+
+    /** A store that deletes nothing, such as a write-once mount, has the stream all the same. */
+    private void deleteIfAllowed(Runnable deletion) {
+        try {
+            deletion.run();
+        } catch (UncheckedIOException e) {
+            parts.tier().onFailure(e.getMessage());
+        }
     }
 
     /** Forgets which pieces were found sound, if that is long ago, the key has changed, or an operator will rely on the result. */
@@ -122,12 +153,7 @@ public final class TailUploader {
         for (long stride = segment; stride < commit; stride += ours.capacity()) {
             uploadStride(target, history, stride, Math.min(commit, stride + ours.capacity()));
         }
-        try {
-            target.tail.deleteReplaced(segment, commit, identity.owner() == history.id());
-        } catch (UncheckedIOException e) {
-            // A store that deletes nothing, such as a write-once mount, has the tail all the same.
-            parts.tier().onFailure(e.getMessage());
-        }
+        deleteIfAllowed(() -> target.tail.deleteReplaced(segment, commit, identity.owner() == history.id()));
     }
 
     /** An earlier history's piece is not relied on, as hosts that were given up may still delete it. */

@@ -103,9 +103,7 @@ class DigestQuorumTest {
                 theirs,
                 0,
                 ArchiveStatus.Span.NONE,
-                0,
-                0,
-                0));
+                0, 0, 0, ArchiveStatus.Confirmation.NONE));
     }
 
     private static SegmentDigest imprint(long index) {

@@ -79,9 +79,7 @@ class UploadLeaseTest {
                     null,
                     0,
                     ArchiveStatus.Span.NONE,
-                    objectReadNs,
-                    0,
-                    0);
+                    objectReadNs, 0, 0, ArchiveStatus.Confirmation.NONE);
         }
     }
 
