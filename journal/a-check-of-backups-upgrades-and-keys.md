@@ -10,6 +10,7 @@ The check read the new code against its documents, and wrote a test for each dou
 | `seal` returned while a store was still being filled | The restore from that store failed for a missing segment. | After `claim-store --empty`, new uploads succeed at once, and older segments follow through the survey. | The claim leaves `unfilled/mark`. A check passes only without the mark, or once a whole survey under that claim has found nothing to copy. |
 | `claim-store --empty` gave up a stream with no full segment | With one store of two lost, the restore had 0 of 6 sealed messages. | Only segments counted as a stream, so the claim reset the sound store's identity and deleted its histories. | Pieces count too, for `format` as well. |
 | Two uploaders with different keys deleted a piece | The slower one's read-back failed, upon which it deletes the piece. | During `key rotate switch`, the other node's signature looked like damage. | The read-back takes another key's piece by its checksums, as a restore does. |
+| Old pieces stayed while the stream was busy | They were still there after 30 s of backlog, and so could outlive an `expire`. | Only an upload of the tail deleted them, and that waits for every full segment. | After 20 s of backlog, the lease's holder deletes them. |
 | A relay that stated a long round trip had no repair budget | 145 MB of repairs in a second, where a reader gets under 3 MiB. | The pace was meant to limit them, but it applies only beyond the congestion window. | Such a relay earns repairs by its progress, as any reader does. It may only save up more. |
 | `key revoke` of a renewed key left the holder in | It printed "Revoked", and the holder published with its other ID. | The manual asked for two revocations, but the command gave no hint. | `key renew` notes the pair in `issued-keys`, and `key revoke` withdraws both. |
 | `key renew` ignored two kinds of revocation | It renewed a key whose revocation had timed out, and one whose new ID was revoked. | It asked the leader about the old ID only. | It also asks about the new ID, and reads `revoked-keys`. |
@@ -37,4 +38,3 @@ for a changed message to keep a head, or for the old root to open anything after
 - Bursty loss on a long path, a leader killed just after the switch with full segments, and a restore or take-over across `raise-version` were not run.
 - With over 256 capped keys, `key renew` runs out of places. The manual now gives the way round.
 - A forged piece that names another key is restored with a warning, as the manual says. Only a kept head shows it.
-- Old pieces are deleted only in a round in which the store has every full segment. Under unbroken load, up to one segment's pieces can therefore outlive an `expire`, until the load eases.

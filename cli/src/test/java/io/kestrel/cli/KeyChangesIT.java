@@ -1,10 +1,9 @@
 package io.kestrel.cli;
 
-import org.assertj.core.api.AutoCloseableSoftAssertions;
-import io.kestrel.cli.cluster.RevokedKeysFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.cli.cluster.RevokedKeysFile;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Via;
@@ -16,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.agrona.IoUtil;
+import org.assertj.core.api.AutoCloseableSoftAssertions;
 import org.junit.jupiter.api.Test;
 
 /** The procedures of docs/changing-keys.md, with real processes under load. */
@@ -142,24 +142,32 @@ class KeyChangesIT {
                 cluster.run("key", "rotate", step).succeeds();
                 restart(cluster, 0, 1, 2);
             }
-            cluster.run("key", "renew", first, second, cluster.folder.resolve(KeyFile.OPERATOR)).succeeds();
+            cluster.run("key", "renew", first, second, cluster.folder.resolve(KeyFile.OPERATOR))
+                    .succeeds();
 
             cluster.run("key", "revoke", oldFirst).succeeds();
             cluster.run("key", "revoke", second).succeeds();
             // A revocation that timed out leaves only this note.
-            RevokedKeysFile.beside(cluster.file).add(KeyFile.read(unconfirmed).grant().keyId());
+            RevokedKeysFile.beside(cluster.file)
+                    .add(KeyFile.read(unconfirmed).grant().keyId());
 
             try (AutoCloseableSoftAssertions softly = new AutoCloseableSoftAssertions()) {
                 for (Path key : List.of(first, oldSecond)) {
-                    softly.assertThat(cluster.pub("late\n", "--client=1", "--key", key).exitCode()).as("pub with " + key).isOne();
+                    softly.assertThat(cluster.pub("late\n", "--client=1", "--key", key)
+                                    .exitCode())
+                            .as("pub with " + key)
+                            .isOne();
                 }
                 for (Path key : List.of(oldSecond, unconfirmed)) {
-                    softly.assertThat(cluster.run("key", "renew", key).exitCode()).as("renew " + key).isOne();
+                    softly.assertThat(cluster.run("key", "renew", key).exitCode())
+                            .as("renew " + key)
+                            .isOne();
                 }
                 cluster.run("key", "rotate", "finish", "--shut-out").succeeds();
                 restart(cluster, 0, 1);
                 cluster.kill(List.of(2));
-                softly.assertThat(cluster.run("key", "rotate").succeeds().stdout()).doesNotContain("accept only this");
+                softly.assertThat(cluster.run("key", "rotate").succeeds().stdout())
+                        .doesNotContain("accept only this");
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.kestrel.cli.admin;
 
-import java.util.List;
 import io.kestrel.cli.cluster.ClientOptions;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.KeyRegister;
@@ -23,6 +22,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -237,7 +237,9 @@ public final class KeyCommand {
                 Thread.sleep(wait);
             }
             for (long each : keyIds) {
-            String id = HexFormat.of().toHexDigits(each); output.print("Revoked key " + id + ".", Output.object().put("revoked", id)); }
+                String id = HexFormat.of().toHexDigits(each);
+                output.print("Revoked key " + id + ".", Output.object().put("revoked", id));
+            }
             return null;
         }
 

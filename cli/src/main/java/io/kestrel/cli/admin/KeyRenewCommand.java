@@ -1,10 +1,9 @@
 package io.kestrel.cli.admin;
 
-import io.kestrel.cli.cluster.RevokedKeysFile;
-import java.util.Arrays;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.KeyRegister;
 import io.kestrel.cli.cluster.Operator;
+import io.kestrel.cli.cluster.RevokedKeysFile;
 import io.kestrel.cli.process.Output;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
@@ -14,6 +13,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -81,13 +81,13 @@ final class KeyRenewCommand implements Runnable {
         long freshId = nodeKey.successorOf(old.keyId());
         AdminClient.Report freshState = KeyCapCommand.commit(operator, AdminChange.nothing(freshId), timeout);
         // A revocation that was never confirmed may yet take effect, and would miss the new ID.
-        boolean isNoted = Arrays.stream(RevokedKeysFile.beside(cluster.file()).read()).anyMatch(id -> id == old.keyId());
+        boolean isNoted =
+                Arrays.stream(RevokedKeysFile.beside(cluster.file()).read()).anyMatch(id -> id == old.keyId());
         if (state.isRevoked() || freshState.isRevoked() || isNoted) {
             throw new KestrelException(
                     file + " has been revoked; leave it out, or make a new key with `kestrel key add`.");
         }
-        Grant fresh = new Grant(
-                freshId, old.role(), old.firstClient(), old.lastClient(), old.readLimit());
+        Grant fresh = new Grant(freshId, old.role(), old.firstClient(), old.lastClient(), old.readLimit());
         long cap = state.cap() != 0
                 ? state.cap()
                 : cluster.cluster().settings().keyBytesPerSecond().getOrDefault(old.keyId(), 0L);
@@ -97,7 +97,7 @@ final class KeyRenewCommand implements Runnable {
         }
         KeyRegister register = new KeyRegister(cluster.file());
         register.noteIssued(register.names().getOrDefault(old.keyId(), KeyCommand.nameOf(file)), fresh);
- register.noteRenewed(old.keyId(), freshId);
+        register.noteRenewed(old.keyId(), freshId);
         if (state.cap() != 0) {
             register.noteCapCopied(old.keyId());
         }

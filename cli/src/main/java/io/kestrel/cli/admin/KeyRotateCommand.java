@@ -165,7 +165,8 @@ final class KeyRotateCommand implements Runnable {
         if (roots.previous() == null && !left.silent().isEmpty()) {
             return "A node that does not answer may still accept an earlier node.key; give it this one, and start it.";
         }
-        return roots.previous() != null ? "The nodes use the new secret. Renew all other keys with `kestrel key renew`, and then run `kestrel key rotate finish`."
+        return roots.previous() != null
+                ? "The nodes use the new secret. Renew all other keys with `kestrel key renew`, and then run `kestrel key rotate finish`."
                 : "The nodes accept only this node.key, and the keys that descend from it.";
     }
 }

@@ -1,7 +1,5 @@
 package io.kestrel.cli.cluster;
 
-import java.util.stream.Stream;
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The operator's record of keys and their names, in the file {@code issued-keys} beside the cluster file. Nodes keep no list of keys,
@@ -69,7 +69,9 @@ public record KeyRegister(Path clusterFile) {
             firstIds.put(key.path("id").asText(), firstIds.get(earlier));
         }
         String firstId = firstIds.get(HexFormat.of().toHexDigits(keyId));
-        keys.stream().filter(key -> key.has("retired")).forEach(key -> firstIds.remove(key.path("id").asText()));
+        keys.stream()
+                .filter(key -> key.has("retired"))
+                .forEach(key -> firstIds.remove(key.path("id").asText()));
         Stream<Long> related = firstIds.keySet().stream()
                 .filter(id -> firstIds.get(id).equals(firstId))
                 .map(HexFormat::fromHexDigitsToLong);

@@ -1,7 +1,5 @@
 package io.kestrel.checks;
 
-import io.kestrel.server.relay.Relay;
-import java.util.function.ObjIntConsumer;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +13,7 @@ import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.From;
+import io.kestrel.server.relay.Relay;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
@@ -23,6 +22,7 @@ import io.kestrel.transport.wire.DemandEncoder;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -189,11 +189,15 @@ class GreedyKeyTest {
         Key key = rig.key(Grant.Role.RELAY, 0);
         Forger forger = new Forger(rig).overhear(key.read());
         Program program = rig.outside.start("relay");
-        Relay relay = new Relay(program.host(), rig.cluster, key, rig.outside.address(8000), List.of(rig.cluster.feedAddress(node)));
+        Relay relay = new Relay(
+                program.host(), rig.cluster, key, rig.outside.address(8000), List.of(rig.cluster.feedAddress(node)));
         relay.workers().forEach(program::run);
         rig.await("it has the stream", () -> relay.commit() > 0);
         program.kill();
-        Forger.Overheard session = forger.sessions.stream().filter(it -> it.server() == rig.cluster.feedAddress(node)).findFirst().orElseThrow();
+        Forger.Overheard session = forger.sessions.stream()
+                .filter(it -> it.server() == rig.cluster.feedAddress(node))
+                .findFirst()
+                .orElseThrow();
 
         askForRepairs(rig, forger, session, (demand, _) -> demand.received(8).leastRoundTripUs(80_000));
 
@@ -201,9 +205,17 @@ class GreedyKeyTest {
     }
 
     /** Asks for the same range each millisecond for a second. */
-    private static void askForRepairs(Rig rig, Forger forger, Forger.Overheard session, ObjIntConsumer<DemandEncoder> claim) {
+    private static void askForRepairs(
+            Rig rig, Forger forger, Forger.Overheard session, ObjIntConsumer<DemandEncoder> claim) {
         for (int i = 0; i < 1000; i++) {
-            claim.accept(forger.wire.begin(new DemandEncoder()).session(session.id()).window(1 << 20).flow(1000).history(0), i);
+            claim.accept(
+                    forger.wire
+                            .begin(new DemandEncoder())
+                            .session(session.id())
+                            .window(1 << 20)
+                            .flow(1000)
+                            .history(0),
+                    i);
             // Not the first gap, of which less is sent each time that it is asked for.
             forger.wire.out().putLong(forger.wire.extend(Long.BYTES), 16);
             forger.wire.out().putLong(forger.wire.extend(Long.BYTES), 200_000);

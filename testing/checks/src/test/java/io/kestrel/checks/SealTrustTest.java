@@ -8,9 +8,13 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.client.Cluster;
+import io.kestrel.log.History;
 import io.kestrel.server.ownership.StoreClaims.Heir;
+import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.tiering.ColdAccess;
 import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Secret;
 import java.lang.reflect.Proxy;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,10 +22,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.kestrel.server.replica.StartMode;
-import io.kestrel.client.Cluster;
-import io.kestrel.log.History;
-import io.kestrel.transport.Secret;
 
 /** What {@code seal} has covered can be restored, though stores were added, emptied or claimed, or the nodes' key was changing. */
 class SealTrustTest {
@@ -91,7 +91,9 @@ class SealTrustTest {
         Store store = cluster.bucket.connect(program);
         StoredTail faster = tail(program, store, cluster.nodeKey().root());
         StoredTail.Piece piece = faster.pieces().getFirst();
-        UnsafeBuffer stride = program.host().memory().allocate(cluster.cluster.settings().geometry().strideBytes());
+        UnsafeBuffer stride = program.host()
+                .memory()
+                .allocate(cluster.cluster.settings().geometry().strideBytes());
         assertThat(faster.read(piece, stride)).isTrue();
         Store overtaken = (Store) Proxy.newProxyInstance(
                 Store.class.getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
@@ -109,7 +111,12 @@ class SealTrustTest {
     }
 
     private StoredTail tail(Program program, Store store, Secret root) {
-        return new StoredTail(store, StoredTail.FOLDER, cluster.cluster.settings().geometry(), program.host().memory(), ColdAccess.signer(root, () -> 0))
+        return new StoredTail(
+                        store,
+                        StoredTail.FOLDER,
+                        cluster.cluster.settings().geometry(),
+                        program.host().memory(),
+                        ColdAccess.signer(root, () -> 0))
                 .list(History.ORIGINAL);
     }
 

@@ -260,6 +260,22 @@ class StoredTailTest {
         return LongStream.range(100, 100 + Long.getLong("tail.seeds", 12));
     }
 
+    @Test
+    void oldPiecesAreDeletedThoughTheStoreNeverCatchesUpWithABusyStream() {
+        begin(14).publish(5);
+        operator.seal();
+        cluster.world.runFor(2 * SECOND);
+        Map<String, byte[]> old = Map.copyOf(pieces());
+        cluster.bucket.trouble(_ -> true, 0, 400 * World.MS);
+
+        for (int round = 0; round < 160; round++) {
+            writer.send(20, 1000);
+            cluster.world.runFor(250 * World.MS);
+        }
+
+        assertThat(pieces().keySet()).doesNotContainAnyElementsOf(old.keySet());
+    }
+
     private Writer begin(long seed) {
         return begin(new Disaster(seed, 3, true));
     }

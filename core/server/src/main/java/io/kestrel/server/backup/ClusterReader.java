@@ -204,7 +204,9 @@ final class ClusterReader implements AutoCloseable {
     /** Has the nodes upload all of the cut now. Returns whether one of them saw it in every cold store, after this call began and in time. */
     boolean awaitColdTier() {
         long beganNs = nowNs();
-        return ask(node -> node.confirmation().end() >= cut.end() && node.confirmation().ageNs() <= nowNs() - beganNs,
+        return ask(
+                        node -> node.confirmation().end() >= cut.end()
+                                && node.confirmation().ageNs() <= nowNs() - beganNs,
                         () -> archives.askToStore(cut.streamId(), cut.history().id(), cut.end()))
                 .isPresent();
     }

@@ -154,7 +154,8 @@ final class SubscriberSession {
         }
         leastRoundTripNs = session.grant().keepsCopy() ? TimeUnit.MICROSECONDS.toNanos(demand.leastRoundTripUs()) : 0;
         sendWindow.pace(leastRoundTripNs, atNs);
-        // One loss on a long path can take a whole window. The round trip is only the reader's word, so it must still earn that.
+        // One loss on a long path can take a whole window. The round trip is only the reader's word, so it must still
+        // earn that.
         repairs.setBurst(LongPath.isLong(leastRoundTripNs) ? LongPath.WINDOW_BYTES : REPAIR_BURST_BYTES);
         if (demand.flow() > sender.flow() || (demand.flow() == sender.flow() && !flowing)) {
             flowing = sender.startFlow(demand) && demand.received() >= 0;

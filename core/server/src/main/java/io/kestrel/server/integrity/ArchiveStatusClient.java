@@ -175,6 +175,7 @@ public final class ArchiveStatusClient {
                 new ArchiveStatus.Span(account.latelyReadFrom(), account.latelyReadEnd()),
                 account.objectReadNs(),
                 account.retentionNs(),
-                account.tailEnd(), new ArchiveStatus.Confirmation(account.confirmedEnd(), account.confirmedAgeNs())));
+                account.tailEnd(),
+                new ArchiveStatus.Confirmation(account.confirmedEnd(), account.confirmedAgeNs())));
     }
 }

@@ -246,7 +246,8 @@ public final class DigestWorker implements Worker {
     private void takeOrder(Grant grant) {
         if (grant.mayAdminister()
                 && query.orderedHistory() == history
-                && query.storeBefore() > 0 && query.storeBefore() <= parts.storage.terms.commit()) {
+                && query.storeBefore() > 0
+                && query.storeBefore() <= parts.storage.terms.commit()) {
             parts.tail.request(query.storeBefore());
         }
 
@@ -276,7 +277,7 @@ public final class DigestWorker implements Worker {
         imprint = imprint == null ? digester.last() : imprint;
         ExpiryOrder order = parts.expiryRule.order();
         ArchiveStatus.Confirmation confirmation = parts.tail.confirmation();
-wire.begin(account)
+        wire.begin(account)
                 .nonce(query.nonce())
                 .asked(query.segment())
                 .oldest(mac == peerMac ? firstHeld() : parts.storage.segments.oldest())
@@ -284,7 +285,9 @@ wire.begin(account)
                 .agreedEnd(parts.agreedEnd())
                 .expiredEnd(parts.storage.segments.expiry().end())
                 .storedEnd(tier == null ? -1 : tier.storedEnd())
-                .tailEnd(parts.tail.storedEnd()).confirmedEnd(confirmation.end()).confirmedAgeNs(confirmation.ageNs())
+                .tailEnd(parts.tail.storedEnd())
+                .confirmedEnd(confirmation.end())
+                .confirmedAgeNs(confirmation.ageNs())
                 .uploadLease(parts.lease.number())
                 .retentionNs(parts.peers.retentionInForceNs())
                 .streamId(order.streamId())

@@ -180,8 +180,7 @@ public final class StoreClaims {
     }
 
     private boolean isBlank(Store store) {
-        return StoreIdentity.readFrom(store, host.memory()) == null
-                && !holdsMessages(store);
+        return StoreIdentity.readFrom(store, host.memory()) == null && !holdsMessages(store);
     }
 
     /** A stream that has not filled a segment yet is all in the pieces of its tail. */

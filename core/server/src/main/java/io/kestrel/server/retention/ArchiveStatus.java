@@ -49,7 +49,8 @@ public record ArchiveStatus(
         Span latelyRead,
         long objectReadNs,
         long retentionNs,
-        long tailEnd, Confirmation confirmation) {
+        long tailEnd,
+        Confirmation confirmation) {
     /** How far it knows the cold tier to have the stream. */
     public long coldEnd() {
         return Math.max(storedEnd, tailEnd);

@@ -1,8 +1,8 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.server.runtime.NodeContext;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -99,7 +99,7 @@ public final class StoreSurvey {
             if (copies < stores.size()
                     && (copies > 0 || !isInHole || segment >= parts.segments().oldest())) {
                 parts.schedule().want(segment);
- hasFoundLack = true;
+                hasFoundLack = true;
             }
             isInHole = copies == 0;
         }

@@ -48,7 +48,7 @@ public final class TailSchedule {
         this.stored = mark(0);
         this.unstored = stored;
         this.requested = stored;
- this.confirmed = stored;
+        this.confirmed = stored;
     }
 
     /** For any thread: this node has seen that every store has the stream up to here, within a segment; or 0. */
@@ -86,7 +86,8 @@ public final class TailSchedule {
         }
         long known = knownEnd(segmentsEnd);
         long turnNs = (node.slot() + 1) * TURN_NS;
-        return (isRequested() && node.nowNs() - requested.atNs >= turnNs) || waitNs(unstored, known) >= OTHERS_PATIENCE_NS + turnNs;
+        return (isRequested() && node.nowNs() - requested.atNs >= turnNs)
+                || waitNs(unstored, known) >= OTHERS_PATIENCE_NS + turnNs;
     }
 
     /** What was stored before a request does not meet it, as the store may have been emptied or unmounted since. */

@@ -1,6 +1,5 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.Failover;
 import io.kestrel.archive.cold.Store;
@@ -8,6 +7,7 @@ import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.log.History;
+import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
 import java.io.IOException;
@@ -28,6 +28,8 @@ public final class TailUploader {
     /** A piece is read again after this long, as the scrub reads only whole segments. */
     private static final long REREAD_GAP_NS = TimeUnit.HOURS.toNanos(1);
 
+    private static final long SWEEP_GAP_NS = TimeUnit.SECONDS.toNanos(20);
+
     /** One store, and the names of its pieces that this node has found equal to its own log. */
     private record Target(Store store, StoredTail tail, Set<String> checked) {}
 
@@ -42,6 +44,7 @@ public final class TailUploader {
 
     private List<Target> targets = List.of();
     private StoreIdentity identity;
+    private long sweepDueNs;
     private long keyId;
     private long rereadDueNs = Long.MIN_VALUE;
 
@@ -79,14 +82,20 @@ public final class TailUploader {
         // A node publishes no commit position while it recovers, nor one beyond bytes that it has yet to prove.
         long commit = parts.terms().commit();
         long segment = node.geometry().segmentStart(commit);
-        // A tail is of use only behind the segment before it, so a backlog of whole segments goes first.
-        boolean mayUpload = identity != null
+        boolean mayWrite = identity != null
                 && commit > 0
-                && parts.tier().storedEnd() == segment
                 && node.isVoter()
                 && history.isBegunBy(commit)
                 && parts.guard().mayWrite()
                 && !owesComparison.getAsBoolean();
+        // A tail is of use only behind the segment before it, so a backlog of whole segments goes first.
+        boolean mayUpload = mayWrite && parts.tier().storedEnd() == segment;
+        if (mayUpload || !mayWrite || !parts.lease().mayUpload()) {
+            sweepDueNs = beganNs + SWEEP_GAP_NS;
+        } else if (beganNs >= sweepDueNs) {
+            sweepDueNs = beganNs + SWEEP_GAP_NS;
+            deleteOvertakenPieces(history);
+        }
         long end = mayUpload ? commit : parts.tier().storedEnd();
         boolean isRequested = identity != null && schedule.isRequestedWithin(end);
         if (!(mayUpload || isRequested) || !schedule.isDue(parts.lease().mayUpload(), segment)) {
@@ -107,6 +116,17 @@ public final class TailUploader {
         return true;
     }
 
+    /** A busy stream may always have a backlog, and its old pieces must not outlive their segments' expiry. */
+    private void deleteOvertakenPieces(History history) {
+        long segmentsEnd = parts.tier().storedEnd();
+        openTargets(false);
+        for (Target target : targets) {
+            deleteIfAllowed(() -> target.tail
+                    .list(identity.streamId(), history)
+                    .deleteReplaced(segmentsEnd, 0, identity.owner() == history.id()));
+        }
+    }
+
     /** A store that was claimed empty takes new uploads at once, and gets the older segments only through the {@link StoreSurvey}. */
     private boolean isFilled(Store store) {
         if (store.get(StoreClaims.UNFILLED, 0, theirs, 1) == Store.MISSING) {
@@ -114,7 +134,8 @@ public final class TailUploader {
         }
         // The mark may come from a claim that was made during this round.
         parts.guard().confirm();
-        boolean isSurveyed = parts.tier().surveyedClaim() == parts.guard().identity().claim();
+        boolean isSurveyed =
+                parts.tier().surveyedClaim() == parts.guard().identity().claim();
         if (isSurveyed) {
             deleteIfAllowed(() -> store.delete(StoreClaims.UNFILLED));
         }

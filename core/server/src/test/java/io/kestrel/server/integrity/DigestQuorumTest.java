@@ -103,7 +103,10 @@ class DigestQuorumTest {
                 theirs,
                 0,
                 ArchiveStatus.Span.NONE,
-                0, 0, 0, ArchiveStatus.Confirmation.NONE));
+                0,
+                0,
+                0,
+                ArchiveStatus.Confirmation.NONE));
     }
 
     private static SegmentDigest imprint(long index) {

@@ -79,7 +79,10 @@ class UploadLeaseTest {
                     null,
                     0,
                     ArchiveStatus.Span.NONE,
-                    objectReadNs, 0, 0, ArchiveStatus.Confirmation.NONE);
+                    objectReadNs,
+                    0,
+                    0,
+                    ArchiveStatus.Confirmation.NONE);
         }
     }
 
