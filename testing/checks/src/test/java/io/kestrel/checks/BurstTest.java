@@ -65,6 +65,28 @@ class BurstTest {
         assertPulsesAreHeldBack(50 * MS, 50 * MS);
     }
 
+    /** Every 100 ms, all gateways send for 20 ms at twice what the link can replicate. On average they use 40% of it. */
+    @KnownIssue("slow-12")
+    @Test
+    void burstsThatAllGatewaysShareAndThatDrainInTimeCostNobodyCredit() {
+        rig.hosts.forEach(host -> rig.fabric.throttle(host, 40_000_000, 1 << 20));
+        List<Sender> senders = IntStream.rangeClosed(1, GATEWAYS)
+                .mapToObj(client -> new Sender(rig, rig.outside, client).awaitOpen())
+                .toList();
+        rig.world.runFor(300 * MS);
+
+        for (int burst = 0; burst < 100; burst++) {
+            for (int ms = 0; ms < 20; ms++) {
+                for (Sender sender : senders) {
+                    assertThat(sender.offer()).as("an offer in burst %d", burst).isTrue();
+                    sender.connection.poll();
+                }
+                rig.world.runFor(MS);
+            }
+            rig.world.runFor(80 * MS);
+        }
+    }
+
     private void assertPulsesAreHeldBack(long onNs, long offNs) {
         rig.hosts.forEach(host -> rig.fabric.throttle(host, 40_000_000, 1 << 20));
         Flow light = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 1, 1)).steady(1, 200, 5 * MS);
