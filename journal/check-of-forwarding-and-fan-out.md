@@ -38,7 +38,7 @@ Forty gateways sent messages of 1,000 bytes together every 100 ms, in the simula
 | 1,600 in all, in Zipf's shares, over 20 ms | 96, 96 | 18%, 18% |
 | 20 from each gateway, over 20 ms | 47, 47 | none, **7%** |
 
-The last row is the mean of bursts 26 to 45. In the test that was made of it, the first offer is turned away in the 42nd burst, so a longer run would show more.
+The last row is the mean of bursts 26 to 45. In the test that was made of it, the first offer is turned away only after some 40 bursts, so a longer run would show more.
 The bucket added nothing to the p99 here, but honest bursts can now cost credit, and the leader then reports a bottleneck. That is the known issue slow-12.
 The window sees only commit times. To tell a shared burst from one gateway's pulses it would need each gateway's share, which was not built.
 
