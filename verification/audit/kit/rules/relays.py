@@ -28,7 +28,7 @@ def stream_goes_by_multicast(record: Record) -> str:
     5,
     "gateways publish through their host's relay while it works, and directly while it does not",
     "forwarding",
-    forged("paths", "paths", ["udp"]),
+    forged("paths", "paths.0", lambda path: "udp" if path == "relay" else "relay"),
     forged("paths", "paths", []),
 )
 def gateways_follow_their_relay(record: Record) -> str:
