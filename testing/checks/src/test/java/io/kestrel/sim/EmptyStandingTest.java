@@ -37,6 +37,9 @@ class EmptyStandingTest {
                 stage.faults.partition(Tools.hosts(List.of(e, b)), Tools.hosts(rest), LONG);
             }
         });
+        // Notices of the death would arrive in a random order. Without them the followers stand in turn, and e is
+        // first.
+        stage.faults.isolate(d, MS);
         d.kill();
         stage.await("e stands", () -> split[0]);
         stage.venue.aim(null);
