@@ -139,7 +139,10 @@ public final class Run implements AutoCloseable {
     /** SIGKILL. */
     @Override
     public void close() {
-        process.destroyForcibly().onExit().join();
+        // For a process that ended long ago, onExit would wait for whichever has its pid now.
+        if (process.destroyForcibly().isAlive()) {
+            process.onExit().join();
+        }
     }
 
     private static Stream<String> words(Object... arguments) {

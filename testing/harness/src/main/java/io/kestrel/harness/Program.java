@@ -63,7 +63,8 @@ public final class Program {
     /** Waits for it to end. */
     public boolean succeeds() {
         endIsExpected = true;
-        return process.onExit().join().exitValue() == 0;
+        awaitExit();
+        return process.exitValue() == 0;
     }
 
     public void pause() {
@@ -89,7 +90,7 @@ public final class Program {
 
     /** Returns once it is gone, and its ports and locks with it. */
     public void awaitEnd() {
-        process.onExit().join();
+        awaitExit();
     }
 
     /** The end of its log. */
@@ -110,6 +111,13 @@ public final class Program {
     private void signal(int signal) {
         if (process.isAlive()) {
             long _ = KILL.attempt(process.pid(), signal);
+        }
+    }
+
+    /** For a process that ended long ago, {@code onExit} would wait for whichever has its pid now. */
+    private void awaitExit() {
+        if (process.isAlive()) {
+            process.onExit().join();
         }
     }
 }
