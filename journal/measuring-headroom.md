@@ -158,3 +158,91 @@ The manual listed these until now.
 - On a host with far more work than cores, a live leader was voted out now and then.
 - Of four runs with failures at peak on one shared disk, one had [a p99 of 17 s](audit.md).
 - Subscribers added 0.2 to 1 ms to a p99 of about 1 ms. On separate machines with full links and milliseconds of jitter, they [doubled it](link-scheduler.md).
+
+## After the work on latency, rate and fail-over
+
+A second independent check, later that day, compared the next builds with eb8e8e4a (old). The builds took turns, old first, and every run is listed.
+Unlike the sittings above, which set `disk_budget` to 1 GiB on disk and 512 MiB on tmpfs and warmed up for 6 s, these use the benchmark's default of 2 GiB, and 9 s at 2M.
+No run had a violation or an unanswered message. Each fault caused one election, and there was no other.
+
+### Fourth sitting: 23586520 (new)
+
+| case | build | round | steal, s | held | p50 | p99 | longest | delivery p99 | longest gap, ms |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2M, disk | old | 1 | 6.0 | 1.997M | 2,308 | 7,664 | 14,672 | 8,823 | 6.5 |
+| | | 2 | 0.11 | 1.999M | 1,195 | 3,482 | 8,602 | 3,379 | 3.9 |
+| | | 3 | 0.06 | 1.999M | 1,168 | 2,818 | 6,537 | 3,191 | 2.1 |
+| | new | 1 | 5.7 | 2.000M | 1,438 | 6,468 | 11,878 | 7,299 | 5.5 |
+| | | 2 | 0.20 | 2.000M | 961 | 3,349 | 9,355 | 3,580 | 6.05 |
+| | | 3 | 0.20 | 1.999M | 1,005 | 3,176 | 6,222 | 3,267 | 3.25 |
+| 2M, tmpfs | old | 1 | 6.2 | 1.999M | 6,918 | 2,596,274 | 2,808,087 | 2,678,063 | 10.6 |
+| | | 2 | 0.15 | 2.001M | 446 | 1,489 | 9,355 | 1,463 | 1.6 |
+| | | 3 | 0.05 | 2.000M | 401 | 1,395 | 6,758 | 1,420 | 5.55 |
+| | new | 1 | 1.9 | 2.000M | 341 | 1,285 | 7,328 | 1,121 | 2.85 |
+| | | 2 | 0.20 | 2.001M | 262 | 963 | 9,822 | 911 | 2.85 |
+| | | 3 | 0.33 | 1.999M | 338 | 1,289 | 6,869 | 968 | 3.0 |
+| 2M, tmpfs, shared memory | old | 1 | 13 | 1.999M | 313 | 2,181 | 10,207 | 2,751 | 4.7 |
+| | | 2 | 0.09 | 2.000M | 122 | 1,044 | 5,620 | 1,420 | 5.2 |
+| | | 3 | 0.28 | 1.999M | 325 | 1,494 | 8,188 | 1,920 | 2.3 |
+| | new | 1 | 0.63 | 2.001M | 122 | 320 | 1,833 | 470 | 1.55 |
+| | | 2 | 0.10 | 2.001M | 85 | 298 | 6,066 | 622 | 1.35 |
+| | | 3 | 0.79 | 2.000M | 125 | 712 | 4,653 | 1,236 | 4.15 |
+| 5M, tmpfs | old | 1 | 5.5 | 3.139M | 14,672 | 4,555,014 | 4,676,649 | 4,555,014 | 7.15 |
+| | | 2 | 0.09 | 4.173M | 10,281 | 1,612,710 | 1,713,373 | 1,612,710 | 6.65 |
+| | | 3 | 0.32 | 3.588M | 10,265 | 4,091,544 | 4,265,607 | 4,091,544 | 7.8 |
+| | new | 1 | 0.94 | 5.000M | 1,148 | 3,291 | 15,835 | 4,928 | 2.95 |
+| | | 2 | 0.23 | 4.997M | 1,123 | 4,235 | 16,368 | 5,120 | 3.45 |
+| | | 3 | 0.24 | 4.998M | 923 | 3,250 | 13,763 | 7,201 | 3.45 |
+
+The floor is the same program in both builds. One of its runs on disk had a p99 of 10 ms with no steal, so steal does not show every disturbance.
+
+| floor: p50 / p99 (steal, s) | round 1 | round 2 | round 3 |
+|---|--:|--:|--:|
+| disk, after old | 717 / 3,368 (0.47) | 555 / 838 (0.01) | 582 / 904 (0.01) |
+| disk, after new | 668 / 1,119 (0.05) | 598 / 969 (0.02) | 621 / 10,282 (0.01) |
+| tmpfs, after old | 186 / 523 (0.07) | 135 / 356 (0.01) | 203 / 485 (0.01) |
+| tmpfs, after new | 275 / 508 (0.02) | 139 / 456 (0.01) | 245 / 471 (0) |
+
+### Fifth sitting: dccab272 (new)
+
+| case | build | round | steal, s | held | p50 | p99 | longest | delivery p99 | longest gap, ms |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| leader killed, 2M, disk | old | 1 | 28 | 1.998M | 2,148 | 44,302 | 97,387 | 94,962 | 18.4 |
+| | | 2 | 0.07 | 1.997M | 1,107 | 36,012 | 82,051 | 82,313 | 19.3 |
+| | | 3 | 0.05 | 1.999M | 1,063 | 33,063 | 72,483 | 80,544 | 12.3 |
+| | new | 1 | 2.6 | 1.995M | 1,191 | 6,009 | 16,826 | 104,989 | 9.7 |
+| | | 2 | 0.14 | 2.000M | 904 | 9,273 | 25,772 | 82,313 | 11.95 |
+| | | 3 | 0.09 | 1.997M | 972 | 5,485 | 16,957 | 5,775 | 10.8 |
+| leader paused 300 ms | old | 1 | 7.6 | 2.000M | 3,007 | 40,501 | 70,910 | 57,147 | 31.05 |
+| | | 2 | 0.14 | 1.999M | 1,409 | 60,162 | 91,947 | 95,683 | 46.8 |
+| | | 3 | 0.05 | 1.999M | 1,102 | 39,977 | 63,865 | 50,004 | 28.4 |
+| | new | 1 | 2.0 | 1.997M | 1,139 | 12,345 | 49,742 | 12,845 | 20.35 |
+| | | 2 | 0.12 | 1.998M | 1,052 | 14,656 | 38,404 | 37,323 | 21.5 |
+| | | 3 | 0.09 | 1.998M | 982 | 9,749 | 37,093 | 99,025 | 21.15 |
+| `step-down` | old | 1 | 16 | 1.992M | 6,021 | 94,896 | 167,903 | 103,875 | 19.15 |
+| | | 2 | 0.12 | 1.999M | 1,435 | 43,483 | 119,472 | 44,794 | 9.55 |
+| | | 3 | 0.07 | 1.997M | 1,396 | 41,288 | 110,952 | 41,583 | 9.45 |
+| | new | 1 | 2.1 | 1.999M | 1,082 | 7,426 | 19,743 | 6,722 | 9.6 |
+| | | 2 | 0.14 | 2.000M | 904 | 9,568 | 23,364 | 9,470 | 10.15 |
+| | | 3 | 0.13 | 2.000M | 989 | 9,880 | 28,000 | 13,271 | 15.0 |
+| 8M from 8 sockets, tmpfs | new | 1 | 0.89 | 3.761M | 2,883,584 | 6,731,858 | 6,849,298 | 6,727,664 | 11.7 |
+| | | 2 | 0.08 | 7.772M | 4,608 | 1,377,829 | 1,441,792 | 1,378,877 | 7.3 |
+| | | 3 | 0.11 | 7.663M | 5,120 | 658,506 | 750,256 | 1,802,502 | 7.65 |
+
+The first and third runs at 8M exited with 1, as one and two subscribers were told that their part of the stream had expired. Why the first held half as much is not known.
+
+### The medians against the aims
+
+Each is the median of all three runs, and a ratio divides it by the median of the floor's runs beside it.
+
+| case | aim | old | new | met |
+|---|---|---|---|---|
+| disk: p50 and p99 over the floor's | 1.25x, 1.5x | 2.1x, 3.9x | 1.6x, 3.0x | no |
+| tmpfs: the same | 1.25x, 2x | 2.4x, 3.1x | 1.4x, 2.7x | no |
+| shared memory: the same | 0.4x, 0.5x | 1.7x, 3.1x | 0.50x, 0.68x | no |
+| 5M on tmpfs | held for 60 s, with p99 6x the floor's | 3.6M | held for 4 s, with 7.0x | only the rate, and briefly |
+| 8M from 8 sockets | held | not run | 7.7M | no |
+| the longest wait: killed, frozen, `step-down` | 15, 25, 8 ms | 82, 71, 119 | 17, 38, 23 | no |
+
+- **The p99 on disk has not moved:** 3.3 ms against 3.5, inside the old build's range. In the quiet runs, `write_wait` and `write` took 56 to 58% of the median, and 73 to 77% of the p99.
+- **Subscribers gained less from the faster fail-over than publishers.** In three of the six runs with a killed or frozen leader, delivery still had a p99 of 82 to 105 ms. The cause was not looked for.
