@@ -5,3 +5,19 @@
 
 **The cause.** As the real node started, its trace file made an `ExpandableArrayBuffer`, even without `--trace`. That was the process's second kind of buffer, so the JVM discarded
 every compiled method that touches a buffer, and with them all that the rehearsal had achieved.
+
+**Changes.**
+
+| commit | what it does | why |
+|---|---|---|
+| 5311c77d | A node loads only one kind of buffer, which `ArchitectureTest` enforces. | The rehearsal's compiled code then survives the start, and no buffer access needs a type check. |
+| 58857371 | The rehearsal runs a fixed number of epochs, some with stalled disks. The launcher has Kestrel's methods compiled after a tenth of the usual calls. | The leader's code must be fully optimised before it is first needed. |
+| 390dfe10 | A new leader calls the gateways before it builds its other parts, and a vote leaves as soon as it is saved. | Waking idle replicators took a quarter of the time from winning to the first heartbeat. |
+
+**Result.** With these and the other work of the time, the longest wait after a kill fell from 82 ms to 17, after a freeze from 71 to 38, and at a `step-down` from 119 to 23.
+These are medians of [three alternating runs](measuring-headroom.md). **No gain of any one change by itself was recorded.**
+
+**Cost.** A founder now rehearses for 3 to 5 s instead of 1.5. Hosts with fewer than 16 cores get neither the rehearsal nor the flags.
+
+**Left.** Subscribers sometimes still wait 80 to 105 ms after a change of leader, which is close to the 100 ms after which they give up a silent source; that is a guess.
+A node's restart, a copy after a wipe, and five nodes were not worked on.

@@ -65,3 +65,10 @@ Both serving nodes overshot in turn, for over 100 ms in all.
 
 **What is left.** On seed 16 the publisher's unanswered messages fall from 79 to 11 after the overshoot, fewer than its rate needs, and take 200 ms to recover. That fits `SessionQueue` halving the credit and then raising it by a sixteenth at a time,
 but the credit itself was not traced or changed. A smaller first window was not tried. The test of slow-5 is slow on the same seven seeds of 16 with and without this change, so it has declined from four for another reason.
+
+## Three tests that depended on chance
+
+- `SecondSiteTest` put its 1% loss on every link, and then compared the publishers' p99 before and during a standby's catch-up. With the standby dead, that p99 ranged from 1.0 to 2.8 ms between seconds.
+  The loss is now on the long link alone, and the limits are unchanged.
+- `EmptyStandingTest` needed one particular follower to stand first, but notices of a leader's death arrive in a random order. The script now cuts those notices off. It still fails when the rule that it guards is taken out.
+- Two integration tests hung for good as they cleaned up. `Process.onExit` on a process that ended long ago waits for whichever process has that pid now, and a busy host reuses pids within minutes.
