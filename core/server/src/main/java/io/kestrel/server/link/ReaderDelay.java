@@ -44,6 +44,9 @@ public final class ReaderDelay {
     /** The longest queue that the reference's recent round trips leave room for. */
     private long longestNs;
 
+    /** The longest since that one, which takes its place when it lapses. */
+    private long nextLongestNs;
+
     private long longestUntilNs = Long.MIN_VALUE;
     private boolean hasAnswer;
     private long spanBytes;
@@ -57,9 +60,8 @@ public final class ReaderDelay {
     void onRoundTrip(Path path, long roundTripNs, long heldNs, long nowNs) {
         long queueNs = Math.max(0, path.roundTrips.queueNs(roundTripNs, nowNs) - ACK_DELAY_NS - heldNs);
         long mostNs = Math.clamp(roundTripNs - ACK_DELAY_NS - heldNs, 0, STANDING_FACTOR * queueNs);
-        if (path == reference && (mostNs >= longestNs || nowNs + LONGEST_LASTS_NS / 2 >= longestUntilNs)) {
-            longestNs = mostNs;
-            longestUntilNs = nowNs + LONGEST_LASTS_NS;
+        if (path == reference) {
+            noteLongest(mostNs, nowNs);
         }
         boolean isLow = queueNs <= jitter.toleratedNs();
         record(path, !isLow, nowNs);
@@ -131,6 +133,16 @@ public final class ReaderDelay {
         latestQueueNs = 0;
         hasAnswer = false;
         return queueNs;
+    }
+
+    /** One short round trip must not replace the longest, or a link that is full would pass for idle until the next long one. */
+    private void noteLongest(long mostNs, long nowNs) {
+        nextLongestNs = nowNs < longestUntilNs ? Math.max(nextLongestNs, mostNs) : mostNs;
+        if (mostNs >= longestNs || nowNs + LONGEST_LASTS_NS / 2 >= longestUntilNs) {
+            longestNs = nextLongestNs;
+            longestUntilNs = nowNs + LONGEST_LASTS_NS;
+            nextLongestNs = 0;
+        }
     }
 
     private void record(Path path, boolean isTroubled, long nowNs) {
