@@ -72,3 +72,15 @@ but the credit itself was not traced or changed. A smaller first window was not 
   The loss is now on the long link alone, and the limits are unchanged.
 - `EmptyStandingTest` needed one particular follower to stand first, but notices of a leader's death arrive in a random order. The script now cuts those notices off. It still fails when the rule that it guards is taken out.
 - Two integration tests hung for good as they cleaned up. `Process.onExit` on a process that ended long ago waits for whichever process has that pid now, and a busy host reuses pids within minutes.
+
+## Distant readers took from publishers
+
+After an unrelated change of timing, `FullLinkTest` with six readers 50 ms away left publishers under 95% of their rate on two seeds of eight. A leader that holds publishers back bounds its link's queue by its readers' longest recent round trip.
+Every half second the next sample replaced that longest, however short it was, so a full link could pass for idle. It is now a true moving maximum.
+
+| publishers' share of their rate | before | after |
+|---|---|---|
+| the test's 8 seeds: under 95%, and the least | 2; 91.7% | 0; 95.0% |
+| 24 other seeds: the same | 3; 92.4% | 1; 92.4% |
+
+The median is 97% either way, so the gain is small, and the test still has little margin.
