@@ -122,3 +122,8 @@ That distrust is right for expiry, which needs a lower bound of the time that ha
 Our first version looked the gaps up by a message's position. A test showed that a commit which is dated after a gap must not be charged for it, so commits have a list of their own.
 Both seeds pass, and `CommitDaterTest` scripts the leader's case and the follower's.
 A follower that has heard of a gap, but has not yet reached its marker, still takes it to be of unknown length.
+
+## A follower's clock can be ahead
+
+An independent check traced seed 7701127, at 11d3e9b2 with `QUICK_WRITE_NS` raised to 600 µs. Just after an election, four followers dated a commit 296 to 951 µs before it was made (wrong-184).
+A change of leader loses a little time, and a follower keeps its old offset as far as the new upper bound allows. Ages should come from a lower bound of the present leader's clock, such as `LogClock`'s least offset. That is not yet tried.
