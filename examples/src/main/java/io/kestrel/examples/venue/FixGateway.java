@@ -65,7 +65,10 @@ public final class FixGateway extends ApplicationAdapter {
             SessionSettings settings = new SessionSettings(args[1]);
             FixGateway gateway = new FixGateway(venue, store);
             ThreadedSocketAcceptor acceptor = new ThreadedSocketAcceptor(gateway::open, settings);
-            acceptor.setIoFilterChainBuilder(chain -> chain.addLast("passwords", gateway.passwords));
+            acceptor.setIoFilterChainBuilder(chain -> {
+chain.addLast("passwords", gateway.passwords);
+chain.addLast("writes", new SerialWriteFilter());
+});
             acceptor.start();
             System.out.println("accepts FIX sessions");
             var _ = IO.readln();
