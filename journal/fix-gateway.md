@@ -21,3 +21,10 @@ Nothing may then be lost or doubled. The gateway is an example and on no critica
   so the refused logon emptied the store, and the real counterparty never learned that its order had been cancelled. `FixGatewayIT` failed on that.
   `FixPasswordFilter` now checks before the session sees anything.
 - **A client could not learn an auction's price.** The engine gave it only on the market's topic, which a broker's key cannot read. It now also goes to each client that traded.
+
+## A resend beside a live report stalled the session
+
+Under load, a broker sometimes got no more reports after the gateway's restart, although the gateway had stored and sent them all. It stopped in the middle of a resend.
+QuickFIX/J resends outside the lock that it takes for new messages, and MINA's encoder has one queue for each connection, which each writing thread drains without a lock.
+We infer that one message was lost there; the broker does not ask again while its first request is open. A filter now lets one thread write at a time.
+The stall showed in two runs of three before that, and in none of six after.

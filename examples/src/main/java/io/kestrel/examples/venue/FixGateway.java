@@ -66,9 +66,9 @@ public final class FixGateway extends ApplicationAdapter {
             FixGateway gateway = new FixGateway(venue, store);
             ThreadedSocketAcceptor acceptor = new ThreadedSocketAcceptor(gateway::open, settings);
             acceptor.setIoFilterChainBuilder(chain -> {
-chain.addLast("passwords", gateway.passwords);
-chain.addLast("writes", new SerialWriteFilter());
-});
+                chain.addLast("passwords", gateway.passwords);
+                chain.addLast("writes", new SerialWriteFilter());
+            });
             acceptor.start();
             System.out.println("accepts FIX sessions");
             var _ = IO.readln();

@@ -83,7 +83,7 @@ public final class FixTrader implements AutoCloseable {
                 settings,
                 new SLF4JLogFactory(settings),
                 new DefaultMessageFactory());
-initiator.setIoFilterChainBuilder(chain -> chain.addLast("writes", new SerialWriteFilter()));
+        initiator.setIoFilterChainBuilder(chain -> chain.addLast("writes", new SerialWriteFilter()));
         initiator.start();
         session = Session.lookupSession(id);
     }
