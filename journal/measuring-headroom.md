@@ -163,6 +163,7 @@ The manual listed these until now.
 
 A second independent check, later that day, compared the next builds with eb8e8e4a (old). The builds took turns, old first, and every run is listed.
 Unlike the sittings above, which set `disk_budget` to 1 GiB on disk and 512 MiB on tmpfs and warmed up for 6 s, these use the benchmark's default of 2 GiB, and 9 s at 2M.
+That warm-up was meant to fill the budget, but its first third is gentle, so by arithmetic it writes only about 1.7 GB. The runs on disk therefore start on fresh files, which the `prewritten` floor does not.
 No run had a violation or an unanswered message. Each fault caused one election, and there was no other.
 
 ### Fourth sitting: 23586520 (new)
