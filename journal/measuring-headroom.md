@@ -247,3 +247,16 @@ Each is the median of all three runs, and a ratio divides it by the median of th
 
 - **The p99 on disk has not moved:** 3.3 ms against 3.5, inside the old build's range. In the quiet runs, `write_wait` and `write` took 56 to 58% of the median, and 73 to 77% of the p99.
 - **Subscribers gained less from the faster fail-over than publishers.** In three of the six runs with a killed or frozen leader, delivery still had a p99 of 82 to 105 ms. The cause was not looked for.
+
+### Sixth sitting: long runs of e96974e5
+
+None had an election, a violation or an unanswered message. The floor ran for 4 s after each, at 2M.
+
+| case | steal, s | held | p50 | p99 | longest | delivery p99 | longest gap, ms | each node's `collections` | floor |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2M, disk, 840 s | 4,212 | 2.000M | 1,325 | 558,891 | 3,852,468 | 644,350 | 43.65 | 8 | 458 / 847 |
+| the same | 1.7 | 2.000M | 693 | 1,827 | 40,862 | 1,901 | 5.55 | 13 | 494 / 845 |
+| 5M, tmpfs, 60 s | 0.13 | 5.000M | 839 | 4,047,503 | 5,372,903 | 4,651,483 | 9.65 | 5, 5, 10 | 116 / 263 |
+
+**Runs of 4 s flatter 5M.** Over 60 s on a quiet host a backlog of seconds built up, nearly all in the stage `offer`, and the run exited with 1 as two subscribers' messages had expired.
+The nodes logged slow writes of 50 to 60 ms, on tmpfs, and the generator was up to 208 ms late. The cause is not known.
