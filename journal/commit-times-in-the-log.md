@@ -126,4 +126,8 @@ A follower that has heard of a gap, but has not yet reached its marker, still ta
 ## A follower's clock can be ahead
 
 An independent check traced seed 7701127, at 11d3e9b2 with `QUICK_WRITE_NS` raised to 600 µs. Just after an election, four followers dated a commit 296 to 951 µs before it was made (wrong-184).
-A change of leader loses a little time, and a follower keeps its old offset as far as the new upper bound allows. Ages should come from a lower bound of the present leader's clock, such as `LogClock`'s least offset. That is not yet tried.
+A change of leader loses a little time, and a follower keeps its old offset as far as the new upper bound allows. Dates now come from a lower bound of the present leader's clock, `LogClock.minReadingAt`.
+
+The bound that the new leader's heartbeats give is not enough alone. If the first is 900 ms late, as at a follower that was paused, every age would be 900 ms too low, and a stale message would pass for fresh.
+So the bound is never lower than the old offset less the 100 ms that a change of leader may lose. The test of whether a commit is recent still uses the higher reading, as it errs safely that way.
+With this change alone, the seed passes at that commit.

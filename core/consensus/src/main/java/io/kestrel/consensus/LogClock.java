@@ -111,6 +111,14 @@ public final class LogClock {
         return plus(offsetNs, bootNs);
     }
 
+    /**
+     * A lower bound of the present leader's reading at that time, or {@link #UNKNOWN}. {@link #readingAt} is not one, because it keeps the
+     * time that a change of leader has lost. That loss is within the tolerance, which bounds the reading if the first heartbeats are late.
+     */
+    public long minReadingAt(long bootNs) {
+        return plus(atLeast(plus(offsetNs, -TOLERANCE_NS), minOffsetNs), bootNs);
+    }
+
     /** As {@link LoggedTime#gapNs} of the latest leader's log, which this node's may not have reached; 0 until it has had a leader. */
     public long gapNs() {
         return gapNs;

@@ -18,20 +18,31 @@ class FollowerClockAheadTest {
     private static final int SEGMENT_BYTES = 1 << 20;
     private static final long BOOT_NS = 1000 * MS;
 
-    @Test
-    @KnownIssue("wrong-184")
-    void commitThatTheNewLeaderHasJustMadeHasNoAge() {
-        Geometry geometry = new Geometry(SEGMENT_BYTES, Geometry.strideBytesOf(SEGMENT_BYTES));
-        TermBuffers terms = TermBuffers.create(
-                new UnsafeBuffer(ByteBuffer.allocateDirect(TermBuffers.regionBytes(SEGMENT_BYTES, 1))), SEGMENT_BYTES);
-        LogClock clock = new LogClock(() -> BOOT_NS, new LogClock.State(1, 1, 0, BOOT_NS, MS, MS, MS, MS), () -> {});
-        CommitDater dater = new CommitDater(clock, new ReplicatedState(1, geometry), terms, at -> at, 200 * MS);
+    private final TermBuffers terms = TermBuffers.create(
+            new UnsafeBuffer(ByteBuffer.allocateDirect(TermBuffers.regionBytes(SEGMENT_BYTES, 1))), SEGMENT_BYTES);
+    private final LogClock clock =
+            new LogClock(() -> BOOT_NS, new LogClock.State(1, 1, 0, BOOT_NS, MS, MS, MS, MS), () -> {});
+    private final Geometry geometry = new Geometry(SEGMENT_BYTES, Geometry.strideBytesOf(SEGMENT_BYTES));
+    private final CommitDater dater =
+            new CommitDater(clock, new ReplicatedState(1, geometry), terms, at -> at, 200 * MS);
 
-        clock.onHeartbeat(2, 1, 0, BOOT_NS, BOOT_NS, MS);
-        dater.onHeartbeat(1024, BOOT_NS, true);
+    @Test
+    void commitThatTheNewLeaderHasJustMadeHasNoAge() {
+        assertThat(ageAfterFirstHeartbeatNs(0)).isZero();
+    }
+
+    @Test
+    void lateFirstHeartbeatHidesNoMoreOfAnAgeThanTheTolerance() {
+        assertThat(ageAfterFirstHeartbeatNs(900 * MS)).isBetween(900 * MS - LogClock.TOLERANCE_NS, 900 * MS);
+    }
+
+    private long ageAfterFirstHeartbeatNs(long delayNs) {
+        long readingNs = BOOT_NS - delayNs;
+        clock.onHeartbeat(2, 1, 0, readingNs, readingNs, MS);
+        dater.onHeartbeat(1024, readingNs, true);
 
         CommitTimes.Sample sample = new CommitTimes.Sample();
         assertThat(terms.commitTimes().find(0, sample)).isTrue();
-        assertThat(BOOT_NS - sample.timeNs).isZero();
+        return BOOT_NS - sample.timeNs;
     }
 }

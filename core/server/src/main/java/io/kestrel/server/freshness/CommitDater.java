@@ -173,7 +173,7 @@ public final class CommitDater {
         heartbeatReadingNs = isEstablished ? Math.min(readingNs, clock.confirmedNs() + RECENT_NS) : NEVER;
         if (commit > times.end() && readingNs != LogClock.UNKNOWN) {
             long nowNs = clock.bootNs();
-            times.record(commit, nowNs - ageNs(readingNs, nowNs));
+            times.record(commit, nowNs - minAgeNs(readingNs, nowNs));
         }
     }
 
@@ -251,7 +251,7 @@ public final class CommitDater {
     }
 
     private void recordReading(long end, long readingNs, long maxUncountedNs, long nowNs) {
-        long ageNs = ageNs(readingNs, nowNs);
+        long ageNs = minAgeNs(readingNs, nowNs);
         long aheadNs = isGapAhead(nowNs) ? Math.min(maxGapAheadNs, staleAgeNs) : 0;
         long addedNs = aheadNs + Math.min(maxUncountedNs, staleAgeNs - aheadNs);
         if (addedNs > 0) {
@@ -278,9 +278,17 @@ public final class CommitDater {
                 || clock.gapNs() > replicatedState.time().gapNs();
     }
 
-    /** 0 if the reading is unknown, or the log's clock is not running here. */
     private long ageNs(long readingNs, long nowNs) {
-        long presentNs = clock.readingAt(nowNs);
+        return betweenNs(readingNs, clock.readingAt(nowNs));
+    }
+
+    /** Dates come from this age, because a subscriber must never be told too early that it is behind. */
+    private long minAgeNs(long readingNs, long nowNs) {
+        return betweenNs(readingNs, clock.minReadingAt(nowNs));
+    }
+
+    /** 0 if the reading is unknown, or the log's clock is not running here. */
+    private static long betweenNs(long readingNs, long presentNs) {
         return presentNs == LogClock.UNKNOWN || readingNs == LogClock.UNKNOWN
                 ? 0
                 : Math.clamp(presentNs - readingNs, 0, CommitTimes.MAX_AGE_NS);
