@@ -334,7 +334,7 @@ public final class Connection implements AutoCloseable {
     /** Returns the value of the leader's answer to that {@link io.kestrel.transport.HolderQuery}. */
     CompletableFuture<Long> askHolder(int client, long query) {
         touch();
-        return requests.ask(Request.ASK_HOLDER, client, query);
+        return requests.commands.ask(Request.ASK_HOLDER, client, query);
     }
 
     /** Has the next poll send what that publisher owes. */
@@ -382,7 +382,7 @@ public final class Connection implements AutoCloseable {
     }
 
     private CompletableFuture<Void> command(int type, int client, long seq) {
-        CompletableFuture<Void> done = requests.command(type, client, seq);
+        CompletableFuture<Void> done = requests.commands.command(type, client, seq);
         hasCommanded = true;
         keepCommandsFromRelay();
         touch();

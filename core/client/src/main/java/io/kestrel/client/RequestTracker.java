@@ -25,21 +25,17 @@ import java.util.function.LongPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Turns a connection's offers into requests, and the leader's answers into outcomes. */
+/**
+ * Keeps a connection's requests in order, from their offer until they are answered or given up. It matches each answer to its request, and
+ * leaves the answer's meaning to {@link MessageSettler}, {@link OpenRequests} or {@link CommandRequests}.
+ */
 final class RequestTracker {
-    private static final int NO_OWNER = -1;
+    
     private static final long ATTEND_NS = ResendQueue.PAUSE_NS / 4;
-    private static final String TABLE_FULL = "the cluster has no room for another client ID; use one that it knows";
-    private static final String ONLY_RESERVE_LEFT = TABLE_FULL + ", or try a key for at most "
-            + Grant.MAX_NARROW_CLIENTS + " IDs, for which it keeps a reserve";
-    private static final String ARCHIVE_FULL =
-            "the cluster has no room to hand the client ID over; ask the operator to free space, then try again";
-    private static final String NOTHING_TO_RESUME =
-            "nobody has this client ID, and the cluster has no record of a publisher to resume, as when a revocation has"
-                    + " freed an unused ID, or it has lost part of the stream; unless another publisher is to have it, open it anew with the client ID";
 
     final Outbox outbox;
     final Credit credit;
+    final CommandRequests commands;
     private final Ring ring;
     private final Host host;
     private final Grant grant;
@@ -48,7 +44,9 @@ final class RequestTracker {
     /** Those that have something to send of their own accord: a request to open, or their {@link ResendQueue}. */
     private final Set<Publisher> attended = new LinkedHashSet<>();
 
-    private final Queue<CompletableFuture<Long>> commands = new ArrayDeque<>();
+    private final TwinComparisons twins;
+    private final MessageSettler messages;
+    private final OpenRequests openings;
     private final LongPredicate skipIfInStream = this::skipIfInStream;
 
     /** Every publisher before this index is a twin or has ended. */
@@ -61,6 +59,10 @@ final class RequestTracker {
         this.timeoutNs = Math.min(options.timeoutNs(), Long.MAX_VALUE / 4);
         this.ring = new Ring(host.memory().allocate(options.outboxBytes()));
         this.outbox = new Outbox(ring);
+this.twins = new TwinComparisons(outbox, ring, host.clock());
+this.messages = new MessageSettler(outbox, ring, credit, twins);
+this.openings = new OpenRequests(outbox, ring, host.clock(), grant, timeoutNs);
+this.commands = new CommandRequests(outbox, ring, host.clock(), grant, timeoutNs);
     }
 
     static void requireMayPublish(Grant grant, int client) {
@@ -92,33 +94,12 @@ final class RequestTracker {
     Publisher open(
             Connection connection, int client, boolean twin, FenceRequest fenceRequest, Publisher.Listener listener) {
         requireMayPublish(grant, client);
-        requireRoomForControl();
+        requireRoomForControl(outbox);
         Publisher publisher = new Publisher(connection, publishers.size(), client, twin, fenceRequest, listener);
         publisher.token = fenceRequest.tokenFrom(host.random().nextLong());
         publishers.add(publisher);
-        addOpen(publisher, Open.NO_TICKET);
+        openings.add(publisher, Open.NO_TICKET);
         return publisher;
-    }
-
-    CompletableFuture<Void> command(int type, int client, long seq) {
-        if (grant.role() != Grant.Role.ADMIN) {
-            throw new KestrelException("This needs an admin key; pass the operator's with --key.");
-        }
-        CompletableFuture<Void> done = new CompletableFuture<>();
-        // Unlike thenAccept, this passes a cancellation or an exception on as it is.
-        var _ = ask(type, client, seq)
-                .handle((_, failure) -> failure == null ? done.complete(null) : done.completeExceptionally(failure));
-        return done;
-    }
-
-    /** Sends a request that belongs to no publisher, and returns the value of its answer. */
-    CompletableFuture<Long> ask(int type, int client, long seq) {
-        requireRoomForControl();
-        long at = outbox.add(NO_OWNER, 0, 0, host.clock().nanoTime() + timeoutNs);
-        Request.putHeader(ring, at, type, client, seq, 0, 0);
-        CompletableFuture<Long> done = new CompletableFuture<>();
-        commands.add(done);
-        return done;
     }
 
     /** With {@code overdraws}, only the outbox's room can keep the message out. */
@@ -147,11 +128,7 @@ final class RequestTracker {
         ring.put(at + Request.HEADER_BYTES + Topic.bytes(topic), buffer, offset, length);
         if (owner.isOnItsWay(seq)) {
             Request.markRepeat(ring, at);
-        } else if (seq > owner.uncompared.first()) {
-            holdBack(owner, at);
-        } else {
-            dropFromUncompared(owner, at);
-        }
+        } else { twins.onAdded(owner, at, seq); }
         return true;
     }
 
@@ -193,12 +170,12 @@ final class RequestTracker {
             int type = Request.type(ring, at);
             if (Request.isMessage(type)) {
                 int frameBytes = Frame.bytes(Request.payloadBytes(ring, at));
-                settleMessage(at, kind, position);
+                messages.settle(publishers.get(outbox.owner(at)), at, kind, position);
                 position += kind.isPositioned() ? frameBytes : 0;
             } else if (type == Request.OPEN) {
-                settleOpen(at, kind, value);
+                openings.settle(publishers.get(outbox.owner(at)), at, kind, value);
             } else {
-                settleCommand(kind, value);
+                commands.settle(kind, value);
             }
             removeSkipped();
         }
@@ -238,7 +215,7 @@ final class RequestTracker {
     /** No poll follows, so it reports every outcome before it throws what a listener threw first. */
     void close() {
         endAll(Failure.CLOSED);
-        commands.forEach(done -> done.cancel(false));
+        commands.close();
         try {
             giveUpBefore(Long.MAX_VALUE - 1, Failure.CLOSED);
         } catch (Throwable first) {
@@ -262,7 +239,7 @@ final class RequestTracker {
             if (!outbox.hasRoomForControl()) {
                 return false;
             }
-            addOpen(publisher, Open.NO_TICKET);
+            openings.add(publisher, Open.NO_TICKET);
         }
         publisher.resends.update(publisher, nowNs);
         for (Map.Entry<Long, Content> due; (due = nextResend(publisher, nowNs)) != null; ) {
@@ -292,39 +269,10 @@ final class RequestTracker {
         Publisher publisher = publishers.get(outbox.owner(at));
         boolean skips = publisher.isInStream(Request.seq(ring, at));
         if (skips && publisher.twin && !isConfirmed(at)) {
-            keepForComparison(publisher, at);
+            twins.keepForComparison(publisher, at);
             publisher.uncompared.onStalled(host.clock().nanoTime());
         }
         return skips;
-    }
-
-    /** Notes that a twin's message was not compared, and sees to it that its later ones are only compared when they are next sent. */
-    private void keepForComparison(Publisher twin, long at) {
-        if (twin.state() != Publisher.State.OPEN) {
-            return;
-        }
-        long seq = Request.seq(ring, at);
-        if (!Request.isRepeat(ring, at)) {
-            for (long later = outbox.after(at); later >= 0; later = outbox.after(later)) {
-                if (outbox.owner(later) == twin.index && Request.seq(ring, later) > seq) {
-                    holdBack(twin, later);
-                }
-            }
-        }
-        Content content = Content.of(ring, at);
-        twin.uncompared.add(seq, content, false);
-        twin.keep(seq, content);
-    }
-
-    private void holdBack(Publisher twin, long at) {
-        Request.markRepeat(ring, at);
-        twin.uncompared.add(Request.seq(ring, at), Content.of(ring, at), true);
-    }
-
-    private void dropFromUncompared(Publisher publisher, long at) {
-        if (!publisher.uncompared.isEmpty()) {
-            publisher.uncompared.remove(Request.seq(ring, at), Content.of(ring, at));
-        }
     }
 
     private boolean removeSkipped() {
@@ -338,172 +286,10 @@ final class RequestTracker {
         return any;
     }
 
-    private void settleMessage(long at, Answer kind, long value) {
-        Publisher publisher = publishers.get(outbox.owner(at));
-        long seq = Request.seq(ring, at);
-        boolean isNew = outbox.has(at, Outbox.NEW);
-        boolean reported = outbox.firstWasGivenUp() || outbox.has(at, Outbox.RESENT);
-        // Of a twin's messages, only one that was resent can meet its own copy.
-        boolean mayBeOwn = !publisher.twin || (kind == Answer.OWN_COPY && !outbox.firstWasSentOnce());
-        if (kind == Answer.LOST || publisher.precedesLoss()) {
-            publisher.end(Failure.LOST);
-        }
-        boolean isEnd =
-                kind == Answer.FENCED || kind == Answer.LOST || kind == Answer.SHUT_OUT || kind == Answer.OPEN_AGAIN;
-        Failure failure = isEnd ? onEnded(publisher, at, kind, value) : failureOf(publisher, at, kind, value);
-        if (publisher.twin) {
-            onTwinAnswered(publisher, at, kind);
-        } else if (failure != null) {
-            onFailure(publisher, at, failure, reported);
-        }
-        if (kind == Answer.GAP || kind == Answer.FULL) {
-            long lastSeq = kind == Answer.GAP ? value : seq - 1;
-            publisher.onSequencedThrough(lastSeq);
-            if (publisher.twin) {
-                publisher.resends.limitAheadOf(lastSeq, publisher.uncompared);
-            }
-        }
-        publisher.onAnswered(seq, outbox.has(at, Outbox.AHEAD), failure);
-        credit.release(Request.payloadBytes(ring, at));
-        outbox.removeFirst();
-        if (reported) {
-            return;
-        }
-        if (failure == null) {
-            publisher.listener.onSequenced(seq, value, kind != Answer.SEQUENCED && !(isNew && mayBeOwn));
-        } else {
-            publisher.listener.onFailed(seq, failure);
-        }
-    }
-
-    private void onTwinAnswered(Publisher twin, long at, Answer kind) {
-        long seq = Request.seq(ring, at);
-        if (kind == Answer.CONFLICT) {
-            twin.end(Failure.SHUT_OUT);
-        } else if (kind == Answer.GAP || kind == Answer.FULL || kind == Answer.MISSING) {
-            keepForComparison(twin, at);
-            if (kind == Answer.MISSING || twin.isInStream(seq)) {
-                twin.uncompared.onStalled(host.clock().nanoTime());
-            }
-        } else {
-            dropFromUncompared(twin, at);
-            twin.uncompared.onCompared(seq);
-        }
-    }
-
-    /** Ends the publisher of the oldest request, a message, and returns what that message is told. */
-    private Failure onEnded(Publisher publisher, long at, Answer kind, long lastSeq) {
-        publisher.lastSeqAtDenial = lastSeq;
-        if (publisher.state() != Publisher.State.LOST) {
-            Failure why = switch (kind) {
-                case SHUT_OUT -> Failure.SHUT_OUT;
-                case OPEN_AGAIN -> Failure.OPEN_AGAIN;
-                default -> Failure.FENCED;
-            };
-            publisher.end(why);
-            return why;
-        }
-        boolean isOnlySender = !publisher.twin && outbox.has(at, Outbox.NEW);
-        return isOnlySender && Request.seq(ring, at) > lastSeq ? Failure.LOST : Failure.INTERRUPTED;
-    }
-
-    /** What that answer proves of the oldest request, a message. Null if it is in the stream. */
-    private Failure failureOf(Publisher publisher, long at, Answer kind, long value) {
-        // Only then has the leader seen the one copy that there is.
-        boolean onlyCopy = !publisher.twin && outbox.has(at, Outbox.NEW) && outbox.firstWasSentOnce();
-        return switch (kind) {
-            case SEQUENCED, DUPLICATE, OWN_COPY -> null;
-            case EXPIRED -> Failure.EXPIRED;
-            case MISSING -> Failure.MISSING;
-            case CONFLICT -> publisher.precedesLoss() ? Failure.LOST : Failure.CONFLICT;
-            case FULL -> {
-                boolean isHeldBack = publisher.twin && Request.isRepeat(ring, at);
-                yield onlyCopy ? Failure.FULL : isHeldBack ? Failure.HELD_BACK : Failure.UNSETTLED;
-            }
-            case GAP -> {
-                boolean waitsForRoom =
-                        !publisher.twin && !outbox.has(at, Outbox.BEYOND_RESENDS) && publisher.resends.has(value + 1);
-                if (onlyCopy) {
-                    yield waitsForRoom ? Failure.FULL : Failure.AFTER_GAP;
-                }
-                yield outbox.has(at, Outbox.AHEAD) && !waitsForRoom ? Failure.SKIPS_AHEAD : Failure.UNSETTLED;
-            }
-            default -> throw new IllegalStateException("a message was answered with " + kind);
-        };
-    }
-
-    /** A lone publisher's message is kept if the caller is told that it may yet get in, unless it skips ahead. */
-    private void onFailure(Publisher publisher, long at, Failure failure, boolean reported) {
-        boolean isKept = switch (failure) {
-            case UNSETTLED -> true;
-            case FULL -> reported;
-            case AFTER_GAP -> reported && !outbox.has(at, Outbox.AHEAD);
-            default -> false;
-        };
-        if (isKept && !outbox.has(at, Outbox.RESENT)) {
-            publisher.keep(Request.seq(ring, at), Content.of(ring, at));
-        }
-    }
-
-    private void settleOpen(long at, Answer kind, long value) {
-        Publisher publisher = publishers.get(outbox.owner(at));
-        long ticket = Request.seq(ring, at);
-        int generation = Open.generation(ticket) + 1;
-        boolean wasResent = !outbox.firstWasSentOnce();
-        outbox.removeFirst();
-        publisher.opening.onAnswer(kind, ticket, value, wasResent);
-        if (kind == Answer.RACED && publisher.opening.isOvertaken(value)) {
-            publisher.end(publisher.opening.mayBeOwnFence(value) ? Failure.OPEN_AGAIN : Failure.FENCED);
-        } else if (kind == Answer.RACED && publisher.wantsToOpen(host.clock().nanoTime())) {
-            addOpen(publisher, value);
-            return;
-        }
-        publisher.opening.isAsking = false;
-        switch (kind) {
-            case RACED -> {}
-            case OPENED -> publisher.onOpened(value, generation);
-            case FENCED -> {
-                // Nobody has an ID whose next fence is its first.
-                if (generation == 1 && publisher.opening.resumes()) {
-                    publisher.end(Failure.OPEN_AGAIN, NOTHING_TO_RESUME);
-                } else {
-                    publisher.end(Failure.FENCED, publisher.whyFenced());
-                }
-            }
-            case OPEN_AGAIN -> publisher.end(Failure.OPEN_AGAIN);
-            case LOST -> publisher.end(Failure.LOST);
-            case GAP -> publisher.onOpeningRefused(publisher.whySkipsAhead(value));
-            case FULL -> publisher.onOpeningRefused(ARCHIVE_FULL);
-            default -> publisher.onOpeningRefused(grant.isNarrow() ? TABLE_FULL : ONLY_RESERVE_LEFT);
-        }
-    }
-
-    private void settleCommand(Answer kind, long value) {
-        outbox.removeFirst();
-        if (kind == Answer.DONE || kind == Answer.HOLDER) {
-            commands.remove().complete(value);
-        } else {
-            commands.remove()
-                    .completeExceptionally(
-                            new KestrelException(
-                                    "The cluster has no room to record that; run `kestrel key revoke` with --key node.key, which has a reserve."));
-        }
-    }
-
-    private void requireRoomForControl() {
+    static void requireRoomForControl(Outbox outbox) {
         if (!outbox.hasRoomForControl()) {
             throw new KestrelException("Too much is unanswered on this connection; poll it, then try again.");
         }
-    }
-
-    private void addOpen(Publisher publisher, long ticket) {
-        long nowNs = host.clock().nanoTime();
-        publisher.onTicket(ticket, nowNs);
-        // Any positive token asks for a twin's, which the leader makes from the generation.
-        long token = publisher.twin ? 1 : publisher.token;
-        long at = outbox.add(publisher.index, 0, Open.PAYLOAD_BYTES, nowNs + timeoutNs);
-        Request.putHeader(ring, at, Request.OPEN, publisher.client(), ticket, token, Open.PAYLOAD_BYTES);
-        publisher.opening.putTerms(ring, at, grant.isNarrow(), nowNs);
     }
 
     private int giveUpBefore(long nowNs, Failure failure) {

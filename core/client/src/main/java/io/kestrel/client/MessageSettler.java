@@ -1,0 +1,135 @@
+package io.kestrel.client;
+
+import io.kestrel.client.publish.Credit;
+import io.kestrel.client.publish.FenceRequest;
+import io.kestrel.client.publish.Outbox;
+import io.kestrel.log.Frame;
+import io.kestrel.log.Ring;
+import io.kestrel.log.Topic;
+import io.kestrel.transport.Answer;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Handshake;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Open;
+import io.kestrel.transport.Pipe;
+import io.kestrel.transport.Request;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.concurrent.NanoClock;
+
+/** Turns the leader's answer to a message into its outcome, removes the message from the outbox, and tells its publisher. */
+final class MessageSettler {
+    private final Outbox outbox;
+    private final Ring ring;
+    private final Credit credit;
+    private final TwinComparisons twins;
+
+    MessageSettler(Outbox outbox, Ring ring, Credit credit, TwinComparisons twins) {
+        this.outbox = outbox;
+        this.ring = ring;
+        this.credit = credit;
+        this.twins = twins;
+    }
+
+    /** Takes the answer to the oldest request, which is at that place. */
+    void settle(Publisher publisher, long at, Answer kind, long value) {
+        long seq = Request.seq(ring, at);
+        boolean isNew = outbox.has(at, Outbox.NEW);
+        boolean reported = outbox.firstWasGivenUp() || outbox.has(at, Outbox.RESENT);
+        // Of a twin's messages, only one that was resent can meet its own copy.
+        boolean mayBeOwn = !publisher.twin || (kind == Answer.OWN_COPY && !outbox.firstWasSentOnce());
+        if (kind == Answer.LOST || publisher.precedesLoss()) {
+            publisher.end(Failure.LOST);
+        }
+        boolean isEnd =
+                kind == Answer.FENCED || kind == Answer.LOST || kind == Answer.SHUT_OUT || kind == Answer.OPEN_AGAIN;
+        Failure failure = isEnd ? onEnded(publisher, at, kind, value) : failureOf(publisher, at, kind, value);
+        if (publisher.twin) {
+            twins.onAnswered(publisher, at, kind);
+        } else if (failure != null) {
+            onFailure(publisher, at, failure, reported);
+        }
+        if (kind == Answer.GAP || kind == Answer.FULL) {
+            long lastSeq = kind == Answer.GAP ? value : seq - 1;
+            publisher.onSequencedThrough(lastSeq);
+            if (publisher.twin) {
+                publisher.resends.limitAheadOf(lastSeq, publisher.uncompared);
+            }
+        }
+        publisher.onAnswered(seq, outbox.has(at, Outbox.AHEAD), failure);
+        credit.release(Request.payloadBytes(ring, at));
+        outbox.removeFirst();
+        if (reported) {
+            return;
+        }
+        if (failure == null) {
+            publisher.listener.onSequenced(seq, value, kind != Answer.SEQUENCED && !(isNew && mayBeOwn));
+        } else {
+            publisher.listener.onFailed(seq, failure);
+        }
+    }
+
+    /** Ends the publisher of the oldest request, a message, and returns what that message is told. */
+    private Failure onEnded(Publisher publisher, long at, Answer kind, long lastSeq) {
+        publisher.lastSeqAtDenial = lastSeq;
+        if (publisher.state() != Publisher.State.LOST) {
+            Failure why = switch (kind) {
+                case SHUT_OUT -> Failure.SHUT_OUT;
+                case OPEN_AGAIN -> Failure.OPEN_AGAIN;
+                default -> Failure.FENCED;
+            };
+            publisher.end(why);
+            return why;
+        }
+        boolean isOnlySender = !publisher.twin && outbox.has(at, Outbox.NEW);
+        return isOnlySender && Request.seq(ring, at) > lastSeq ? Failure.LOST : Failure.INTERRUPTED;
+    }
+
+    /** What that answer proves of the oldest request, a message. Null if it is in the stream. */
+    private Failure failureOf(Publisher publisher, long at, Answer kind, long value) {
+        // Only then has the leader seen the one copy that there is.
+        boolean onlyCopy = !publisher.twin && outbox.has(at, Outbox.NEW) && outbox.firstWasSentOnce();
+        return switch (kind) {
+            case SEQUENCED, DUPLICATE, OWN_COPY -> null;
+            case EXPIRED -> Failure.EXPIRED;
+            case MISSING -> Failure.MISSING;
+            case CONFLICT -> publisher.precedesLoss() ? Failure.LOST : Failure.CONFLICT;
+            case FULL -> {
+                boolean isHeldBack = publisher.twin && Request.isRepeat(ring, at);
+                yield onlyCopy ? Failure.FULL : isHeldBack ? Failure.HELD_BACK : Failure.UNSETTLED;
+            }
+            case GAP -> {
+                boolean waitsForRoom =
+                        !publisher.twin && !outbox.has(at, Outbox.BEYOND_RESENDS) && publisher.resends.has(value + 1);
+                if (onlyCopy) {
+                    yield waitsForRoom ? Failure.FULL : Failure.AFTER_GAP;
+                }
+                yield outbox.has(at, Outbox.AHEAD) && !waitsForRoom ? Failure.SKIPS_AHEAD : Failure.UNSETTLED;
+            }
+            default -> throw new IllegalStateException("a message was answered with " + kind);
+        };
+    }
+
+    /** A lone publisher's message is kept if the caller is told that it may yet get in, unless it skips ahead. */
+    private void onFailure(Publisher publisher, long at, Failure failure, boolean reported) {
+        boolean isKept = switch (failure) {
+            case UNSETTLED -> true;
+            case FULL -> reported;
+            case AFTER_GAP -> reported && !outbox.has(at, Outbox.AHEAD);
+            default -> false;
+        };
+        if (isKept && !outbox.has(at, Outbox.RESENT)) {
+            publisher.keep(Request.seq(ring, at), Content.of(ring, at));
+        }
+    }
+
+}

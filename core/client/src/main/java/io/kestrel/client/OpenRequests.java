@@ -1,0 +1,98 @@
+package io.kestrel.client;
+
+import io.kestrel.client.publish.Credit;
+import io.kestrel.client.publish.FenceRequest;
+import io.kestrel.client.publish.Outbox;
+import io.kestrel.log.Frame;
+import io.kestrel.log.Ring;
+import io.kestrel.log.Topic;
+import io.kestrel.transport.Answer;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Handshake;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Open;
+import io.kestrel.transport.Pipe;
+import io.kestrel.transport.Request;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.concurrent.NanoClock;
+
+/** Writes the requests with which a connection's publishers ask for their client IDs, and acts on the answers. */
+final class OpenRequests {
+    private static final String TABLE_FULL = "the cluster has no room for another client ID; use one that it knows";
+    private static final String ONLY_RESERVE_LEFT = TABLE_FULL + ", or try a key for at most "
+            + Grant.MAX_NARROW_CLIENTS + " IDs, for which it keeps a reserve";
+    private static final String ARCHIVE_FULL =
+            "the cluster has no room to hand the client ID over; ask the operator to free space, then try again";
+    private static final String NOTHING_TO_RESUME =
+            "nobody has this client ID, and the cluster has no record of a publisher to resume, as when a revocation has"
+                    + " freed an unused ID, or it has lost part of the stream; unless another publisher is to have it, open it anew with the client ID";
+
+    private final Outbox outbox;
+    private final Ring ring;
+    private final NanoClock clock;
+    private final Grant grant;
+    private final long timeoutNs;
+
+    OpenRequests(Outbox outbox, Ring ring, NanoClock clock, Grant grant, long timeoutNs) {
+        this.outbox = outbox;
+        this.ring = ring;
+        this.clock = clock;
+        this.grant = grant;
+        this.timeoutNs = timeoutNs;
+    }
+
+    /** The caller must have found room in the outbox. */
+    void add(Publisher publisher, long ticket) {
+        long nowNs = clock.nanoTime();
+        publisher.onTicket(ticket, nowNs);
+        // Any positive token asks for a twin's, which the leader makes from the generation.
+        long token = publisher.twin ? 1 : publisher.token;
+        long at = outbox.add(publisher.index, 0, Open.PAYLOAD_BYTES, nowNs + timeoutNs);
+        Request.putHeader(ring, at, Request.OPEN, publisher.client(), ticket, token, Open.PAYLOAD_BYTES);
+        publisher.opening.putTerms(ring, at, grant.isNarrow(), nowNs);
+    }
+
+    /** Takes the answer to the oldest request, which is at that place. */
+    void settle(Publisher publisher, long at, Answer kind, long value) {
+        long ticket = Request.seq(ring, at);
+        int generation = Open.generation(ticket) + 1;
+        boolean wasResent = !outbox.firstWasSentOnce();
+        outbox.removeFirst();
+        publisher.opening.onAnswer(kind, ticket, value, wasResent);
+        if (kind == Answer.RACED && publisher.opening.isOvertaken(value)) {
+            publisher.end(publisher.opening.mayBeOwnFence(value) ? Failure.OPEN_AGAIN : Failure.FENCED);
+        } else if (kind == Answer.RACED && publisher.wantsToOpen(clock.nanoTime())) {
+            add(publisher, value);
+            return;
+        }
+        publisher.opening.isAsking = false;
+        switch (kind) {
+            case RACED -> {}
+            case OPENED -> publisher.onOpened(value, generation);
+            case FENCED -> {
+                // Nobody has an ID whose next fence is its first.
+                if (generation == 1 && publisher.opening.resumes()) {
+                    publisher.end(Failure.OPEN_AGAIN, NOTHING_TO_RESUME);
+                } else {
+                    publisher.end(Failure.FENCED, publisher.whyFenced());
+                }
+            }
+            case OPEN_AGAIN -> publisher.end(Failure.OPEN_AGAIN);
+            case LOST -> publisher.end(Failure.LOST);
+            case GAP -> publisher.onOpeningRefused(publisher.whySkipsAhead(value));
+            case FULL -> publisher.onOpeningRefused(ARCHIVE_FULL);
+            default -> publisher.onOpeningRefused(grant.isNarrow() ? TABLE_FULL : ONLY_RESERVE_LEFT);
+        }
+    }
+
+}
