@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.transport.Address;
+import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -73,9 +74,33 @@ class DescriptorsIT {
         }
     }
 
-    private static void limitOpenFiles(ProcessCluster cluster, int id, int limit) {
+    @Test
+    void restartedNodeWithTooFewDescriptorsToWarmUpGivesThatUpAndServes() {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "spin=10us")) {
+            int id = (cluster.leader() + 1) % 3;
+            int inUse = new File("/proc/" + cluster.node(id).process.pid() + "/fd").list().length;
+            cluster.kill(List.of(id));
+
+            cluster.start(id);
+            // The hard limit too, because a starting JVM raises the soft one.
+            setOpenFileLimits(cluster, id, String.valueOf(inUse * 3 / 2));
+
+            Run.until(
+                    "the node gives up its rehearsal",
+                    () -> cluster.node(id).stderr().contains("Could not warm up"));
+            cluster.kill(List.of((id + 1) % 3));
+            int published = Archives.publish(cluster, 1, 6).size();
+            assertThat(cluster.replay()).hasSize(published);
+        }
+    }
+
+    private static void limitOpenFiles(ProcessCluster cluster, int id, int softLimit) {
+        setOpenFileLimits(cluster, id, softLimit + ":");
+    }
+
+    private static void setOpenFileLimits(ProcessCluster cluster, int id, String limits) {
         String pid = "--pid=" + cluster.node(id).process.pid();
-        try (Run prlimit = new Run(cluster.folder, new ProcessBuilder("prlimit", pid, "--nofile=" + limit + ":"))) {
+        try (Run prlimit = new Run(cluster.folder, new ProcessBuilder("prlimit", pid, "--nofile=" + limits))) {
             prlimit.succeeds();
         }
     }

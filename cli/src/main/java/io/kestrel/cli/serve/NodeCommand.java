@@ -261,7 +261,7 @@ public final class NodeCommand implements Runnable {
             }
             if (rehearses) {
                 awaitCatchUp(node, cluster, end);
-                Rehearsal.run(cluster, id, end::isDone);
+                Shortage.runWithoutWaiting(() -> Rehearsal.run(cluster, id, end::isDone));
             }
             end.join();
             handOver(node);

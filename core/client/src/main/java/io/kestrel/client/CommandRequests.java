@@ -1,29 +1,13 @@
 package io.kestrel.client;
 
-import io.kestrel.client.publish.Credit;
-import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.Outbox;
-import io.kestrel.log.Frame;
 import io.kestrel.log.Ring;
-import io.kestrel.log.Topic;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
-import io.kestrel.transport.Handshake;
-import io.kestrel.transport.Host;
-import io.kestrel.transport.Open;
-import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
-import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.concurrent.NanoClock;
 
 /** A connection's requests that belong to no publisher: an operator's commands, and questions. Each has a future for its answer. */
@@ -77,7 +61,8 @@ final class CommandRequests {
         if (kind == Answer.DONE || kind == Answer.HOLDER) {
             unanswered.remove().complete(value);
         } else {
-            unanswered.remove()
+            unanswered
+                    .remove()
                     .completeExceptionally(
                             new KestrelException(
                                     "The cluster has no room to record that; run `kestrel key revoke` with --key node.key, which has a reserve."));

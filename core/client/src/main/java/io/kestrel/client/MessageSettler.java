@@ -1,30 +1,10 @@
 package io.kestrel.client;
 
 import io.kestrel.client.publish.Credit;
-import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.Outbox;
-import io.kestrel.log.Frame;
 import io.kestrel.log.Ring;
-import io.kestrel.log.Topic;
 import io.kestrel.transport.Answer;
-import io.kestrel.transport.Grant;
-import io.kestrel.transport.Handshake;
-import io.kestrel.transport.Host;
-import io.kestrel.transport.Open;
-import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
-import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
-import org.agrona.concurrent.NanoClock;
 
 /** Turns the leader's answer to a message into its outcome, removes the message from the outbox, and tells its publisher. */
 final class MessageSettler {
@@ -131,5 +111,4 @@ final class MessageSettler {
             publisher.keep(Request.seq(ring, at), Content.of(ring, at));
         }
     }
-
 }

@@ -1,29 +1,11 @@
 package io.kestrel.client;
 
-import io.kestrel.client.publish.Credit;
-import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.Outbox;
-import io.kestrel.log.Frame;
 import io.kestrel.log.Ring;
-import io.kestrel.log.Topic;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
-import io.kestrel.transport.Handshake;
-import io.kestrel.transport.Host;
 import io.kestrel.transport.Open;
-import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
-import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.concurrent.NanoClock;
 
 /** Writes the requests with which a connection's publishers ask for their client IDs, and acts on the answers. */
@@ -94,5 +76,4 @@ final class OpenRequests {
             default -> publisher.onOpeningRefused(grant.isNarrow() ? TABLE_FULL : ONLY_RESERVE_LEFT);
         }
     }
-
 }

@@ -13,14 +13,11 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -30,7 +27,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * leaves the answer's meaning to {@link MessageSettler}, {@link OpenRequests} or {@link CommandRequests}.
  */
 final class RequestTracker {
-    
+
     private static final long ATTEND_NS = ResendQueue.PAUSE_NS / 4;
 
     final Outbox outbox;
@@ -59,10 +56,10 @@ final class RequestTracker {
         this.timeoutNs = Math.min(options.timeoutNs(), Long.MAX_VALUE / 4);
         this.ring = new Ring(host.memory().allocate(options.outboxBytes()));
         this.outbox = new Outbox(ring);
-this.twins = new TwinComparisons(outbox, ring, host.clock());
-this.messages = new MessageSettler(outbox, ring, credit, twins);
-this.openings = new OpenRequests(outbox, ring, host.clock(), grant, timeoutNs);
-this.commands = new CommandRequests(outbox, ring, host.clock(), grant, timeoutNs);
+        this.twins = new TwinComparisons(outbox, ring, host.clock());
+        this.messages = new MessageSettler(outbox, ring, credit, twins);
+        this.openings = new OpenRequests(outbox, ring, host.clock(), grant, timeoutNs);
+        this.commands = new CommandRequests(outbox, ring, host.clock(), grant, timeoutNs);
     }
 
     static void requireMayPublish(Grant grant, int client) {
@@ -128,7 +125,9 @@ this.commands = new CommandRequests(outbox, ring, host.clock(), grant, timeoutNs
         ring.put(at + Request.HEADER_BYTES + Topic.bytes(topic), buffer, offset, length);
         if (owner.isOnItsWay(seq)) {
             Request.markRepeat(ring, at);
-        } else { twins.onAdded(owner, at, seq); }
+        } else {
+            twins.onAdded(owner, at, seq);
+        }
         return true;
     }
 

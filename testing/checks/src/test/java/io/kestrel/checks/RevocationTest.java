@@ -160,7 +160,9 @@ class RevocationTest {
         sender.publish(1);
         rig.await("it reads on", () -> read.size() == 2);
         assertThat(revoked).isCancelled();
-        assertThat(operator.revoke(named.grant().keyId())).as("a command after the close").isCancelled();
+        assertThat(operator.revoke(named.grant().keyId()))
+                .as("a command after the close")
+                .isCancelled();
     }
 
     @Test

@@ -18,6 +18,8 @@ public final class Shortage {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(10);
 
+    private static final ScopedValue<Boolean> IS_DISPENSABLE = ScopedValue.newInstance();
+
     /** Null while a shortage fails the call, as in a client, a command, or a server that is starting. */
     private static volatile Consumer<String> warnings;
 
@@ -28,6 +30,11 @@ public final class Shortage {
     /** For a server that has started. */
     public static void waitFromNowOn(Consumer<String> warn) {
         warnings = warn;
+    }
+
+    /** Runs work that a server can do without. A shortage fails that work at once, as the work may itself hold what is lacking. */
+    public static void runWithoutWaiting(Runnable work) {
+        ScopedValue.where(IS_DISPENSABLE, true).run(work);
     }
 
     /** As {@link Descriptors#open}, by way of {@link #outlast}. */
@@ -56,7 +63,8 @@ public final class Shortage {
 
     /** Returns true, after a pause, if the call that has failed with that errno is to be made again. */
     static boolean waitsAfter(int errno) {
-        boolean waits = warnings != null && (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS);
+        boolean isShortage = errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS;
+        boolean waits = isShortage && warnings != null && !IS_DISPENSABLE.isBound();
         if (waits) {
             warn(errno);
             LockSupport.parkNanos(RETRY_NS);
