@@ -105,6 +105,7 @@ public final class Feed implements Worker {
     final SubscriberSessions subscriberSessions;
     public final RevocationGuard revocationGuard;
     final ReaderAuth auth;
+    final SeekService seekService;
     /** For hints, whose tags mean nothing. */
     final PacketMac hintMac;
 
@@ -119,7 +120,6 @@ public final class Feed implements Worker {
     private final ArchiveReader archive;
     private final Acceptor acceptor;
     private final VersionMismatchLog mismatches = new VersionMismatchLog();
-    private final SeekService seekService;
 
     private final Socket.Listener receiver = this::onDatagram;
     private final DemandDecoder demand = new DemandDecoder();
@@ -309,12 +309,10 @@ public final class Feed implements Worker {
         return new FeedBalancer.Handover(reader.session, streamId);
     }
 
-    /** A session must not outlive its stream, even on its way between two feeds. */
-    void adopt(FeedBalancer.Handover handover) {
+    /** Returns whether it took the session. A session must not outlive its stream, even on its way between two feeds. */
+    boolean adopt(FeedBalancer.Handover handover) {
         endSessionsOfEarlierStream();
-        if (handover.streamId() == streamId) {
-            subscriberSessions.admit(handover.session(), false, nowNs);
-        }
+        return handover.streamId() == streamId && subscriberSessions.admit(handover.session(), false, nowNs);
     }
 
     private void dispatch(int type, long from) {

@@ -5,11 +5,10 @@ import io.kestrel.transport.Session;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.DemandDecoder;
 import io.kestrel.transport.wire.HelloDecoder;
-import io.kestrel.transport.wire.ReceiptDecoder;
-import io.kestrel.transport.wire.TicketRequestDecoder;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -40,6 +39,12 @@ final class FeedBalancer {
 
     private final Feed feed;
     private final FeedBalancer[] group;
+    /**
+     * The feed that has each session, for the whole relay. A reader chooses its session's ID, and could copy another's. So a Hello goes
+     * to the feed that has its ID, which refuses another key, and no move can bring two sessions with one ID together.
+     */
+    private final ConcurrentMap<Long, FeedBalancer> owners;
+
     private final Long2ObjectHashMap<Route> routes = new Long2ObjectHashMap<>();
     private final HelloDecoder hello = new HelloDecoder();
     private final DemandDecoder demand = new DemandDecoder();
@@ -53,21 +58,29 @@ final class FeedBalancer {
 
     private boolean mayHandOver;
 
-    FeedBalancer(Feed feed, FeedBalancer[] group) {
+    FeedBalancer(Feed feed, FeedBalancer[] group, ConcurrentMap<Long, FeedBalancer> owners) {
+        this.owners = owners;
         this.feed = feed;
         this.group = group;
     }
 
-    /** Takes the open datagram, from the feed's own socket. Returns true if it is for another feed. */
+    /**
+     * Takes the open datagram, from the feed's own socket. Returns true if it is for another feed. That includes a moved reader's request
+     * for a ticket, which only the feed that has its session can tell from a stranger's.
+     */
     boolean passOn(int type, long from, int offset, int length, long nowNs) {
         Wire wire = feed.wire;
-        if (type == Wire.MALFORMED || type == TicketRequestDecoder.TEMPLATE_ID || type == ReceiptDecoder.TEMPLATE_ID) {
+        if (type == Wire.MALFORMED) {
             return false;
         }
-        long id = type == HelloDecoder.TEMPLATE_ID && wire.read(hello) ? hello.session() : wire.session();
+        boolean isHello = type == HelloDecoder.TEMPLATE_ID && wire.read(hello);
+        long id = isHello ? hello.session() : wire.session();
         SubscriberSession own = feed.subscriberSessions.get(id);
         if (own != null && !(mayHandOver && type == DemandDecoder.TEMPLATE_ID && tryHandOver(own))) {
             return false;
+        }
+        if (isHello) {
+            setRoute(id, owners.get(id));
         }
         Route route = routes.get(id);
         if (route != null) {
@@ -75,6 +88,14 @@ final class FeedBalancer {
             route.owner.post(from, wire.in(), offset, length);
         }
         return route != null;
+    }
+
+    void onAdmitted(Session session) {
+        owners.put(session.id(), this);
+    }
+
+    void onClosed(Session session) {
+        owners.remove(session.id(), this);
     }
 
     /** Gives the feed what the others have passed on. */
@@ -108,6 +129,7 @@ final class FeedBalancer {
         Session session = reader.session;
         if (!mayHandOver
                 || !reader.takesWholeStreamOf(feed.terms.historyId())
+                || feed.seekService.owesAnswerTo(reader)
                 || !feed.wire.bears(session.seal())
                 || !feed.wire.read(demand)
                 || demand.flow() != reader.sender.flow()
@@ -117,11 +139,19 @@ final class FeedBalancer {
         mayHandOver = false;
         readers.decrementAndGet();
         lightest.readers.incrementAndGet();
+        owners.put(session.id(), lightest);
         lightest.handovers.add(feed.release(reader));
-        Route route = new Route();
-        route.owner = lightest;
-        routes.put(session.id(), route);
+        setRoute(session.id(), lightest);
         return true;
+    }
+
+    /** {@code owner} is null if no feed has that session. */
+    private void setRoute(long id, FeedBalancer owner) {
+        if (owner == null) {
+            routes.remove(id);
+        } else {
+            routes.computeIfAbsent(id, _ -> new Route()).owner = owner;
+        }
     }
 
     /** For another feed's thread. Like a socket, it drops a datagram for which it has no room. */
@@ -137,7 +167,9 @@ final class FeedBalancer {
 
     private void onPassedOn(DirectBuffer buffer, int offset, int length) {
         for (Handover handover = handovers.poll(); handover != null; handover = handovers.poll()) {
-            feed.adopt(handover);
+            if (!feed.adopt(handover)) {
+                onClosed(handover.session);
+            }
         }
         feed.onPassedOn(buffer.getLong(offset), buffer, offset + Long.BYTES, length - Long.BYTES);
     }

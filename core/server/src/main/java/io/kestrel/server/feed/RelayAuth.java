@@ -97,6 +97,16 @@ final class RelayAuth implements ReaderAuth {
         if (session.grant().role() == Grant.Role.RELAY) {
             feed.feedGroup.forwardingLimit.onRelayAdmitted(session.address());
         }
+        if (feed.balancer != null) {
+            feed.balancer.onAdmitted(session);
+        }
+    }
+
+    @Override
+    public void onClosed(Session session) {
+        if (feed.balancer != null) {
+            feed.balancer.onClosed(session);
+        }
     }
 
     @Override

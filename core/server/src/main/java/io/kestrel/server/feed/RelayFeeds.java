@@ -1,6 +1,8 @@
 package io.kestrel.server.feed;
 
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
 
 /** A relay's feeds, as seen by the one thread that fills its term buffers. */
@@ -16,8 +18,9 @@ public final class RelayFeeds {
         this.digestBytesPerSecond = digestBytesPerSecond;
         this.feeds = feeds.toArray(Feed[]::new);
         FeedBalancer[] group = new FeedBalancer[feeds.size() > 1 ? feeds.size() : 0];
+        ConcurrentMap<Long, FeedBalancer> owners = new ConcurrentHashMap<>();
         for (int i = 0; i < group.length; i++) {
-            group[i] = new FeedBalancer(feeds.get(i), group);
+            group[i] = new FeedBalancer(feeds.get(i), group, owners);
             feeds.get(i).balancer = group[i];
         }
     }

@@ -72,8 +72,17 @@ final class SeekService {
         }
     }
 
+    /** Whether this thread will yet use that session's key, which no other thread may do meanwhile. */
+    boolean owesAnswerTo(SubscriberSession subscriberSession) {
+        return subscriberSession.awaitsEnd || isSearchingFor(subscriberSession);
+    }
+
+    private boolean isSearchingFor(SubscriberSession subscriberSession) {
+        return pending.stream().anyMatch(search -> search.subscriberSession == subscriberSession);
+    }
+
     private boolean hasRoomFor(SubscriberSession subscriberSession) {
-        return pending.stream().noneMatch(search -> search.subscriberSession == subscriberSession)
+        return !isSearchingFor(subscriberSession)
                 && pending.stream().filter(search -> !search.lookup.isCold()).count() < MAX_PENDING;
     }
 
