@@ -93,7 +93,12 @@ final class Reader extends Actor {
         return start(venue, venue.anyHost(random), from, new Subscriber.Options(Via.UDP, feed));
     }
 
-    boolean isKeptTo(Member member) {
+    /** Whether its only source is a node that has left the cluster, even one whose host has been vacated since. */
+    boolean isKeptToRemovedNode() {
+        return namedFeeds.size() == 1 && venue.isOfRemovedNode(namedFeeds.getFirst());
+    }
+
+    private boolean isKeptTo(Member member) {
         return namedFeeds.size() == 1 && venue.memberAt(namedFeeds.getFirst()) == member;
     }
 

@@ -65,6 +65,8 @@ final class Venue {
 
     final List<Member> formerMembers = new ArrayList<>();
 
+    private final List<Member> membersEver = new ArrayList<>();
+
     /** The former members of whose removal the operator has been told. Until then the operator keeps a node. */
     final Set<Member> reportedGone = new HashSet<>();
 
@@ -186,6 +188,7 @@ final class Venue {
     private Member addMember(int id, Machine host) {
         Member member = new Member(this, id, host);
         members.add(member);
+        membersEver.add(member);
         disks.put(id, member.holder);
         hosts.put(id, member.machine);
         return member;
@@ -221,6 +224,11 @@ final class Venue {
     Member memberAt(long address) {
         Member present = memberAt(members, address);
         return present != null ? present : memberAt(formerMembers, address);
+    }
+
+    /** Whether a node has had that address, and no present member has it. */
+    boolean isOfRemovedNode(long address) {
+        return memberAt(members, address) == null && memberAt(membersEver, address) != null;
     }
 
     private static Member memberAt(List<Member> members, long address) {
@@ -282,7 +290,7 @@ final class Venue {
         members.forEach(Member::checkHealing);
         gateways.removeIf(gateway -> !gateway.isAlive());
         readers.stream()
-                .filter(reader -> formerMembers.stream().anyMatch(reader::isKeptTo))
+                .filter(Reader::isKeptToRemovedNode)
                 .forEach(reader -> reader.program.kill());
         readers.removeIf(reader -> !reader.isAlive());
         world.after(AUDIT_GAP_NS, this::audit);
