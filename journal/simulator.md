@@ -106,3 +106,9 @@ At 8dfa85b it passed in the same way (seeds 99000 to 99300): 7.6M messages, and 
 
 **A twin that lagged was taken for a hang.** About one seed in a thousand ended with "no progress" until every publisher had finished. In each, a twin was over a thousand numbers behind, all of them expired. It was answered at once and
 rightly, but the simulator offered one number every 5 ms, and wanted an acknowledgment within 5 s. Such a twin now offers 32 at a time, until it reaches what must be kept. The demand and its limit are the same.
+
+## A hang that was the simulator's own
+
+Seed 810006045 at 35d6b7eb waited in vain for a reader that never found its place. A late fault had started that reader with one named source, node 2, which had been removed 0.3 s before.
+A subscriber keeps to the nodes that it names, so it was right to wait. The simulator ends such readers, but knew of a removed node only until its host was vacated for a new member.
+It now remembers every node's address. `MemberScenarioTest` holds the case.

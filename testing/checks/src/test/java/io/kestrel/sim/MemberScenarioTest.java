@@ -134,6 +134,21 @@ class MemberScenarioTest {
         stage.finish();
     }
 
+    @Test
+    void readerThatNamesOnlyAVacatedNodeIsNotAwaitedButOneThatNamesAMemberIs() {
+        make(MemberChange.promote(addStandby().id));
+        Member removed = stage.followers().getFirst();
+        make(MemberChange.remove(removed.id));
+        removed.kill();
+        stage.venue.formerMembers.remove(removed);
+
+        Reader ofRemoved = Reader.startOn(stage.venue, removed, 0);
+        Reader ofMember = Reader.startOn(stage.venue, stage.leader(), 0);
+
+        stage.finish();
+        assertThat(stage.venue.readers).contains(ofMember).doesNotContain(ofRemoved);
+    }
+
     private Member addStandby() {
         make(changes.addition());
         Member standby = stage.venue.members.getLast();

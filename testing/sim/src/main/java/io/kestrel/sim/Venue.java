@@ -289,9 +289,7 @@ final class Venue {
         chronicle.audit(audits);
         members.forEach(Member::checkHealing);
         gateways.removeIf(gateway -> !gateway.isAlive());
-        readers.stream()
-                .filter(Reader::isKeptToRemovedNode)
-                .forEach(reader -> reader.program.kill());
+        readers.stream().filter(Reader::isKeptToRemovedNode).forEach(reader -> reader.program.kill());
         readers.removeIf(reader -> !reader.isAlive());
         world.after(AUDIT_GAP_NS, this::audit);
     }
