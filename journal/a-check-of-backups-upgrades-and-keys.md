@@ -37,4 +37,4 @@ for a changed message to keep a head, or for the old root to open anything after
 
 - Bursty loss on a long path, a leader killed just after the switch with full segments, and a restore or take-over across `raise-version` were not run.
 - With over 256 capped keys, `key renew` runs out of places. The manual now gives the way round.
-- A forged piece that names another key is restored with a warning, as the manual says. Only a kept head shows it.
+- A forged piece that names another key was restored with a warning. It has [since been refused](unsigned-restores.md).

@@ -23,7 +23,7 @@ Now every voter knows how long its oldest unstored byte has waited, and steps in
 **A gain that we did not plan.** Snapshots of every disk, put back without a flag, used to go on silently if the store had no full segment beyond them. The pieces now show them up.
 
 **Signatures.** Our first restore refused any piece that the present key had not signed. An existing test of a drill then failed, because it restores under a new `node.key`, as an operator must if the key burnt with the site.
-Refusing would have given up sealed messages, and stopped no forger, who can already append an unsigned segment. So a wrong signature under the present key is refused, and another key gets a warning.
+Refusing would have given up sealed messages, and stopped no forger, who can already append an unsigned segment. So a wrong signature under the present key is refused, and another key got a warning. [That was wrong, and is refused now](unsigned-restores.md).
 
 ## `seal`
 

@@ -136,7 +136,9 @@ class ReleasedClustersIT {
             cluster.ids().forEach(id -> IoUtil.delete(cluster.data(id).toFile(), false));
 
             List.of(1, 2).forEach(cluster::start);
-            cluster.start(0, "--accept-loss");
+            cluster.run("node", "--id=0", "--data", cluster.data(0), "--accept-loss")
+                    .failsWith(1, "may be forged", "--trust-unsigned");
+            cluster.start(0, "--accept-loss", "--trust-unsigned");
             cluster.awaitHealthy();
 
             assertThat(cluster.replay().getFirst().position() / Tampering.SEGMENT)

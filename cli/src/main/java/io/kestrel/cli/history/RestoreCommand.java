@@ -72,8 +72,18 @@ public final class RestoreCommand implements Runnable {
     @Option(
             names = "--key",
             paramLabel = "FILE",
-            description = "The nodes' key, to check a cold store's signatures. Default: beside the cluster file.")
+            description = "The nodes' key, to check the source's signatures. Default: beside the cluster file.")
     Path keyFile;
+
+    /**
+     * Restores a source whose key is lost, without a kept head. Off, because a forgery looks just like such a source. Turn
+     * it on when the command asks for it, and you know why. See journal/unsigned-restores.md.
+     */
+    @Option(
+            names = "--trust-unsigned",
+            description =
+                    "Take the source though neither a signature nor --head vouches for its end. If it is forged, the forgery is restored.")
+    boolean trustUnsigned;
 
     @Mixin
     Output output;
@@ -123,6 +133,9 @@ public final class RestoreCommand implements Runnable {
                 .orElseGet(() -> ColdStores.openFolder(cluster, Path.of(from)))) {
             RestoreSource source =
                     RestoreSource.open(host, cluster, store, own.isPresent(), () -> options.nodeKey(keyFile));
+            if (!trustUnsigned) {
+                source.requireProof(kept);
+            }
             if (own.isEmpty()) {
                 noteRevocations(source.revokedKeys());
             }

@@ -160,6 +160,16 @@ public final class NodeCommand implements Runnable {
     boolean trustHistory;
 
     /**
+     * Restores what an earlier release or an earlier node.key left at the cold tier's end. Off, because a forgery looks just
+     * like that. Turn it on when the node asks for it, and you know why. See journal/unsigned-restores.md.
+     */
+    @Option(
+            names = "--trust-unsigned",
+            description =
+                    "With --accept-loss: take the cold tier's last messages though this node.key has not signed them. If they are forged, they are served.")
+    boolean trustUnsigned;
+
+    /**
      * Lets a loss be accepted without the list of revoked keys. Off, because a revocation may be among what was lost.
      * Turn it on if no key was ever revoked, or if you will revoke them again. See journal/assumptions.md.
      */
@@ -191,7 +201,7 @@ public final class NodeCommand implements Runnable {
     public void run() {
         StartMode mode = skipColdCheck ? mode().skippingColdCheck() : mode();
         mode = isFromBackup ? mode.fromBackup() : wasMoved ? mode.moved() : mode;
-        mode = mode.withVoters(voters);
+        mode = (trustUnsigned ? mode.trustingUnsigned() : mode).withVoters(voters);
         Cluster cluster = ClusterFile.forNode(clusterWithThisNode(), id);
         AddressCheck.onThisHost(cluster.nodes())
                 .ofNode(id, cluster.peerAddress(id))
@@ -331,6 +341,9 @@ public final class NodeCommand implements Runnable {
         }
         if (trustHistory && lostHistory == null) {
             throw new UsageException("--trust-history goes only with --accept-loss; leave it out.");
+        }
+        if (trustUnsigned && lostHistory == null) {
+            throw new UsageException("--trust-unsigned goes only with --accept-loss; leave it out.");
         }
         if (hasNoRevocations && lostHistory == null) {
             throw new UsageException("--no-revocations goes only with --accept-loss; leave it out.");

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.UnsignedException;
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
@@ -17,17 +18,13 @@ import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.Finding;
 import io.kestrel.server.audit.Head;
 import io.kestrel.server.backup.Backup;
-import io.kestrel.server.backup.BackupStore;
 import io.kestrel.server.backup.Restore;
-import io.kestrel.server.backup.RestoreSource;
 import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Folder;
-import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
-import io.kestrel.transport.Host;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
@@ -315,10 +312,11 @@ class BackupTest {
         cluster.awaitHealthy();
         Map<Long, String> kept = new TreeMap<>(writer.acknowledged);
         kept.putAll(cluster.writer(2).publish(200).acknowledged);
-        backUp();
+        Head last = backUp().manifest().head();
 
         cluster.replaceNodeKey();
-        restoreEveryNode();
+        assertThatThrownBy(this::restoreEveryNode).isInstanceOf(UnsignedException.class);
+        cluster.sites.forEach(site -> operator.restore(site, vault, last, Audit.Progress.NONE));
         operator.acceptLoss();
 
         assertThat(operator.replay(3)).isEqualTo(kept);
@@ -342,16 +340,7 @@ class BackupTest {
     }
 
     private Backup.Result backUp(Audit.Progress progress) {
-        Program tool = cluster.outside.start("backup");
-        Host host = operator.toolHost(tool);
-        BackupStore target = new BackupStore(vault.connect(tool), cluster.cluster, host.memory());
-        return new Backup(
-                        () -> host,
-                        cluster.key(Grant.Role.SUBSCRIBE, 0),
-                        target,
-                        operator.coldTier(tool),
-                        Recoveries.TIMEOUT_NS)
-                .run(Runnable::run, progress);
+        return operator.backUp(vault, cluster.key(Grant.Role.SUBSCRIBE, 0), progress);
     }
 
     private void restoreEveryNode() {
@@ -375,16 +364,7 @@ class BackupTest {
     }
 
     private Restore.Result restore(Site site, Bucket from, Audit.Progress copying) {
-        Program tool = site.host.start("restore");
-        try {
-            RestoreSource source =
-                    RestoreSource.open(tool.host(), cluster.cluster, from.connect(tool), false, cluster::nodeKey);
-            long start = from.equals(vault) ? 0 : Long.MAX_VALUE;
-            return new Restore(cluster.cluster, source, site.smallFiles(tool))
-                    .run(start, null, copying, Audit.Progress.NONE);
-        } finally {
-            tool.kill();
-        }
+        return operator.restore(site, from, null, copying);
     }
 
     private static Audit.Progress interruptAt(long limit) {

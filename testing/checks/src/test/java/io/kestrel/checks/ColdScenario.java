@@ -63,8 +63,12 @@ abstract class ColdScenario {
     }
 
     void loseEveryDiskAndAcceptThat(Cluster file) {
+        loseEveryDiskAndAcceptThat(file, StartMode.ACCEPT_LOSS);
+    }
+
+    void loseEveryDiskAndAcceptThat(Cluster file, StartMode mode) {
         cluster.sites.forEach(Site::wipe);
-        cluster.sites.forEach(site -> site.start(file, site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL));
+        cluster.sites.forEach(site -> site.start(file, site.id == 0 ? mode : StartMode.NORMAL));
         cluster.world.runFor(10 * SECOND);
     }
 

@@ -36,6 +36,8 @@ import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
+import io.kestrel.transport.Roots;
+import io.kestrel.transport.Secret;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -492,6 +494,11 @@ final class Disaster {
     void replaceNodeKey() {
         nodeKey = Key.found(cluster.id(), world.random());
         relay.kill();
+    }
+
+    /** As after {@code key rotate switch}, for the nodes and clients that start from now on. */
+    void switchNodeKey() {
+        nodeKey = nodeKey.with(new Roots(Secret.random(world.random()), null, nodeKey.root()));
     }
 
     Key nodeKey() {

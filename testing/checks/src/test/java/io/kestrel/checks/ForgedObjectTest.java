@@ -7,6 +7,7 @@ import static org.junit.jupiter.params.provider.EnumSource.Mode.MATCH_ALL;
 
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.From;
+import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.ObjectDamage;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -118,8 +119,13 @@ class ForgedObjectTest extends ColdScenario {
         publish(1500);
         makeAsReleased(cluster.bucket);
         long end = segmentsIn(cluster.bucket).getLast() + SEGMENT_BYTES;
-
+        Site first = cluster.sites.getFirst();
+        first.diskMayFail = true;
         loseEveryDiskAndAcceptThat();
+        assertThat(first.lastWords).contains("--trust-unsigned");
+
+        first.start(cluster.cluster, StartMode.ACCEPT_LOSS.trustingUnsigned());
+        cluster.world.runFor(10 * SECOND);
 
         requireStreamBefore(end);
     }

@@ -185,7 +185,7 @@ class ListOfStoresTest extends ColdScenario {
         makeAsReleased(cluster.bucket);
         if (hasHadALoss) {
             var kept = writer.acknowledged.headMap(segmentsIn(cluster.bucket).getLast() + SEGMENT_BYTES);
-            loseEveryDiskAndAcceptThat();
+            loseEveryDiskAndAcceptThat(cluster.cluster, StartMode.ACCEPT_LOSS.trustingUnsigned());
             writer = cluster.writer(2);
             writer.acknowledged.putAll(kept);
             publish(1200);

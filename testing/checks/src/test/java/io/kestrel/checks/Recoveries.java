@@ -10,11 +10,17 @@ import io.kestrel.log.From;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.ClusterAudit;
 import io.kestrel.server.audit.Head;
+import io.kestrel.server.backup.Backup;
+import io.kestrel.server.backup.BackupStore;
+import io.kestrel.server.backup.Restore;
+import io.kestrel.server.backup.RestoreSource;
 import io.kestrel.server.backup.Sealing;
 import io.kestrel.server.replica.StartMode;
+import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
 import java.util.List;
 import java.util.NavigableMap;
 
@@ -39,6 +45,28 @@ record Recoveries(Disaster cluster) {
         Program tool = cluster.outside.start("verify");
         try (ClusterAudit audit = new ClusterAudit(toolHost(tool), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0))) {
             return audit.verify(coldTier(tool), 0, kept, Audit.Progress.NONE);
+        }
+    }
+
+    Backup.Result backUp(Bucket to, Key key, Audit.Progress progress) {
+        Program tool = cluster.outside.start("backup");
+        Host host = toolHost(tool);
+        BackupStore target = new BackupStore(to.connect(tool), cluster.cluster, host.memory());
+        return new Backup(() -> host, key, target, coldTier(tool), TIMEOUT_NS).run(Runnable::run, progress);
+    }
+
+    /** As {@code kestrel restore} does by default. The kept head may be null. */
+    Restore.Result restore(Site site, Bucket from, Head kept, Audit.Progress copying) {
+        Program tool = site.host.start("restore");
+        try {
+            RestoreSource source =
+                    RestoreSource.open(tool.host(), cluster.cluster, from.connect(tool), false, cluster::nodeKey);
+            source.requireProof(kept);
+            long start = from.equals(cluster.bucket) ? Long.MAX_VALUE : 0;
+            return new Restore(cluster.cluster, source, site.smallFiles(tool))
+                    .run(start, kept, copying, Audit.Progress.NONE);
+        } finally {
+            tool.kill();
         }
     }
 

@@ -56,11 +56,39 @@ class SealTrustTest {
 
         operator.seal();
 
+        assertThat(replayFromTheMirrorAlone()).isEqualTo(expected);
+    }
+
+    /** The node that is cut off surveys only what it knows of. Its stored end jumps when it copies the log afresh. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void surveyByANodeThatWasFarBehindDoesNotMakeAStoreCountAsFilled(int seed) {
+        begin(Disaster.withMirror(seed, Long.MAX_VALUE)).publish(3);
+        operator.seal();
+        Site behind = cluster.sites.getLast();
+        cluster.sites.forEach(site -> cluster.fabric.cut(site.host, behind.host));
+        cluster.sites.forEach(site -> cluster.fabric.cut(behind.host, site.host));
+        writer.publish(1500);
+        cluster.world.runFor(SECOND);
+        cluster.mirror.objects().clear();
+        cluster.storeCommands().claim(true, new Heir(cluster.historyId(), false));
+        cluster.sites.forEach(site -> site.hold("disk-cold-scrub", 25 * SECOND));
+        cluster.world.runFor(15 * SECOND);
+        cluster.sites.forEach(site -> cluster.fabric.mend(site.host, behind.host));
+        cluster.sites.forEach(site -> cluster.fabric.mend(behind.host, site.host));
+        cluster.world.runFor(3 * SECOND);
+
+        operator.seal();
+
+        assertThat(replayFromTheMirrorAlone()).isEqualTo(writer.acknowledged);
+    }
+
+    private Map<Long, String> replayFromTheMirrorAlone() {
         cluster.sites.forEach(Site::wipe);
         Cluster onlyMirror = cluster.fileWithStores("mirror");
         cluster.sites.forEach(site -> site.start(onlyMirror, site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL));
         cluster.awaitHealthy();
-        assertThat(operator.replay(3)).isEqualTo(expected);
+        return operator.replay(3);
     }
 
     @Test

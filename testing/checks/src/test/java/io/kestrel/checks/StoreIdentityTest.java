@@ -590,7 +590,7 @@ class StoreIdentityTest {
         assertThat(visible.keySet()).noneMatch(name -> name.startsWith("histories/"));
 
         cluster.sites.forEach(Site::kill);
-        drill.sites.getFirst().start(drill.cluster, StartMode.ACCEPT_LOSS);
+        drill.sites.getFirst().start(drill.cluster, StartMode.ACCEPT_LOSS.trustingUnsigned());
         cluster.runBeside(drill, 10);
         assertThat(visible).containsKey(drill.historyRecord());
     }
@@ -759,11 +759,13 @@ class StoreIdentityTest {
                 site -> site.start(cluster.cluster, site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL));
     }
 
+    /** The drill has a node.key of its own. */
     private Disaster startDrill() {
         Disaster drill = new Disaster(2, 3, true);
         drill.sites.forEach(Site::wipe);
         drill.bucket.shareObjectsOf(cluster.bucket);
-        drill.sites.forEach(site -> site.start(drill.cluster, site.id == 0 ? StartMode.ACCEPT_LOSS : StartMode.NORMAL));
+        drill.sites.forEach(site ->
+                site.start(drill.cluster, site.id == 0 ? StartMode.ACCEPT_LOSS.trustingUnsigned() : StartMode.NORMAL));
         return drill;
     }
 

@@ -163,17 +163,6 @@ class StoredTailTest {
     }
 
     @Test
-    void restoreUnderANewNodeKeyKeepsTheTailAndWarns() {
-        begin(13).publish(70);
-        Head head = operator.seal();
-        cluster.replaceNodeKey();
-        operator.loseEveryDiskAndGoOn();
-        assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
-        assertThat(cluster.trace).anyMatch(line -> line.contains("was not signed under this node.key"));
-        operator.verify(head);
-    }
-
-    @Test
     void sealReplacesAPieceThatTheStoreHasDamaged() {
         begin(10).publish(30);
         operator.seal();

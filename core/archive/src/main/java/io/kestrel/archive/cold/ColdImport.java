@@ -7,6 +7,7 @@ import io.kestrel.archive.StreamReader;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -63,6 +64,11 @@ public final class ColdImport {
     /** How far the store shows the stream to have reached, even if objects are missing. */
     public long furthestEnd() {
         return Math.max(stored.furthestEnd, end());
+    }
+
+    /** See {@link StoredEnd#requireSignatures}. */
+    public void requireSignatures(List<IndexSigner> signers) {
+        stored.requireSignatures(signers, memory);
     }
 
     /** The epoch of the batch that ends at {@link #end}, which must not be 0. */

@@ -176,6 +176,21 @@ public final class ColdReader implements ColdSource {
         return seals.signer.isNamedBy(index);
     }
 
+    /**
+     * Whether some store has an index of that segment which one of those has signed. If so, its seal counts as the true one from now
+     * on. Not for a reader that goes by checksums.
+     */
+    boolean proveSeal(long segment, List<IndexSigner> signers) {
+        Index signed = failover.first(copy -> {
+            Index index = copy.index(segment);
+            return index != null && signers.stream().anyMatch(signer -> signer.hasSigned(index)) ? index : null;
+        });
+        if (signed != null) {
+            seals.proven.seals.put(segment, signed.imprint());
+        }
+        return signed != null;
+    }
+
     /** Fills the buffer with a whole stride. False if every store lacks it, or has something else than was sealed. */
     @Override
     public boolean read(long stride, UnsafeBuffer into) {

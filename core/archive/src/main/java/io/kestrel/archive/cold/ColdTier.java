@@ -30,7 +30,7 @@ public final class ColdTier {
     private volatile boolean startIsInDoubt = true;
     private volatile long missed = -1;
     private volatile long storedEnd = -1;
-    private volatile long surveyedClaim;
+    private volatile Survey survey = new Survey(0, 0);
     private volatile long checkedEnd;
     private volatile long recheckedEnd;
     private volatile int checkedResets;
@@ -61,13 +61,18 @@ public final class ColdTier {
         secondSegmentStart = second;
     }
 
-    /** The latest claim since which this node has listed every store from its start to its end, and found nothing to copy; or 0. */
-    public long surveyedClaim() {
-        return surveyedClaim;
+    /** Since that claim, this node has listed every store from its start to that end, and found nothing to copy. */
+    public record Survey(long claim, long end) {}
+
+    /** The latest; its claim is 0 if there has been none. */
+    public Survey survey() {
+        return survey;
     }
 
-    public void setSurveyedClaim(long claim) {
-        surveyedClaim = claim;
+    public void onSurveyed(long claim, long end) {
+        if (claim != survey.claim || end != survey.end) {
+            survey = new Survey(claim, end);
+        }
     }
 
     /** Something that should be in the store was not, perhaps because another node has expired it. */

@@ -31,7 +31,7 @@ public final class IndexSigner {
     }
 
     /** The MAC of an object's name and bytes. No name starts as an index does, so neither can pass for the other. */
-    Hash signObject(String name, UnsafeBuffer bytes, int length) {
+    public Hash signObject(String name, UnsafeBuffer bytes, int length) {
         hasher.add(new UnsafeBuffer(name.getBytes(StandardCharsets.US_ASCII)), name.length());
         hasher.add(bytes, length);
         return mac.apply(hasher.finish());
@@ -56,6 +56,11 @@ public final class IndexSigner {
     /** Whether the index has been changed since this key signed it. */
     boolean disowns(Index index) {
         return isNamedBy(index) && !index.signature().mac().equals(macOf(index));
+    }
+
+    /** Whether this key signed the index as it is, and for this stream. */
+    boolean hasSigned(Index index) {
+        return isNamedBy(index) && !disowns(index) && !isOfOtherStream(index);
     }
 
     private Hash macOf(Index index) {

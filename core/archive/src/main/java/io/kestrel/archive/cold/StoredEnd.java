@@ -1,8 +1,10 @@
 package io.kestrel.archive.cold;
 
 import io.kestrel.log.Geometry;
+import io.kestrel.log.Memory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Finds where the stream ends in a store, and reads up to there: whole segments, and then the {@link StoredTail}. It belongs to one thread. */
@@ -50,6 +52,29 @@ public final class StoredEnd {
         return end;
     }
 
+    /**
+     * Throws unless one of those has signed the last whole segment, and each piece after it. The hash chain ties earlier segments
+     * to that one. Later reads are held to the same signatures, in case the store is changed meanwhile.
+     */
+    public void requireSignatures(List<IndexSigner> signers, Memory memory) {
+        long last = segmentsEnd - geometry.segmentBytes();
+        if (segmentsEnd > 0 && !cold.proveSeal(last, signers)) {
+            throw new UnsignedException("The cold tier's " + Index.name(last));
+        }
+        UnsafeBuffer buffer = memory.allocate(geometry.strideBytes());
+        long unfinished = geometry.segmentStart(end);
+        // Damage has another remedy, so it is looked for first.
+        for (long stride = unfinished; stride < end; stride += geometry.strideBytes()) {
+            int _ = read(stride, buffer);
+        }
+        tail.requireSignatures(signers);
+        for (long stride = unfinished; stride < end; stride += geometry.strideBytes()) {
+            if (!tryRead(stride, buffer)) {
+                throw new UnsignedException("The cold tier's " + firstPieceFrom(stride));
+            }
+        }
+    }
+
     /** Fills the buffer with that stride, and with zeros beyond {@link #end}. False if it is missing or damaged. */
     boolean tryRead(long stride, UnsafeBuffer into) {
         return stride < geometry.segmentStart(end) ? cold.read(stride, into) : tail.read(stride, end, into, cold);
@@ -93,14 +118,18 @@ public final class StoredEnd {
         return found;
     }
 
-    private UncheckedIOException damageInTail(long stride) {
-        String next = tail.pieces().reversed().stream()
+    private String firstPieceFrom(long stride) {
+        return tail.pieces().reversed().stream()
                 .filter(piece -> piece.isFinished() && piece.end() >= Math.min(end, geometry.strideEnd(stride)))
                 .map(StoredTail.Piece::name)
                 .findFirst()
                 .orElse(StoredTail.FOLDER);
+    }
+
+    private UncheckedIOException damageInTail(long stride) {
         return failure("position " + stride + " is missing or damaged in the cold tier; put it"
-                + " back, or give up what follows by moving aside " + next + " and the objects after it");
+                + " back, or give up what follows by moving aside " + firstPieceFrom(stride)
+                + " and the objects after it");
     }
 
     private UncheckedIOException damageAt(long position) {

@@ -13,9 +13,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The committed part of the unfinished segment in a store. It is kept as one <i>piece</i> for each stride: an object with that
@@ -27,8 +26,6 @@ import org.slf4j.LoggerFactory;
 public final class StoredTail {
     /** Where a cold store keeps the pieces. It sorts after every segment. */
     public static final String FOLDER = "tails/";
-
-    private static final Logger LOG = LoggerFactory.getLogger(StoredTail.class);
 
     /** The stream, the history and the end. {@link HistoryStore} would take a hyphen for the start of its own suffix. */
     private static final Pattern NAME =
@@ -60,6 +57,8 @@ public final class StoredTail {
     private long streamId;
     private History history = History.ORIGINAL;
     private List<Piece> pieces = List.of();
+    /** Empty until {@link #requireSignatures} is called. */
+    private List<IndexSigner> requiredSigners = List.of();
 
     /**
      * It knows of no piece until {@link #list} is called.
@@ -93,6 +92,11 @@ public final class StoredTail {
                 .sorted(Comparator.comparingLong(Piece::end).reversed())
                 .toList();
         return this;
+    }
+
+    /** From now on a piece is read only if one of those has signed it. A restore needs that, as it has no other copy to compare with. */
+    void requireSignatures(List<IndexSigner> signers) {
+        requiredSigners = signers;
     }
 
     /** As of the last listing, with the one that ends last first. */
@@ -178,7 +182,7 @@ public final class StoredTail {
         }
     }
 
-    /** A piece of another key is believed, as such an index is: the key may have been lost with the site. */
+    /** Unless signatures are required, a piece of another key is read by its checksums, as the key may have been changed since. */
     private boolean readListed(long stride, int bytes, UnsafeBuffer into) {
         return piecesOf(stride).stream()
                 .anyMatch(piece -> piece.end >= stride + bytes && (read(piece, into) || read(piece, into, true)));
@@ -196,15 +200,13 @@ public final class StoredTail {
     }
 
     private boolean isBelieved(Piece piece, int frameBytes, boolean takesOtherKey) {
-        if (object.getLong(frameBytes + KEY_ID) == signer.keyId()) {
-            return signer.signObject(piece.name, object, frameBytes).equals(Hash.read(object, frameBytes + MAC));
-        }
-        if (takesOtherKey) {
-            LOG.warn(
-                    "{} was not signed under this node.key, so only its checksums vouch for it; confirm a head that you have kept with `kestrel verify --head`",
-                    piece.name);
-        }
-        return takesOtherKey;
+        long keyId = object.getLong(frameBytes + KEY_ID);
+        return Stream.concat(Stream.of(signer), requiredSigners.stream())
+                .filter(known -> known.keyId() == keyId)
+                .findFirst()
+                .map(known ->
+                        known.signObject(piece.name, object, frameBytes).equals(Hash.read(object, frameBytes + MAC)))
+                .orElse(takesOtherKey && requiredSigners.isEmpty());
     }
 
     private boolean isOfHistory(Piece piece) {

@@ -111,13 +111,7 @@ public final class Backup {
 
     /** Reserves the place for this stream and history, before any segment goes there. */
     private Manifest begin(Cut cut, long start) {
-        Manifest empty = new Manifest(
-                cluster.id(),
-                geometry.segmentBytes(),
-                new Cut(cut.streamId(), cut.history(), 0),
-                start,
-                Hash.ORIGIN,
-                0);
+        Manifest empty = Manifest.of(cluster, new Cut(cut.streamId(), cut.history(), 0), start, Hash.ORIGIN, 0, key);
         empty.writeTo(target.store(), host.memory());
         new StoredHistories(target.store(), geometry, host.memory()).record(cut.history());
         return empty;
@@ -141,13 +135,13 @@ public final class Backup {
         }
 
         // The tail goes first, while the nodes still have it in memory.
-        StoredTail tail = target.tail(cut, newSigner(cut));
+        StoredTail tail = target.tail(cut, signer(key, cut));
         Hash hash = copyTail(cut, nodes, tail, ofFullSegments);
         AtomicLong next = new AtomicLong(earlier.start());
         inParallel.accept(() ->
                 copySegments(cut, next, segment -> progress.at(firstNew, Math.max(firstNew, segment), cut.end())));
 
-        Manifest manifest = new Manifest(cluster.id(), geometry.segmentBytes(), cut, earlier.start(), hash, timeNs);
+        Manifest manifest = Manifest.of(cluster, cut, earlier.start(), hash, timeNs, key);
         StoredStream written = target.stream(manifest);
         if (firstNew < unfinished) {
             written.confirm(host.memory(), new Head(firstNew, beforeNew));
@@ -179,7 +173,7 @@ public final class Backup {
             nodes.keepTo(cut);
             SegmentSource source = new SegmentSource(cut, nodes);
             ColdReader present = target.segments(cut);
-            Packer packer = new Packer(geometry, host.memory(), UPLOADER, newSigner(cut), () -> {});
+            Packer packer = new Packer(geometry, host.memory(), UPLOADER, signer(key, cut), () -> {});
             for (long segment; (segment = next.getAndAdd(geometry.segmentBytes())) < end; onDone.accept(segment)) {
                 if (present.stored(segment) == null) {
                     source.load(segment, packer);
@@ -239,7 +233,7 @@ public final class Backup {
     }
 
     /** A tool lacks the nodes' secret. So a node checks these indexes as it does those from before a change of its key: by their seals. */
-    private IndexSigner newSigner(Cut cut) {
+    static IndexSigner signer(Key key, Cut cut) {
         return ColdAccess.signer(key.write().derive("backup"), cut::streamId);
     }
 

@@ -4,11 +4,15 @@ import io.kestrel.archive.Checksum;
 import io.kestrel.archive.Fields;
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.UnsignedException;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.server.audit.Head;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.ReadLimit;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -18,12 +22,22 @@ import org.agrona.concurrent.UnsafeBuffer;
  * @param start the first segment
  * @param hash stands for every byte before the cut's end
  * @param timeNs when the cut was made, in nanoseconds since 1970
+ * @param author the key that took the backup. The nodes' key can derive its secret
+ * @param mac covers all the rest, under that secret
  */
-public record Manifest(long clusterId, int segmentBytes, Cut cut, long start, Hash hash, long timeNs) {
+public record Manifest(
+        long clusterId, int segmentBytes, Cut cut, long start, Hash hash, long timeNs, Grant author, Hash mac) {
     static final String NAME = "manifest";
 
     private static final long MAGIC = 0x4B45_5354_424B_0001L;
     private static final int MAX_BYTES = 4096;
+
+    /** A manifest that is signed by that key. */
+    static Manifest of(Cluster cluster, Cut cut, long start, Hash hash, long timeNs, Key key) {
+        int segmentBytes = cluster.settings().segmentBytes();
+        Manifest draft = new Manifest(cluster.id(), segmentBytes, cut, start, hash, timeNs, key.grant(), Hash.ORIGIN);
+        return new Manifest(cluster.id(), segmentBytes, cut, start, hash, timeNs, key.grant(), draft.macUnder(key));
+    }
 
     /** Null if the store has none. Throws if it is damaged, or does not fit that cluster. */
     static Manifest readFrom(Store store, Cluster cluster, Memory memory) {
@@ -42,8 +56,10 @@ public record Manifest(long clusterId, int segmentBytes, Cut cut, long start, Ha
                 in.nextInt(),
                 new Cut(in.nextLong(), History.fromWords(in.nextLongs()), in.nextLong()),
                 in.nextLong(),
-                new Hash(in.nextLong(), in.nextLong(), in.nextLong(), in.nextLong()),
-                in.nextLong());
+                nextHash(in),
+                in.nextLong(),
+                Grant.decode(in.nextLong(), in.nextInt(), in.nextInt(), in.nextInt(), ReadLimit.NONE),
+                nextHash(in));
         if (found.clusterId != cluster.id()) {
             throw new KestrelException(
                     store.location() + " holds another cluster's backup; pass that cluster's file, or another folder.");
@@ -63,17 +79,47 @@ public record Manifest(long clusterId, int segmentBytes, Cut cut, long start, Ha
         return cut.end() > 0;
     }
 
+    /** Throws unless a key that descends from the nodes' key, and that may take a backup, has signed this. */
+    void requireSignature(Key nodeKey) {
+        if (author == null || !author.mayReadEverything() || !mac.equals(macUnder(nodeKey.issue(author)))) {
+            throw new UnsignedException("The backup's " + NAME);
+        }
+    }
+
     void writeTo(Store store, Memory memory) {
         UnsafeBuffer buffer = memory.allocate(MAX_BYTES);
+        int length = put(putSignedFields(buffer), mac).written().length;
+        store.put(NAME, buffer, new Checksum().append(buffer, 0, length));
+    }
+
+    private Hash macUnder(Key key) {
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[MAX_BYTES]);
+        return Backup.signer(key, cut)
+                .signObject(NAME, buffer, putSignedFields(buffer).written().length);
+    }
+
+    private Fields putSignedFields(UnsafeBuffer buffer) {
         Fields out = new Fields(buffer).putLong(MAGIC).putLong(clusterId).putInt(segmentBytes);
         out.putLong(cut.streamId())
                 .putLongs(cut.history().toWords())
                 .putLong(cut.end())
                 .putLong(start);
-        out.putLong(hash.first()).putLong(hash.second()).putLong(hash.third()).putLong(hash.fourth());
-        store.put(
-                NAME,
-                buffer,
-                new Checksum().append(buffer, 0, out.putLong(timeNs).written().length));
+        return put(out, hash)
+                .putLong(timeNs)
+                .putLong(author.keyId())
+                .putInt(author.role().ordinal())
+                .putInt(author.firstClient())
+                .putInt(author.lastClient());
+    }
+
+    private static Fields put(Fields out, Hash hash) {
+        return out.putLong(hash.first())
+                .putLong(hash.second())
+                .putLong(hash.third())
+                .putLong(hash.fourth());
+    }
+
+    private static Hash nextHash(Fields in) {
+        return new Hash(in.nextLong(), in.nextLong(), in.nextLong(), in.nextLong());
     }
 }

@@ -10,12 +10,14 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoredEnd;
 import io.kestrel.archive.cold.StoredTail;
+import io.kestrel.archive.cold.UnsignedException;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.log.StreamId;
+import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.Head;
 import io.kestrel.server.audit.StoredStream;
 import io.kestrel.server.ownership.HistoryToRestore;
@@ -35,11 +37,29 @@ import org.agrona.concurrent.UnsafeBuffer;
  * @param head what the stream must come to; null for a cold store, whose objects the nodes have signed
  * @param expiredEnd all before this offset is known to have expired
  * @param revokedKeys the IDs of keys whose revocation the stream itself may lack
+ * @param signatureCheck throws an {@link UnsignedException} unless the nodes' key vouches for the source's end
  */
-public record RestoreSource(StoredStream stream, long streamId, Head head, long expiredEnd, List<Long> revokedKeys) {
+public record RestoreSource(
+        StoredStream stream,
+        long streamId,
+        Head head,
+        long expiredEnd,
+        List<Long> revokedKeys,
+        Runnable signatureCheck) {
+    /**
+     * Throws if the source may be a forgery. A kept head of its very end needs no signature, as {@link Restore} holds the source to it.
+     *
+     * @param kept may be null
+     */
+    public void requireProof(Head kept) {
+        if (kept == null || Audit.offsetOf(kept.position(), stream.history()) < stream.end()) {
+            signatureCheck.run();
+        }
+    }
+
     /**
      * @param isListed the cluster file names it as a cold store. Those of the first releases have no identity that would show that
-     * @param nodeKey is asked for only if the store is a cold store
+     * @param nodeKey is asked for only if the store is a cold store, or signatures are checked
      */
     public static RestoreSource open(Host host, Cluster cluster, Store store, boolean isListed, Supplier<Key> nodeKey) {
         StoreIdentity identity = StoreIdentity.readFrom(store, host.memory());
@@ -54,7 +74,12 @@ public record RestoreSource(StoredStream stream, long streamId, Head head, long 
         BackupStore backup = new BackupStore(store, cluster, host.memory());
         Manifest manifest = backup.requireFinished();
         return new RestoreSource(
-                backup.stream(manifest), manifest.cut().streamId(), manifest.head(), manifest.start(), List.of());
+                backup.stream(manifest),
+                manifest.cut().streamId(),
+                manifest.head(),
+                manifest.start(),
+                List.of(),
+                () -> manifest.requireSignature(nodeKey.get()));
     }
 
     /** Goes by the same rules as a node that accepts a loss on that store. */
@@ -80,7 +105,8 @@ public record RestoreSource(StoredStream stream, long streamId, Head head, long 
         StoredTail tail = new StoredTail(store, StoredTail.FOLDER, geometry, memory, signer).list(streamId, history);
         SealCheck seals = new SealCheck(signer, new ProvenObjects(), _ -> null, _ -> false, host.clock(), () -> {});
         ColdReader segments = new ColdReader(view, geometry, memory, seals, _ -> {});
-        long end = new StoredEnd(segments, tail, geometry, 0).end();
+        StoredEnd stored = new StoredEnd(segments, tail, geometry, 0);
+        long end = stored.end();
         if (end == 0) {
             throw new KestrelException(
                     "The cold store " + store.location() + " holds none of the stream; restore from a backup.");
@@ -96,6 +122,7 @@ public record RestoreSource(StoredStream stream, long streamId, Head head, long 
                 streamId,
                 null,
                 expiredEnd,
-                Arrays.stream(revoked).boxed().toList());
+                Arrays.stream(revoked).boxed().toList(),
+                () -> stored.requireSignatures(ColdAccess.signers(nodeKey, () -> streamId), memory));
     }
 }

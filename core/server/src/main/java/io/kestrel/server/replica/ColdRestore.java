@@ -66,6 +66,9 @@ final class ColdRestore {
             enter(latest);
         }
         ColdImport cold = compare(toRestore);
+        if (cold.end() > replicatedState.commit() && !storage.mode.trustsUnsigned()) {
+            cold.requireSignatures(ColdAccess.signers(node.key(), replicatedState::streamId));
+        }
         boolean hasIt = cold.end() == 0
                 || (cold.end() <= chain.position() && replicatedState.epochs().before(cold.end()) == cold.lastEpoch());
         if (!hasIt) {

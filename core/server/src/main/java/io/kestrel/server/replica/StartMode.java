@@ -14,6 +14,7 @@ import java.util.List;
  * @param skipsColdCheck the cluster may take messages although it cannot compare its log with the cold tier
  * @param imports not the operator's word, but that of the node's last start: see {@link io.kestrel.server.disaster.ImportNeededException}
  * @param trustsHistory the cold tier's record of an earlier loss is sound, though it has no checksum and cannot be checked
+ * @param trustsUnsigned the end of the cold tier is no forgery, though the nodes' key has not signed it
  * @param lastLoss the latest history of which the operator has a record; the original one if there is none
  * @param namedVoters with a loss, the IDs of the new history's voters; empty if they stay as they are
  */
@@ -25,6 +26,7 @@ public record StartMode(
         boolean skipsColdCheck,
         boolean imports,
         boolean trustsHistory,
+        boolean trustsUnsigned,
         History lastLoss,
         List<Integer> namedVoters) {
     /** The operator's word on a folder that may be a copy. */
@@ -38,14 +40,15 @@ public record StartMode(
 
     /** The node recovers unless its witness shows the disk to be current. */
     public static final StartMode NORMAL =
-            new StartMode(false, Origin.UNSTATED, false, 0, false, false, false, History.ORIGINAL, List.of());
+            new StartMode(false, Origin.UNSTATED, false, 0, false, false, false, false, History.ORIGINAL, List.of());
 
     public static final StartMode TRUST_DISK =
-            new StartMode(true, Origin.UNSTATED, false, 0, false, false, false, History.ORIGINAL, List.of());
+            new StartMode(true, Origin.UNSTATED, false, 0, false, false, false, false, History.ORIGINAL, List.of());
     public static final StartMode ACCEPT_LOSS = acceptLossIn(0);
 
     public static StartMode acceptLossIn(long history) {
-        return new StartMode(false, Origin.UNSTATED, true, history, false, false, false, History.ORIGINAL, List.of());
+        return new StartMode(
+                false, Origin.UNSTATED, true, history, false, false, false, false, History.ORIGINAL, List.of());
     }
 
     boolean isFromBackup() {
@@ -73,13 +76,23 @@ public record StartMode(
                 skipsColdCheck,
                 imports,
                 trustsHistory,
+                trustsUnsigned,
                 lastLoss,
                 namedVoters);
     }
 
     public StartMode skippingColdCheck() {
         return new StartMode(
-                trustsDisk, origin, acceptsLoss, lostHistory, true, imports, trustsHistory, lastLoss, namedVoters);
+                trustsDisk,
+                origin,
+                acceptsLoss,
+                lostHistory,
+                true,
+                imports,
+                trustsHistory,
+                trustsUnsigned,
+                lastLoss,
+                namedVoters);
     }
 
     public StartMode withRecords(boolean trustsStoredHistory, History notedLoss) {
@@ -91,7 +104,22 @@ public record StartMode(
                 skipsColdCheck,
                 imports,
                 trustsStoredHistory,
+                trustsUnsigned,
                 notedLoss,
+                namedVoters);
+    }
+
+    public StartMode trustingUnsigned() {
+        return new StartMode(
+                trustsDisk,
+                origin,
+                acceptsLoss,
+                lostHistory,
+                skipsColdCheck,
+                imports,
+                trustsHistory,
+                true,
+                lastLoss,
                 namedVoters);
     }
 
@@ -104,6 +132,7 @@ public record StartMode(
                 skipsColdCheck,
                 imports,
                 trustsHistory,
+                trustsUnsigned,
                 lastLoss,
                 List.copyOf(ids));
     }
@@ -117,6 +146,7 @@ public record StartMode(
                 skipsColdCheck,
                 true,
                 trustsHistory,
+                trustsUnsigned,
                 lastLoss,
                 namedVoters);
     }

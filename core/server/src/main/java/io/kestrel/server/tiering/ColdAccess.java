@@ -13,8 +13,10 @@ import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Secret;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -99,6 +101,13 @@ public final class ColdAccess {
 
     IndexSigner newSigner() {
         return signer(node.key().root(), streamId);
+    }
+
+    /** One signer for each secret in the nodes' key, which has two while it is being changed. */
+    public static List<IndexSigner> signers(Key nodeKey, LongSupplier streamId) {
+        return nodeKey.roots().accepted().stream()
+                .map(root -> signer(root, streamId))
+                .toList();
     }
 
     /** Signs the objects of that stream under that secret. */

@@ -62,7 +62,7 @@ public final class StoreSurvey {
         long from = Math.max(position, parts.keptFrom());
         if (from >= end) {
             if (end >= 0) {
-                parts.tier().setSurveyedClaim(claim);
+                parts.tier().onSurveyed(claim, end);
             }
             return false;
         }
@@ -71,12 +71,24 @@ public final class StoreSurvey {
             long reached = surveyPage(from, Math.min(end, from + (long) NAMES_PER_PAGE * segmentBytes));
             position = reached < end ? reached : 0;
             if (position == 0 && !hasFoundLack) {
-                parts.tier().setSurveyedClaim(claim);
+                parts.tier().onSurveyed(claim, end);
             }
             return true;
         } catch (UncheckedIOException _) {
             return false;
         }
+    }
+
+    /** Whether the store lists every segment of that range. For any thread. */
+    static boolean listsAll(Store store, long from, long end, int segmentBytes) {
+        Set<Long> page = Set.of();
+        for (long segment = from; segment < end; segment += segmentBytes) {
+            page = page.contains(segment) ? page : wholeSegments(store.list(Index.stem(segment), NAMES_PER_PAGE));
+            if (!page.contains(segment)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns how far it got. */

@@ -1,6 +1,7 @@
 package io.kestrel.server.tiering;
 
 import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Failover;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
@@ -110,7 +111,7 @@ public final class TailUploader {
             parts.guard().confirm();
             schedule.onStored(history.id(), commit, beganNs);
         }
-        if (isRequested && parts.store().copies().stream().allMatch(this::isFilled)) {
+        if (isRequested && parts.store().copies().stream().allMatch(store -> isFilled(store, end))) {
             schedule.onConfirmed(history.id(), end, beganNs);
         }
         return true;
@@ -128,18 +129,23 @@ public final class TailUploader {
     }
 
     /** A store that was claimed empty takes new uploads at once, and gets the older segments only through the {@link StoreSurvey}. */
-    private boolean isFilled(Store store) {
+    private boolean isFilled(Store store, long end) {
         if (store.get(StoreClaims.UNFILLED, 0, theirs, 1) == Store.MISSING) {
             return true;
         }
         // The mark may come from a claim that was made during this round.
         parts.guard().confirm();
-        boolean isSurveyed =
-                parts.tier().surveyedClaim() == parts.guard().identity().claim();
-        if (isSurveyed) {
+        // The survey ended where this node then thought that the stores did, which is too early if it was behind its
+        // peers.
+        ColdTier.Survey survey = parts.tier().survey();
+        long from = Math.max(survey.end(), parts.keptFrom());
+        long to = Math.max(node.geometry().segmentStart(end), parts.peers().storedEnd());
+        boolean isFilled = survey.claim() == parts.guard().identity().claim()
+                && StoreSurvey.listsAll(store, from, to, node.geometry().segmentBytes());
+        if (isFilled && parts.peers().majorityAnswers()) {
             deleteIfAllowed(() -> store.delete(StoreClaims.UNFILLED));
         }
-        return isSurveyed;
+        return isFilled;
     }
 
     /** A store that deletes nothing, such as a write-once mount, has the stream all the same. */

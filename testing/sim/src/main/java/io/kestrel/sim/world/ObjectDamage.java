@@ -27,7 +27,7 @@ public enum ObjectDamage {
     FORGED_AND_RECHAINED;
 
     /** CRC32C's polynomial. Flipping its bits anywhere in a batch leaves the checksum as it was. */
-    private static final long POLYNOMIAL = 0x1_05EC_76F1L;
+    public static final long POLYNOMIAL = 0x1_05EC_76F1L;
 
     private static final int PREVIOUS = 24;
     private static final int DIGEST = 56;

@@ -1,0 +1,177 @@
+package io.kestrel.checks;
+
+import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.archive.Checksum;
+import io.kestrel.archive.Hash;
+import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoredTail;
+import io.kestrel.archive.cold.UnsignedException;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
+import io.kestrel.server.audit.Audit;
+import io.kestrel.server.audit.Finding;
+import io.kestrel.server.audit.Head;
+import io.kestrel.server.replica.StartMode;
+import io.kestrel.server.tiering.ColdAccess;
+import io.kestrel.sim.world.Bucket;
+import io.kestrel.sim.world.ObjectDamage;
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Secret;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+/** A restore takes only what the nodes' key, a kept head or the operator vouches for. */
+class UnsignedRestoreTest {
+    private final Disaster cluster = new Disaster(13, 3, true);
+    private final Recoveries operator = new Recoveries(cluster);
+    private final Writer writer = cluster.writer(1);
+    private final Site first = cluster.sites.getFirst();
+    private final Geometry geometry = cluster.cluster.settings().geometry();
+
+    @Test
+    void nodeThatAcceptsALossRefusesAForgedPieceThatNamesAnotherKey() {
+        sealAndLoseEveryDisk(70);
+        forgeLastPiece(cluster.bucket, StoredTail.FOLDER);
+
+        requireNodeToRefuse();
+    }
+
+    @Test
+    void restoreRefusesAForgedPieceWithAnEarlierHeadOrTheLastOrNone() {
+        writer.publish(30);
+        Head earlier = operator.seal();
+        Head last = sealAndLoseEveryDisk(40);
+        forgeLastPiece(cluster.bucket, StoredTail.FOLDER);
+
+        assertThatThrownBy(() -> restore(cluster.bucket, null)).isInstanceOf(UnsignedException.class);
+        assertThatThrownBy(() -> restore(cluster.bucket, earlier)).isInstanceOf(UnsignedException.class);
+        assertThatThrownBy(() -> restore(cluster.bucket, last)).isInstanceOf(Finding.class);
+    }
+
+    @Test
+    void forgerWhoLeavesOnlyWholeSegmentsWithoutSignaturesIsRefusedToo() {
+        sealAndLoseEveryDisk(300);
+        cluster.bucket.objects().keySet().removeIf(name -> name.startsWith(StoredTail.FOLDER));
+        cluster.bucket.damage(ObjectDamage.FORGED_AND_RECHAINED, SEGMENT_BYTES + 2000, SEGMENT_BYTES);
+
+        assertThatThrownBy(() -> restore(cluster.bucket, null)).isInstanceOf(UnsignedException.class);
+        requireNodeToRefuse();
+    }
+
+    @Test
+    void backupWhoseManifestWasMadeToMatchAForgedPieceIsRefused() {
+        publishPadded(1);
+        Bucket vault = new Bucket(cluster.world, 0);
+        Head head = operator.backUp(vault, cluster.key(Grant.Role.SUBSCRIBE, 0), Audit.Progress.NONE)
+                .manifest()
+                .head();
+        cluster.sites.forEach(Site::wipe);
+        UnsafeBuffer stride = forgeLastPiece(vault, "unfinished/");
+        assertThatThrownBy(() -> restore(vault, null)).isInstanceOf(Finding.class);
+
+        Hash forged = Head.hashAt(head.position(), Hash.ORIGIN, geometry, stride, (_, _) -> (int) head.position());
+        UnsafeBuffer manifest = new UnsafeBuffer(vault.objects().get("manifest"));
+        int at = IntStream.range(0, manifest.capacity())
+                .filter(i -> manifest.getLong(i) == head.hash().first())
+                .findFirst()
+                .orElseThrow();
+        for (long word : new long[] {forged.first(), forged.second(), forged.third(), forged.fourth()}) {
+            manifest.putLong(at, word);
+            at += Long.BYTES;
+        }
+        new Checksum().append(manifest, 0, manifest.capacity() - Checksum.BYTES);
+
+        assertThatThrownBy(() -> restore(vault, null)).isInstanceOf(UnsignedException.class);
+    }
+
+    @Test
+    void restoreUnderANewNodeKeyKeepsTheTailOnTheOperatorsWord() {
+        Head head = sealAndLoseEveryDisk(70);
+        cluster.replaceNodeKey();
+        requireNodeToRefuse();
+
+        first.start(cluster.cluster, StartMode.ACCEPT_LOSS.trustingUnsigned());
+
+        cluster.awaitHealthy();
+        requireEveryMessage(head);
+    }
+
+    @Test
+    void restoreUnderANewNodeKeyNeedsOnlyTheLastHead() {
+        Head head = sealAndLoseEveryDisk(70);
+        cluster.replaceNodeKey();
+
+        restore(cluster.bucket, head);
+
+        operator.acceptLoss();
+        requireEveryMessage(head);
+    }
+
+    @Test
+    void restoreInTheMiddleOfAChangeOfKeyTakesWhatTheOlderSecretSigned() {
+        Head head = sealAndLoseEveryDisk(70);
+        cluster.switchNodeKey();
+
+        operator.acceptLoss();
+
+        requireEveryMessage(head);
+    }
+
+    private Head sealAndLoseEveryDisk(int messages) {
+        publishPadded(messages);
+        cluster.world.runFor(SECOND);
+        Head head = operator.seal();
+        cluster.sites.forEach(Site::wipe);
+        return head;
+    }
+
+    /** Publishes that many, and then one that is long enough to be changed in its middle. */
+    private void publishPadded(int messages) {
+        writer.publish(messages).send(1, 300);
+        writer.publish(0).program.kill();
+    }
+
+    /** Changes the last message under its checksum, and signs its piece with a key of the forger's. Returns the stride. */
+    private UnsafeBuffer forgeLastPiece(Bucket bucket, String folder) {
+        Program forger = cluster.outside.start("forger");
+        long streamId = StoreIdentity.readFrom(
+                        cluster.bucket.connect(forger), forger.host().memory())
+                .streamId();
+        var signer = ColdAccess.signer(Secret.random(cluster.world.random()), () -> streamId);
+        StoredTail tail = new StoredTail(
+                        bucket.connect(forger), folder, geometry, forger.host().memory(), signer)
+                .list(streamId, History.ORIGINAL);
+        long start = geometry.strideStart(writer.acknowledged.lastKey());
+        long end = tail.piecesOf(start).getFirst().end();
+        UnsafeBuffer stride = forger.host().memory().allocate(geometry.strideBytes());
+        assertThat(tail.read(start, end, stride, null)).isTrue();
+        int at = (int) (writer.acknowledged.lastKey() - start) + 100;
+        stride.putLong(at, stride.getLong(at) ^ ObjectDamage.POLYNOMIAL);
+        tail.write(end, stride);
+        return stride;
+    }
+
+    private void restore(Bucket from, Head kept) {
+        operator.restore(first, from, kept, Audit.Progress.NONE);
+    }
+
+    private void requireNodeToRefuse() {
+        first.diskMayFail = true;
+        operator.startAcceptingLoss();
+        cluster.requireNoLeaderForAWhile();
+        assertThat(first.lastWords).contains("--trust-unsigned");
+    }
+
+    private void requireEveryMessage(Head head) {
+        assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
+        operator.verify(head);
+    }
+}
