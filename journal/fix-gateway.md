@@ -28,3 +28,6 @@ Under load, a broker sometimes got no more reports after the gateway's restart, 
 QuickFIX/J resends outside the lock that it takes for new messages, and MINA's encoder has one queue for each connection, which each writing thread drains without a lock.
 We infer that one message was lost there; the broker does not ask again while its first request is open. A filter now lets one thread write at a time.
 The stall showed in two runs of three before that, and in none of six after.
+
+An independent check confirmed the inference. A thread that has queued its write goes on draining the encoder's queue, finds the other thread's message there, and puts it into its own, still queued, write.
+The first message is never sent. `SerialWriteFilterTest` scripts that overlap, with and without the filter.
