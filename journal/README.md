@@ -116,6 +116,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Fan-out at scale: why the benchmark missed by a hundred times](fan-out-at-scale.md)
 - [Multicast from a follower to relays](multicast.md)
 - [Gateways publish through their host's relay](forwarding-relays.md)
+- [Forwarding on a crowded host](crowded-relays.md)
 - [Readers of a crowded follower](a-crowded-follower.md)
 - [Overload must cost readers time, never progress](leaving-a-relay.md)
 - [A crowd that trails must weigh less than one flow](one-allowance.md)

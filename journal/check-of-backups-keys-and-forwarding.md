@@ -35,7 +35,7 @@ The audit's page lists what is still unchecked, such as the cold tier's minute w
 3. Each successor had been restarted seconds before. It won its epoch, logged that it was held up for 287, 385 or 1,059 ms, which is longer than its election timeout, and was unseated. `step-down` reported that truthfully.
 4. The doctoring wrote `udp` into the last look at the gateways' paths, and the longer scenario now expects `udp` there. It now writes the opposite of what was seen, and is caught on the same record.
 5. That run got 10 cores and carried about 430,000 a second. 558,000 messages were told *unknown* by a timeout although a majority was up, and some gateways fell 52 s behind their schedule.
-   That breaks no rule of that recorder, but overload should end in back-pressure. Whether the relay or the crowded host causes it is open.
+   That breaks no rule of that recorder, but overload should end in back-pressure. [The cause was in the relay](crowded-relays.md).
 
 ## The 168 cases of earlier bugs
 

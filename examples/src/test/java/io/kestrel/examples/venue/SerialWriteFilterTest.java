@@ -4,21 +4,21 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 import org.apache.mina.core.buffer.IoBuffer;
 import org.apache.mina.core.filterchain.IoFilter;
 import org.apache.mina.core.filterchain.IoFilterAdapter;
 import org.apache.mina.core.session.DummySession;
 import org.apache.mina.core.session.IoSession;
 import org.apache.mina.core.write.WriteRequest;
-import org.apache.mina.filter.codec.ProtocolCodecFilter;
-import org.junit.jupiter.api.Test;
-import quickfix.mina.message.FIXMessageEncoder;
-import java.util.concurrent.Semaphore;
 import org.apache.mina.filter.codec.ProtocolCodecException;
+import org.apache.mina.filter.codec.ProtocolCodecFilter;
 import org.apache.mina.filter.codec.ProtocolEncoderOutput;
 import org.apache.mina.filter.codec.demux.DemuxingProtocolCodecFactory;
+import org.junit.jupiter.api.Test;
+import quickfix.mina.message.FIXMessageEncoder;
 
 class SerialWriteFilterTest {
     @Test
@@ -40,7 +40,8 @@ class SerialWriteFilterTest {
         Thread reporter = new Thread(() -> connection.write("report"));
         FIXMessageEncoder encoder = new FIXMessageEncoder() {
             @Override
-            public void encode(IoSession session, Object message, ProtocolEncoderOutput out) throws ProtocolCodecException {
+            public void encode(IoSession session, Object message, ProtocolEncoderOutput out)
+                    throws ProtocolCodecException {
                 super.encode(session, message, out);
                 if (message.equals("report")) {
                     resent.acquireUninterruptibly();
@@ -68,7 +69,8 @@ class SerialWriteFilterTest {
         resent.release();
         reporter.join();
         return queued.stream()
-                .map(request -> US_ASCII.decode(((IoBuffer) request.getMessage()).buf()).toString())
+                .map(request ->
+                        US_ASCII.decode(((IoBuffer) request.getMessage()).buf()).toString())
                 .collect(Collectors.joining());
     }
 }

@@ -161,6 +161,9 @@ public final class Forwarder implements Worker, AutoCloseable {
         if (rejection != null) {
             warnOnce("Gateways publish directly, because a node refuses the relay's --forward-key: "
                     + rejection.advice());
+        } else if (link.isStarved()) {
+            warnOnce(
+                    "Gateways publish directly for a moment, because this relay keeps waiting for a core; give it one of its own.");
         }
         link.close();
         return true;

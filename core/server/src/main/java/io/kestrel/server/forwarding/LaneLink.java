@@ -28,6 +28,7 @@ final class LaneLink implements AutoCloseable {
     private final List<TunnelRegion> awaitingSession = new ArrayList<>();
     private final List<GatewayTunnel> tunnels = new ArrayList<>();
     private final TrunkLimit limit = new TrunkLimit();
+    private final StarvationMeter starvation = new StarvationMeter();
     private final long startedNs;
 
     /** Both are null until the handshake has ended. */
@@ -64,8 +65,13 @@ final class LaneLink implements AutoCloseable {
         return tunnels.size();
     }
 
+    /** Whether the gateways would do better without this relay, which gets too little time on a core. */
+    boolean isStarved() {
+        return starvation.isStarved();
+    }
+
     boolean hasFailed(long nowNs) {
-        return isBroken || nowNs - inTouchNs() > TIMEOUT_NS;
+        return isBroken || isStarved() || nowNs - inTouchNs() > TIMEOUT_NS;
     }
 
     /** Moves bytes both ways, and returns whether there were any. */
@@ -136,6 +142,7 @@ final class LaneLink implements AutoCloseable {
                 left = bytes == TURN_BYTES ? tunnels.size() + 1 : left;
             }
         }
+        starvation.onSweep(isFull, nowNs);
         limit.onSweep(isFull, pipe.written() - unacknowledgedBytes(), pipe.leastRoundTripNs(), nowNs);
         if (hasSent) {
             sweepDueNs = nowNs + (isFull ? 0 : pipe.paceNs());
