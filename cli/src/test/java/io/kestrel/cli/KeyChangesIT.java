@@ -179,6 +179,21 @@ class KeyChangesIT {
     }
 
     /** By the stream's own timestamps. */
+    @Test
+    void verbsThatFirstAskForTheLeaderSayThatTheirKeyIsRevoked() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path key = add(cluster, "ticker", "subscribe");
+            cluster.run("key", "revoke", key).succeeds();
+
+            cluster.run("sub", "--from=start", "--to-end", "--key", key).failsWith(1, "has been revoked");
+            cluster.run("status", "--key", key).failsWith(1, "has been revoked");
+            cluster.run("top", "--key", key).failsWith(1, "has been revoked");
+            cluster.run("backup", "--to", cluster.folder.resolve("backup"), "--key", key)
+                    .failsWith(1, "has been revoked");
+            cluster.run("status").succeeds();
+        }
+    }
+
     private static double secondsFor300Kb(ProcessCluster cluster, Path key, int client) {
         cluster.pub(("x".repeat(1000) + "\n").repeat(300), "--client", client, "--key", key, "--timeout=20s")
                 .succeeds();

@@ -48,13 +48,14 @@ public final class Operator {
             Optional<NodeState> leader,
             SortedMap<Integer, VersionRange> otherVersions,
             MemberList members,
-            Map<Integer, Duration> lags) {
+            Map<Integer, Duration> lags,
+            boolean isKeyRevoked) {
         /** Of a cluster that has only its founders. */
         public Answers(
                 List<Optional<NodeState>> nodes,
                 Optional<NodeState> leader,
                 SortedMap<Integer, VersionRange> otherVersions) {
-            this(nodes, leader, otherVersions, MemberList.ofFounders(nodes.size()), Map.of());
+            this(nodes, leader, otherVersions, MemberList.ofFounders(nodes.size()), Map.of(), false);
         }
 
         public Answers(List<Optional<NodeState>> nodes, Optional<NodeState> leader) {
@@ -77,7 +78,14 @@ public final class Operator {
                     && inGoodStanding().size() == members.voterIds().size();
         }
 
+        public void requireUnrevokedKey() {
+            if (isKeyRevoked) {
+                throw new KestrelException(StatusClient.REVOKED_MESSAGE);
+            }
+        }
+
         public void requireAny() {
+            requireUnrevokedKey();
             if (nodes.stream().allMatch(Optional::isEmpty)) {
                 throw new KestrelException(
                         versionMismatch()
@@ -169,8 +177,9 @@ public final class Operator {
                         statusClient.confirmedLeader(),
                         otherVersions,
                         members,
-                        members.ids().stream().collect(Collectors.toMap(id -> id, statusClient::lag)));
-                if (last || enough.test(answers)) {
+                        members.ids().stream().collect(Collectors.toMap(id -> id, statusClient::lag)),
+                        statusClient.isKeyRevoked());
+                if (last || answers.isKeyRevoked() || enough.test(answers)) {
                     return answers;
                 }
             }

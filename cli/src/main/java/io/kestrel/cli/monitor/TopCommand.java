@@ -59,6 +59,7 @@ public final class TopCommand implements Runnable {
             }
             long nowNs = System.nanoTime();
             Operator.Answers answers = operator.surveyAll(MAX_PATIENCE);
+            answers.requireUnrevokedKey();
             Activity activity = new Activity(new Status(operator.cluster(), answers), earlier, nowNs - earlierNs);
             ObjectNode json = activity.json();
             output.print((redraws ? HOME_AND_ERASE : "") + activity.text() + "\n\n" + history.add(json) + "\n", json);

@@ -10,12 +10,14 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.VersionProbe;
 import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.InquiryEncoder;
 import io.kestrel.transport.wire.MembersDecoder;
+import io.kestrel.transport.wire.RejectDecoder;
 import io.kestrel.transport.wire.StateDecoder;
 import java.time.Duration;
 import java.util.Arrays;
@@ -32,6 +34,9 @@ import org.agrona.concurrent.NanoClock;
 public final class StatusClient implements AutoCloseable {
     /** How long the owner may sleep between polls. */
     public static final long PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** The error message for when {@link #isKeyRevoked}. */
+    public static final String REVOKED_MESSAGE = "A node turned this away, as " + Rejection.REVOKED.advice() + ".";
 
     /** An answer is no longer than its inquiry, so without this a later release's longer block would push the last counters out. */
     private static final int SPARE_BYTES = 128;
@@ -52,6 +57,7 @@ public final class StatusClient implements AutoCloseable {
     private NodeState confirmed;
     private long stampNs = Long.MIN_VALUE;
     private long stampedEnd = -1;
+    private boolean isKeyRevoked;
 
     public StatusClient(Host host, Network network, Cluster cluster, Key key) {
         this.clock = host.clock();
@@ -106,6 +112,11 @@ public final class StatusClient implements AutoCloseable {
         return stampedEnd < 0 ? OptionalLong.empty() : OptionalLong.of(stampedEnd);
     }
 
+    /** Whether a node has said that the key's revocation is committed. That is final, so there is no point in asking on. */
+    public boolean isKeyRevoked() {
+        return isKeyRevoked;
+    }
+
     /** The node's latest answer. */
     public Optional<NodeState> state(int node) {
         return Optional.ofNullable(states.get(node));
@@ -142,6 +153,10 @@ public final class StatusClient implements AutoCloseable {
             for (VersionProbe probe : probes.values()) {
                 probe.onRefused(buffer, offset, length);
             }
+        }
+        if (type == RejectDecoder.TEMPLATE_ID && wire.session() == nonce && wire.bears(mac)) {
+            RejectDecoder reject = new RejectDecoder();
+            isKeyRevoked |= wire.read(reject) && reject.reason() == Rejection.REVOKED.ordinal();
         }
         if (type == MembersDecoder.TEMPLATE_ID
                 && wire.session() == nonce

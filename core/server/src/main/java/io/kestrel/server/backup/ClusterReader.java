@@ -96,8 +96,10 @@ final class ClusterReader implements AutoCloseable {
     Cut cut() {
         NodeState leader;
         try (StatusClient status = new StatusClient(host, network, cluster, key)) {
-            require(await(() -> status.confirmedLeader().isPresent(), status::poll), "No leader answered");
-            leader = status.confirmedLeader().orElseThrow();
+            require(
+                    await(() -> status.confirmedLeader().isPresent() || status.isKeyRevoked(), status::poll),
+                    "No leader answered");
+            leader = status.confirmedLeader().orElseThrow(() -> new KestrelException(StatusClient.REVOKED_MESSAGE));
         }
         upstream.keepToStream(leader.streamId());
         upstream.keepTo(leader.history());

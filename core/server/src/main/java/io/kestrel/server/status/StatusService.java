@@ -12,10 +12,12 @@ import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReadLimit;
+import io.kestrel.transport.Rejection;
 import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ChangeMembersDecoder;
 import io.kestrel.transport.wire.InquiryDecoder;
+import io.kestrel.transport.wire.RejectEncoder;
 import io.kestrel.transport.wire.StateEncoder;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -87,6 +89,12 @@ public final class StatusService {
                         inquiry.lastClient(),
                         new ReadLimit(inquiry.firstTopic(), inquiry.endTopic(), inquiry.hasOwnClients() != 0))
                 : null;
+        if (grant != null && replicatedState.isRevokedForGood(grant.keyId())) {
+            return ifTagged(grant, nowNs, mac -> {
+                peers.wire.begin(new RejectEncoder()).session(inquiry.nonce()).reason(Rejection.REVOKED.ordinal());
+                peers.wire.send(peers.socket, from, mac);
+            });
+        }
         return ifAuthentic(grant, nowNs, mac -> {
             if (inquiry.membersVersion() < node.directory().committed().version()) {
                 // The asker asks again at once, and then knows every node.
@@ -145,9 +153,10 @@ public final class StatusService {
 
     /** Acts on the open datagram if it bears that key's tag, unless too many have been checked lately. Returns false if it is forged. */
     boolean ifAuthentic(Grant grant, long nowNs, Consumer<PacketMac> action) {
-        if (grant == null || replicatedState.isRevoked(grant.keyId())) {
-            return false;
-        }
+        return grant != null && !replicatedState.isRevoked(grant.keyId()) && ifTagged(grant, nowNs, action);
+    }
+
+    private boolean ifTagged(Grant grant, long nowNs, Consumer<PacketMac> action) {
         if (checks.available(nowNs) == 0) {
             return true;
         }
