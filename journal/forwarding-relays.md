@@ -79,4 +79,6 @@ The first version never called `onClosed` when a lane closed a session. The sess
 
 To try next: finding out whether the ring or the credit holds the busiest gateways back; relays that forward without reading the stream; and relays on separate machines.
 
-A first test of how many datagrams the relay saves failed, and was replaced by one that bounds a single burst. So nothing tests the saving under steady traffic.
+A first test of how many datagrams the relay saves failed, and was replaced by one that bounds a single burst. That was weaker, so an independent check added `ForwardingSavingTest`.
+With 100 gateways at 2,000 messages a second each, the simulated leader got 1.0 messages in a datagram from direct gateways, and 2.9 through a relay. With lanes that could barely keep up, it got 1.3 and 6.6.
+So a relay's datagrams fill only when the leader is busy. That test also passes if the relay ignores the lane's pace, which a lane asks for only above 50,000 datagrams a second. Nothing tests that pace.
