@@ -88,6 +88,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <!-- Only for the order of a parallel build: real processes must not compete with the simulator for cores. -->
       <groupId>io.kestrel</groupId>
       <artifactId>kestrel-checks</artifactId>

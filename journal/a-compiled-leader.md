@@ -13,7 +13,7 @@ as that class was loaded. After a fail-over, single cycles of the lanes then too
 
 | commit | what it does | why |
 |---|---|---|
-| 5311c77d | A node loads only one kind of buffer, which `ArchitectureTest` enforces. | The rehearsal's compiled code then survives the start, and no buffer access needs a type check. |
+| 5311c77d | A node loads only one kind of buffer, which `OneKindOfBufferTest` enforces. | The rehearsal's compiled code then survives the start, and no buffer access needs a type check. |
 | 58857371 | The rehearsal runs a fixed number of epochs, some with stalled disks. The launcher has Kestrel's methods compiled after a tenth of the usual calls. | The leader's code must be fully optimised before it is first needed. |
 | 390dfe10 | A new leader calls the gateways before it builds its other parts, and a vote leaves as soon as it is saved. | Waking idle replicators took a quarter of the time from winning to the first heartbeat. |
 

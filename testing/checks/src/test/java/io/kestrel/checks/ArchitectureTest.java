@@ -20,9 +20,6 @@ import io.kestrel.client.SettingsBuilder;
 import io.kestrel.client.Via;
 import java.util.List;
 import java.util.Map;
-import org.agrona.AbstractMutableDirectBuffer;
-import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** The rules that let the simulator run the real code, and a reader take the modules one at a time. */
@@ -73,21 +70,6 @@ class ArchitectureTest {
             "java\\.util\\.random\\.RandomGenerator\\.(getDefault|of)\\(.*",
             "java\\.util\\.concurrent\\.CompletableFuture\\.\\w+Async\\(.*",
             ".*\\.(parallel|parallelStream|sleep)\\(.*");
-
-    /** Loading a second kind would discard all of a node's compiled code that touches a buffer. See journal/a-compiled-leader.md. */
-    @Test
-    void aNodeUsesOnlyOneKindOfBuffer() {
-        noClasses()
-                .that()
-                .resideOutsideOfPackages("io.kestrel.service..", "io.kestrel.examples..")
-                .and()
-                .doNotHaveSimpleName("Stdout")
-                .should()
-                .dependOnClassesThat(JavaClass.Predicates.implement(DirectBuffer.class)
-                        .and(DescribedPredicate.not(
-                                belongToAnyOf(UnsafeBuffer.class, AbstractMutableDirectBuffer.class))))
-                .check(ALL);
-    }
 
     @Test
     void dependenciesPointOneWay() {
