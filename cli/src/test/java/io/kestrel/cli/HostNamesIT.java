@@ -113,7 +113,7 @@ class HostNamesIT {
     void whenNoNameResolvesTheErrorIsOneSentence() throws IOException {
         setHosts("");
 
-        run("status").failsWith(Errors.FAILURE, "None of the nodes' names");
+        run("status").failsWith(Errors.FAILURE, "none of the nodes' names");
     }
 
     private long publish(String line) {

@@ -42,6 +42,16 @@ class KeysIT {
     }
 
     @Test
+    void keyAddNamesEverythingThatTheNewKeyAllows() {
+        Path out = cluster.folder.resolve("named.key");
+
+        assertThat(cluster.run("key", "add", "--role=admin", "--client=7", "--out", out)
+                        .succeeds()
+                        .stdout())
+                .contains("may administer the cluster and publish as client 7 and read all messages;");
+    }
+
+    @Test
     void aKeyDoesOnlyWhatItsRoleAndClientIdAllow() {
         Path publisher = add("one.key", "--role=publish", "--client=1");
         Path subscriber = add("reader.key", "--role=subscribe");

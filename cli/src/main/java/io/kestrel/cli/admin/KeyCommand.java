@@ -12,6 +12,7 @@ import io.kestrel.cli.process.UsageException;
 import io.kestrel.client.Connection;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.log.Filter;
 import io.kestrel.log.os.FileKind;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.soupbintcp.Users;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -132,9 +134,25 @@ public final class KeyCommand {
             new KeyRegister(cluster.file()).noteIssued(name != null ? name : nameOf(out), grant);
             String id = HexFormat.of().toHexDigits(grant.keyId());
             output.print(
-                    "Wrote " + out + (grant.maySubscribe() ? ", which may read " + grant.readable() : "")
-                            + "; `kestrel key revoke " + id + "` withdraws it.",
+                    "Wrote " + out + ", which may " + allowed(grant) + "; `kestrel key revoke " + id
+                            + "` withdraws it.",
                     Output.object().put("id", id).put("key", out.toString()));
+        }
+
+        private static String allowed(Grant grant) {
+            StringJoiner allowed = new StringJoiner(" and ").setEmptyValue("only forward");
+            if (grant.mayAdminister()) {
+                allowed.add("administer the cluster");
+            }
+            if (grant.mayPublish()) {
+                boolean isAny = grant.firstClient() == 0 && grant.lastClient() == Integer.MAX_VALUE;
+                allowed.add("publish as "
+                        + (isAny ? "any client" : Filter.NONE.orClients(grant.firstClient(), grant.lastClient())));
+            }
+            if (grant.maySubscribe()) {
+                allowed.add("read " + grant.readable());
+            }
+            return allowed.toString();
         }
 
         /** Checks the flags, and returns the grant for a key's ID. */

@@ -52,6 +52,10 @@ final class KeyRotateCommand implements Runnable {
             description = "start: accept a new secret too. switch: use it. finish: refuse the old one.")
     Step step;
 
+    /**
+     * Lets a rotation go on while a node is down. Off, because a node that misses two steps hears no peer. Turn it on if you will give
+     * that node the latest key before it starts. See journal/switches.md.
+     */
     @Option(
             names = "--without",
             paramLabel = "N",
@@ -59,7 +63,10 @@ final class KeyRotateCommand implements Runnable {
             description = "Nodes that are down, and will get the latest node.key before they start.")
     List<Integer> absent = List.of();
 
-    /** Off, because such clients are locked out. Turn it on when those that are listed may be, as after a leak. See journal/changing-keys.md. */
+    /**
+     * Retires the old key without waiting for every client. Off, because clients with old keys are locked out. Turn it on when those
+     * that are listed may be, as after a leak. See journal/changing-keys.md.
+     */
     @Option(names = "--shut-out", description = "Finish although clients or relays with old keys are connected.")
     boolean mayShutOut;
 

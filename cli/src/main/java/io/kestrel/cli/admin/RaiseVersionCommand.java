@@ -26,10 +26,17 @@ public final class RaiseVersionCommand implements Runnable {
     @Mixin
     ClientOptions client;
 
+    /**
+     * Lets the nodes use what the new release adds. Off, because no node can go back afterwards. Turn it on once every node has run
+     * the new release for long enough. See journal/rolling-upgrades.md.
+     */
     @Option(names = "--yes", description = "Raise the version.")
     boolean isConfirmed;
 
-    /** Off, because older readers stop at the raise. Turn it on when those that are listed may stop. See journal/rolling-upgrades.md. */
+    /**
+     * Ends an upgrade without waiting for every client. Off, because older readers stop at the raise. Turn it on when those that are
+     * listed may stop. See journal/rolling-upgrades.md.
+     */
     @Option(names = "--shut-out", description = "Go on although older clients or relays are connected.")
     boolean mayShutOut;
 

@@ -47,6 +47,10 @@ public final class ClaimStoreCommand implements Runnable {
                     "Claim it though it has nothing of this cluster's. What only the old store has is then missing.")
     boolean mayBeEmpty;
 
+    /**
+     * Hands a store over when no leader can say which history is real. Off, because any later history then counts as a drill. Turn it
+     * on when a node's log asks for it, or before you restore a backup. See journal/store-ownership.md.
+     */
     @Option(
             names = "--history",
             paramLabel = "ID",

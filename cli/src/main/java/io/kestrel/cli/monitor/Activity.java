@@ -55,7 +55,8 @@ record Activity(Status status, Operator.Answers earlier, long intervalNs) {
                     size(now(id, Counter.ARCHIVE_ROOM_BYTES))));
         }
         lines.add("");
-        lines.add("Times are means. Readers are those over UDP, with the slow ones in brackets.");
+        lines.add("Times are means. Readers are those that a node serves over UDP or from its");
+        lines.add("archive, with the slow ones in brackets. `kestrel readers` names them all.");
         return String.join("\n", lines);
     }
 

@@ -82,6 +82,10 @@ public final class RelayCommand implements Runnable {
             description = "How many threads send to readers over UDP. Default: half of the cores, and at most 8.")
     int threads = Relay.Options.defaultThreads(Runtime.getRuntime().availableProcessors());
 
+    /**
+     * Lets programs in any language publish and read. Off, because SoupBinTCP sends its passwords in the clear. Turn it on for such
+     * programs, on a private link or behind a TLS tunnel. See journal/soupbintcp.md and journal/switches.md.
+     */
     @Option(names = "--soup", paramLabel = "HOST:PORT", description = "Also serve SoupBinTCP, at this TCP address.")
     Endpoint soupAddress;
 

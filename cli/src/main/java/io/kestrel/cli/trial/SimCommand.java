@@ -42,6 +42,10 @@ public final class SimCommand implements Runnable {
     @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once (default: one a core).")
     int threads = Runtime.getRuntime().availableProcessors();
 
+    /**
+     * Shows what happened in a run. Off, because the lines would bury a sweep's results. Turn it on to study a seed that failed. See
+     * journal/switches.md.
+     */
     @Option(names = "--trace", description = "Print one seed's faults and node logs, with virtual time, on stderr.")
     boolean trace;
 

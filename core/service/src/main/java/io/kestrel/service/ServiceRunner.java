@@ -75,7 +75,11 @@ public final class ServiceRunner implements AutoCloseable {
             return this;
         }
 
-        /** The copy publishes nothing and takes no snapshots until it is {@linkplain ServiceRunner#promote promoted}. Use this to try a new version beside the old. */
+        /**
+         * The copy publishes nothing and takes no snapshots until it is {@linkplain ServiceRunner#promote promoted}, so a faulty version cannot
+         * reach the stream. It is off because such a copy is no standby. Turn it on to try a new version beside the old. See
+         * journal/switches.md.
+         */
         public Builder compareOnly() {
             onlyCompares = true;
             return this;
@@ -89,7 +93,8 @@ public final class ServiceRunner implements AutoCloseable {
 
         /**
          * Also keeps the snapshots there, and starts from the newest that is there, so that the hosts need share no folder. The runner does not close the
-         * store. There is none by default, because only you can name a place; see journal/the-service-library.md.
+         * store. There is none by default, because only you can name a place. Set one if copies run on several hosts. See
+         * journal/the-service-library.md.
          */
         public Builder snapshotStore(SnapshotStore shared) {
             store = shared;

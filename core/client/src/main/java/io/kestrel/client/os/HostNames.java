@@ -66,7 +66,7 @@ public final class HostNames {
                         .toList();
             }
             if (ofNodes.isEmpty()) {
-                throw new KestrelException("None of the nodes' names, such as '"
+                throw new KestrelException("none of the nodes' names, such as '"
                         + nodes.getFirst().host()
                         + "', has an IPv4 address; correct the names, or write the addresses themselves.");
             }

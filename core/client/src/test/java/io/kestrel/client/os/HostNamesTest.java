@@ -92,7 +92,7 @@ class HostNamesTest {
 
         assertThatThrownBy(() -> read(List.of("a:7000", "b:7000", "c:7000"), "relay:7000"))
                 .isInstanceOf(KestrelException.class)
-                .hasMessageContaining("None of the nodes' names");
+                .hasMessageContaining("none of the nodes' names");
     }
 
     @Test
