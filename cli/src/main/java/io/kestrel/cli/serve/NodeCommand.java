@@ -137,7 +137,7 @@ public final class NodeCommand implements Runnable {
 
     /**
      * Lets standbys become the cluster when the voters' site is gone. Off, because it gives up whatever they had not copied, and only
-     * the operator can know that the old voters have stopped for good. See journal/members.md.
+     * the operator can know that the old voters have stopped for good. Turn it on once they have. See journal/members.md.
      */
     @Option(
             names = "--voters",

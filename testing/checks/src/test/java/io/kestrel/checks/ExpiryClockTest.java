@@ -301,6 +301,36 @@ class ExpiryClockTest {
         requireExpiryBetween(FIRST, 22, 50);
     }
 
+    /** The empty nodes are a majority, and at first they hear nothing about the restored node's archive. */
+    @ParameterizedTest
+    @CsvSource({"3, false", "3, true", "5, false", "5, true"})
+    void emptyNodesWithClocksAheadExpireNothingThoughTheRestoredNodeIsHeardLate(int nodes, boolean restarts) {
+        cluster = filled(nodes);
+        stepWallClocks(YEAR_NS);
+        long restored = cluster.cluster.notaryAddress(0);
+        cluster.sites.forEach(site -> cluster.fabric.setBlocked(site.host, restored, true));
+        startRestore(null);
+        cluster.await("a leader", cluster::hasLeader);
+        cluster.world.runFor(5 * SECOND);
+        cluster.sites.forEach(site -> cluster.fabric.setBlocked(site.host, restored, false));
+        cluster.world.runFor(2 * SECOND);
+        if (restarts) {
+            restartAllAfter(false, () -> touch(RetentionGrace.CONFIRMATION));
+        }
+        cluster.handStoreOver();
+
+        requireExpiryBetween(FIRST, 40, 75);
+    }
+
+    @Test
+    void foldersThatCannotBeListedStopNoIdleNode() {
+        cluster.world.runFor(10 * SECOND);
+        cluster.sites.forEach(site -> site.drive.failLists());
+        cluster.world.runFor(3 * SECOND);
+
+        assertThat(cluster.sites).allMatch(Site::runs);
+    }
+
     private static Disaster filled(int nodes) {
         Disaster filled = new Disaster(1, nodes, true, 60 * SECOND);
         filled.writer(1).publish(3000);
@@ -323,6 +353,11 @@ class ExpiryClockTest {
 
     /** Every disk is lost. The first node comes back with that backup, unless it is null. */
     private void restore(Folder backup) {
+        startRestore(backup);
+        cluster.awaitHealthy();
+    }
+
+    private void startRestore(Folder backup) {
         cluster.sites.forEach(Site::wipe);
         if (backup != null) {
             cluster.sites.getFirst().comeBackWith(backup);
@@ -330,7 +365,6 @@ class ExpiryClockTest {
         touch(RetentionGrace.CONFIRMATION);
         StartMode accept = backup != null ? StartMode.ACCEPT_LOSS : StartMode.acceptLossIn(0);
         cluster.sites.forEach(site -> site.start(cluster.cluster, site.id == 0 ? accept : StartMode.NORMAL));
-        cluster.awaitHealthy();
     }
 
     private Disaster.Reader readFromTheStart() {
