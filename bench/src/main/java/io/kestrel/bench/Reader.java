@@ -21,6 +21,7 @@ final class Reader implements Worker {
     private static final long STALL_NAP_NS = TimeUnit.MICROSECONDS.toNanos(200);
 
     final Latencies latencies;
+    final WorstWaits worstWaits;
     private final String name;
     private final Rig rig;
     private final Network network;
@@ -43,6 +44,7 @@ final class Reader implements Worker {
         this.network = network;
         this.firstPosition = firstPosition;
         this.latencies = new Latencies(rig.plan());
+        this.worstWaits = new WorstWaits(-rig.traffic().warmupNs(), rig.traffic().durationNs());
         double deliveriesPerSecond = audience.subscribers() * rig.traffic().rate();
         this.timingMask = Integer.highestOneBit(Math.max(1, (int) (deliveriesPerSecond / TIMINGS_PER_SECOND))) - 1;
         this.selects = audience.via() == Via.UDP;
@@ -169,9 +171,10 @@ final class Reader implements Worker {
             audit.onDelivered(
                     client, seq, message.position(), Payloads.digest(buffer, message.offset(), message.length()));
             if ((audit.count() + audit.subscriber & timingMask) == 0 && Payloads.carriesDueTime(message.length())) {
-                latencies.record(
-                        rig.payloads().dueNs(buffer, message.offset(), client, seq),
-                        rig.clock().nowNs());
+                long dueNs = rig.payloads().dueNs(buffer, message.offset(), client, seq);
+long nowNs = rig.clock().nowNs();
+latencies.record(dueNs, nowNs);
+worstWaits.record(dueNs, nowNs);
             }
         }
 

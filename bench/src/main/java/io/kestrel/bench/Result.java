@@ -46,7 +46,7 @@ public final class Result {
             putResults(results);
         }
         json.put("longest_gap_ms", rounded(tally.silences.longestNs() / 1e6, 2));
-        putFaults();
+        putFaults(subscribers);
         subscribers.writeTo(json);
         json.put("subscribers_complete", complete);
         json.put("offered", acks.getTotalCount()).put("sequenced", tally.sequenced);
@@ -102,7 +102,7 @@ public final class Result {
         }
     }
 
-    private void putFaults() {
+    private void putFaults(Subscribers subscribers) {
         json.put(
                 "recovered_ms",
                 rounded(strikes.stream().mapToDouble(this::recoveredMs).max().orElse(Double.NaN), 0));
@@ -116,7 +116,8 @@ public final class Result {
             entry.put("at_ms", rounded(strike.atNs() / 1e6, 1))
                     .put("gap_ms", rounded(gapNs / 1e6, 2))
                     .put("worst_wait_ms", rounded(tally.worstWaits.aroundNs(strike.atNs()) / 1e6, 2))
-                    .put("recovered_ms", rounded(recoveredMs(strike), 0));
+                    .put("worst_delivery_ms", rounded(subscribers.worstWaitAroundNs(strike.atNs()) / 1e6, 2))
+.put("recovered_ms", rounded(recoveredMs(strike), 0));
             if (strike.node() >= 0) {
                 entry.put("node", strike.node());
             }

@@ -93,6 +93,11 @@ final class Subscribers implements AutoCloseable {
         return all;
     }
 
+    /** Once closed: as {@link WorstWaits#aroundNs}, of the deliveries that were timed. */
+    long worstWaitAroundNs(long atNs) {
+        return readers.stream().mapToLong(reader -> reader.worstWaits.aroundNs(atNs)).max().orElse(0);
+    }
+
     /** Once closed. */
     Optional<Audit> furthest() {
         return audits.stream().max(Comparator.comparingLong(Audit::lastPosition));

@@ -74,6 +74,7 @@ class BenchIT {
         JsonNode result = run(LIGHT + "--seconds 4 --fault 1s:" + fault);
 
         assertThat(result.get("elections").asInt()).isPositive();
+        assertThat(result.at("/faults/0/worst_delivery_ms").asDouble()).isPositive();
         assertThat(result.at("/faults/0/worst_wait_ms").asDouble())
                 .isGreaterThan(result.at("/faults/0/gap_ms").asDouble() - 1);
         assertThat(result.get("sequenced")).isEqualTo(result.get("offered"));
