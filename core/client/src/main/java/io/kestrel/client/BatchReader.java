@@ -88,7 +88,8 @@ final class BatchReader {
         long commit = terms.commit();
         long endAskedNs = cursor.isLive() || terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE;
         boolean standsStill = commit <= start && idleNs(nowNs) >= sources.standstillNs;
-        if (!terms.hasLapped(start) && local.untendedNs(nowNs) > (standsStill ? 0 : TRAILING_NS)) {
+        boolean hasStopped = commit <= start && local.checkWriterHasStopped(nowNs);
+if (!terms.hasLapped(start) && (hasStopped || local.untendedNs(nowNs) > (standsStill ? 0 : TRAILING_NS))) {
             // Its writer is dead, cut off or trailing, and another source may be current.
             sources.leaveMemory(nowNs);
             return 0;

@@ -20,6 +20,7 @@ public final class TermBuffers {
     private static final int SERVED_UNTIL = 392;
     private static final int CONFIRMED_TIME = 400;
     private static final int CONFIRMED_END = 408;
+    private static final int PULSE_DUE = 416;
     private static final int STREAM_ID = 504;
     private static final int HISTORY_ID = 512;
     private static final int HISTORY = 520;
@@ -128,6 +129,12 @@ public final class TermBuffers {
         return nowNs < header.getLongVolatile(SERVED_UNTIL);
     }
 
+    /** Whether the writer is a node that has missed its {@linkplain #markNextPulse pulse}, because it has died or is held up. */
+    public boolean hasMissedPulse(long nowNs) {
+        long dueNs = header.getLongVolatile(PULSE_DUE);
+        return dueNs != 0 && nowNs > dueNs;
+    }
+
     /** Which {@link StreamId} the published bytes are of. */
     public long streamId() {
         return header.getLongVolatile(STREAM_ID);
@@ -200,6 +207,11 @@ public final class TermBuffers {
 
     public void publish(long commit) {
         header.putLongRelease(COMMIT, commit);
+    }
+
+    /** The writer is running, and will call this again by that time. Unlike a lease, a pulse goes on through an election. */
+    public void markNextPulse(long dueNs) {
+        header.putLongRelease(PULSE_DUE, dueNs);
     }
 
     public void markServedUntil(long deadlineNs) {

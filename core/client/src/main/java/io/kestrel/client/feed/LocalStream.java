@@ -35,6 +35,7 @@ public final class LocalStream implements AutoCloseable {
     private final int marginBytes;
     private final long longestLeaseNs;
 
+    private final HedgeDelay hedgeDelay = new HedgeDelay();
     private Memory.Region region;
     private TermBuffers terms;
     /** The ID of the reader's history. */
@@ -45,6 +46,9 @@ public final class LocalStream implements AutoCloseable {
     private long retryDueNs = Long.MIN_VALUE;
     private long damagedAt = -1;
     private long tendedNs;
+
+    /** When this reader first saw that the writer had missed its pulse, so that a pause of the whole host does not count. */
+    private long pulseMissedNs = Long.MAX_VALUE;
 
     public LocalStream(Host host, Supplier<List<Long>> feeds, Geometry geometry, long leaseNs, long keyId) {
         this.page = new ReaderPage(host.memory(), keyId);
@@ -111,7 +115,8 @@ public final class LocalStream implements AutoCloseable {
             if (serves && !isTended(nowNs + longestLeaseNs) && (isOfOwnHistory() || laterHistory(nowNs) != null)) {
                 retryDueNs = Long.MIN_VALUE;
                 tendedNs = nowNs;
-                page.offerTo(host.current(feed), nowNs);
+pulseMissedNs = Long.MAX_VALUE;
+ page.offerTo(host.current(feed), nowNs);
                 page.setPosition(position, nowNs);
                 return true;
             }
@@ -168,6 +173,16 @@ public final class LocalStream implements AutoCloseable {
         return nowNs - tendedNs;
     }
 
+    /** Returns true if the writer is a node that has not run for some milliseconds. The reader then leaves, without waiting for the lease to end. */
+    public boolean checkWriterHasStopped(long nowNs) {
+        pulseMissedNs = terms.hasMissedPulse(nowNs) ? Math.min(pulseMissedNs, nowNs) : Long.MAX_VALUE;
+        boolean hasStopped = pulseMissedNs <= nowNs - hedgeDelay.atNs(nowNs);
+        if (hasStopped) {
+            hedgeDelay.onRanOut(nowNs);
+        }
+        return hasStopped;
+    }
+
     /** Leaves the reader time to ask over UDP before it looks here again. */
     public void closeForAWhile(long nowNs) {
         close();
@@ -187,7 +202,8 @@ public final class LocalStream implements AutoCloseable {
     private boolean canServe(long position, boolean isDesperate, long nowNs) {
         long aheadBytes = terms.commit() - position;
         boolean soonHasIt = terms.isServed(nowNs) && -aheadBytes <= marginBytes;
-        return ((aheadBytes > 0 && isDesperate) || terms.isCurrent(nowNs) || soonHasIt)
+        boolean isLive = terms.isCurrent(nowNs) && !terms.hasMissedPulse(nowNs);
+return ((aheadBytes > 0 && isDesperate) || isLive || soonHasIt)
                 && position >= terms.floor()
                 && position > damagedAt
                 && aheadBytes <= terms.ring().capacity() - marginBytes;

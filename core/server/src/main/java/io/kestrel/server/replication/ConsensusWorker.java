@@ -156,8 +156,12 @@ public final class ConsensusWorker implements Worker {
 
     @Override
     public long patienceNs() {
-        long dueNs = Math.min(Math.min(roles.dueNs(), election.dueNs()), nowNs + election.silenceLimitNs(nowNs) / 4);
+        long dueNs = Math.min(Math.min(roles.dueNs(), election.dueNs()), nowNs + longestSleepNs());
         return dueNs <= nowNs ? 0 : dueNs - nowNs;
+    }
+
+    private long longestSleepNs() {
+        return election.silenceLimitNs(nowNs) / 4;
     }
 
     private void onMembers(MemberList committed) {
@@ -167,6 +171,7 @@ public final class ConsensusWorker implements Worker {
 
     private void attendToOperator() {
         statusDueNs = nowNs + STATUS_GAP_NS;
+        replica.terms.markNextPulse(statusDueNs + longestSleepNs());
         leaderInStatus = election.leader();
         Follower follower = roles.follower();
         parts.nodeStatus.update(election, replica, follower == null ? 0 : follower.behindBytes(), catchUp.timeLeftNs());
