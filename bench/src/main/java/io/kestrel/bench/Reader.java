@@ -44,7 +44,8 @@ final class Reader implements Worker {
         this.network = network;
         this.firstPosition = firstPosition;
         this.latencies = new Latencies(rig.plan());
-        this.worstWaits = new WorstWaits(-rig.traffic().warmupNs(), rig.traffic().durationNs());
+        this.worstWaits =
+                new WorstWaits(-rig.traffic().warmupNs(), rig.traffic().durationNs());
         double deliveriesPerSecond = audience.subscribers() * rig.traffic().rate();
         this.timingMask = Integer.highestOneBit(Math.max(1, (int) (deliveriesPerSecond / TIMINGS_PER_SECOND))) - 1;
         this.selects = audience.via() == Via.UDP;
@@ -172,9 +173,9 @@ final class Reader implements Worker {
                     client, seq, message.position(), Payloads.digest(buffer, message.offset(), message.length()));
             if ((audit.count() + audit.subscriber & timingMask) == 0 && Payloads.carriesDueTime(message.length())) {
                 long dueNs = rig.payloads().dueNs(buffer, message.offset(), client, seq);
-long nowNs = rig.clock().nowNs();
-latencies.record(dueNs, nowNs);
-worstWaits.record(dueNs, nowNs);
+                long nowNs = rig.clock().nowNs();
+                latencies.record(dueNs, nowNs);
+                worstWaits.record(dueNs, nowNs);
             }
         }
 

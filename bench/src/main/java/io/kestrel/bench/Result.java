@@ -117,7 +117,7 @@ public final class Result {
                     .put("gap_ms", rounded(gapNs / 1e6, 2))
                     .put("worst_wait_ms", rounded(tally.worstWaits.aroundNs(strike.atNs()) / 1e6, 2))
                     .put("worst_delivery_ms", rounded(subscribers.worstWaitAroundNs(strike.atNs()) / 1e6, 2))
-.put("recovered_ms", rounded(recoveredMs(strike), 0));
+                    .put("recovered_ms", rounded(recoveredMs(strike), 0));
             if (strike.node() >= 0) {
                 entry.put("node", strike.node());
             }

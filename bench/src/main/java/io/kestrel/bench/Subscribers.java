@@ -95,7 +95,10 @@ final class Subscribers implements AutoCloseable {
 
     /** Once closed: as {@link WorstWaits#aroundNs}, of the deliveries that were timed. */
     long worstWaitAroundNs(long atNs) {
-        return readers.stream().mapToLong(reader -> reader.worstWaits.aroundNs(atNs)).max().orElse(0);
+        return readers.stream()
+                .mapToLong(reader -> reader.worstWaits.aroundNs(atNs))
+                .max()
+                .orElse(0);
     }
 
     /** Once closed. */

@@ -89,7 +89,7 @@ final class BatchReader {
         long endAskedNs = cursor.isLive() || terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE;
         boolean standsStill = commit <= start && idleNs(nowNs) >= sources.standstillNs;
         boolean hasStopped = commit <= start && local.checkWriterHasStopped(nowNs);
-if (!terms.hasLapped(start) && (hasStopped || local.untendedNs(nowNs) > (standsStill ? 0 : TRAILING_NS))) {
+        if (!terms.hasLapped(start) && (hasStopped || local.untendedNs(nowNs) > (standsStill ? 0 : TRAILING_NS))) {
             // Its writer is dead, cut off or trailing, and another source may be current.
             sources.leaveMemory(nowNs);
             return 0;

@@ -100,6 +100,12 @@ final class FeedSource {
     /** It is a standby that the reader has not asked for. It may be far away, so it is used only while no voter will do. */
     boolean isLastResort;
 
+    /** Since when its answer has been late; {@link Long#MAX_VALUE} unless it is. */
+    long overdueSinceNs = Long.MAX_VALUE;
+
+    /** While its answer was late, another source has offered what is needed next. It counts as silent until it answers. */
+    boolean isOvertaken;
+
     private final CausalClock exchanges = new CausalClock();
 
     /** Since when an answer has been owed; {@link Long#MAX_VALUE} if none is. */
@@ -162,6 +168,16 @@ final class FeedSource {
     /** It owes no answer any more. */
     void onAnswer() {
         askedSinceNs = Long.MAX_VALUE;
+        overdueSinceNs = Long.MAX_VALUE;
+        isOvertaken = false;
+    }
+
+    long askedSinceNs() {
+        return askedSinceNs;
+    }
+
+    boolean isOverdue() {
+        return overdueSinceNs != Long.MAX_VALUE;
     }
 
     void onStuck(long position, long nowNs) {
@@ -191,7 +207,7 @@ final class FeedSource {
     void onOffer(OfferDecoder offer, long socketEmptyNs, long nowNs, long bootNs) {
         serial = offer.serial();
         heardNs = nowNs;
-        askedSinceNs = Long.MAX_VALUE;
+        onAnswer();
         handshake.abandon();
         oldest = offer.oldest();
         commit = offer.commit();
@@ -217,7 +233,7 @@ final class FeedSource {
             session.sayBye(wire, socket);
             session = null;
         }
-        askedSinceNs = Long.MAX_VALUE;
+        onAnswer();
     }
 
     /** A distant source is given time to answer, whatever the duration. */
@@ -267,7 +283,8 @@ final class FeedSource {
 
     /** {@code needed} is negative if it is not known yet. */
     Fitness fitness(long needed, boolean isActive, long silenceNs, long nowNs) {
-        if (session == null || !hasOffered() || isOfOtherHistory || isDownstream || isSilentFor(silenceNs, nowNs)) {
+        boolean isSilent = isOvertaken || isSilentFor(silenceNs, nowNs);
+        if (session == null || !hasOffered() || isOfOtherHistory || isDownstream || isSilent) {
             return Fitness.SILENT;
         }
         if ((needed >= 0 && needed < oldest) || hasDeclined || isShunned(nowNs)) {

@@ -115,8 +115,8 @@ public final class LocalStream implements AutoCloseable {
             if (serves && !isTended(nowNs + longestLeaseNs) && (isOfOwnHistory() || laterHistory(nowNs) != null)) {
                 retryDueNs = Long.MIN_VALUE;
                 tendedNs = nowNs;
-pulseMissedNs = Long.MAX_VALUE;
- page.offerTo(host.current(feed), nowNs);
+                pulseMissedNs = Long.MAX_VALUE;
+                page.offerTo(host.current(feed), nowNs);
                 page.setPosition(position, nowNs);
                 return true;
             }
@@ -203,7 +203,7 @@ pulseMissedNs = Long.MAX_VALUE;
         long aheadBytes = terms.commit() - position;
         boolean soonHasIt = terms.isServed(nowNs) && -aheadBytes <= marginBytes;
         boolean isLive = terms.isCurrent(nowNs) && !terms.hasMissedPulse(nowNs);
-return ((aheadBytes > 0 && isDesperate) || isLive || soonHasIt)
+        return ((aheadBytes > 0 && isDesperate) || isLive || soonHasIt)
                 && position >= terms.floor()
                 && position > damagedAt
                 && aheadBytes <= terms.ring().capacity() - marginBytes;

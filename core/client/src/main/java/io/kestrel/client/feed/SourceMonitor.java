@@ -20,7 +20,12 @@ final class SourceMonitor {
     final SeekRequest seekRequest;
     final StatusSender statusSender;
     private final StallDetector stallDetector;
+    private final SilenceDetector silenceDetector = new SilenceDetector();
     private final boolean keepsCopy;
+
+    /** A node reads only to catch up or repair, so nobody waits for its next bytes. */
+    private final boolean isNode;
+
     private long reviewDueNs = Long.MIN_VALUE;
     private long startedNs;
     private long pass;
@@ -52,19 +57,22 @@ final class SourceMonitor {
         this.seekRequest = seekRequest;
         this.statusSender = statusSender;
         this.keepsCopy = grant.keepsCopy();
+        this.isNode = grant.role() == Grant.Role.NODE;
         this.stallDetector = new StallDetector(random);
     }
 
     /** Sends what is due. With {@code hasNews}, datagrams have come or the ring has more room. */
     void poll(boolean hasNews) {
         if (isWanted() && (hasNews || nowNs >= dueNs)) {
-            if (nowNs >= reviewDueNs) {
+            boolean hasFallenSilent = !isNode && silenceDetector.poll(sourceSelector.active(), flow, spreadNs, nowNs);
+            if (hasFallenSilent || nowNs >= reviewDueNs) {
                 review();
             }
             FeedSource active = sourceSelector.active();
             boolean flows = flow.isOn() && active.session != null;
             dueNs = Math.min(
-                    reviewDueNs, flows ? statusSender.report(active, flow.id(), flow.limit, spreadNs, nowNs) : NEVER);
+                    Math.min(reviewDueNs, silenceDetector.dueNs()),
+                    flows ? statusSender.report(active, flow.id(), flow.limit, spreadNs, nowNs) : NEVER);
             socket.flush();
         }
     }
@@ -154,15 +162,24 @@ final class SourceMonitor {
         // A relay asks all the same, as only an offer renews its lease.
         long activeGapNs =
                 flow.isOn() && !keepsCopy && nowNs - flow.suppliedNs() < gapNs ? gapNs + 4 * spreadNs : gapNs;
+        long urgentGapNs = urgentGapNs();
         for (FeedSource source : sourceSelector.sources) {
             long ownGapNs = source == sourceSelector.active()
                     ? activeGapNs
-                    : sourceSelector.gapNs(source, gapNs, nowNs - startedNs < ASK_GAP_NS);
+                    : sourceSelector.gapNs(source, urgentGapNs, nowNs - startedNs < ASK_GAP_NS);
             if (ownGapNs >= 0) {
                 ask(source, ownGapNs);
             }
         }
-        reviewDueNs = nowNs + gapNs / 2;
+        reviewDueNs = nowNs + urgentGapNs / 2;
+    }
+
+    /** If an overdue source was the leader, the others have more only after the election. So at first they are asked often. */
+    private long urgentGapNs() {
+        FeedSource active = sourceSelector.active();
+        return active.isOverdue()
+                ? Math.clamp((nowNs - active.overdueSinceNs) / 4, HedgeDelay.SHORTEST_NS, ASK_GAP_NS) + spreadNs
+                : askGapNs();
     }
 
     void updateSources() {

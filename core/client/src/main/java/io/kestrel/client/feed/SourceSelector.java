@@ -136,6 +136,7 @@ final class SourceSelector {
 
     /** Makes the fittest source the active one. */
     void choose() {
+        active.isOvertaken |= active.isOverdue() && anyHasOfferedMoreSince(active.overdueSinceNs);
         if (avoidsCrowds && fitness().compareTo(Fitness.FOLLOWER) < 0) {
             settledNs = nowNs + SETTLING_NS;
         }
@@ -161,6 +162,9 @@ final class SourceSelector {
 
     /** How often to ask a source that is not the active one, or a negative if not at all. */
     long gapNs(FeedSource other, long urgentGapNs, boolean justStarted) {
+        if (active.isOverdue()) {
+            return urgentGapNs;
+        }
         if (mayReplace(other, active)) {
             return nowNs < settledNs ? urgentGapNs : GAP_NS;
         }
@@ -245,6 +249,17 @@ final class SourceSelector {
             }
         }
         return nowNs - nodeIsBestSinceNs < patienceNs;
+    }
+
+    private boolean anyHasOfferedMoreSince(long askedNs) {
+        for (FeedSource source : sources) {
+            if (source.offerAskedNs >= askedNs
+                    && source.holds(needed)
+                    && fitness(source).compareTo(Fitness.LEADER) >= 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void moveTo(FeedSource next) {

@@ -1,0 +1,131 @@
+package io.kestrel.checks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
+import io.kestrel.log.From;
+import io.kestrel.server.relay.Relay;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** How long live readers wait when the node that they read from stops. A message is published each virtual millisecond. */
+class DeadSourceTest {
+    private static final long PROMPT_NS = 20 * World.MS;
+
+    private final Rig rig = new Rig(Long.MAX_VALUE, 256, 4 << 20);
+    private final Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+    private final int source = rig.follower();
+    private final List<Long> feeds = IntStream.range(0, Rig.NODES)
+            .mapToObj(i -> rig.cluster.feedAddress((source + i) % Rig.NODES))
+            .toList();
+    private final List<Long> delivered = new ArrayList<>();
+    private long deliveredNs;
+    private long longestGapNs;
+
+    @Test
+    void subscriberOverUdpLeavesADeadFollowerPromptly() {
+        subscribe(rig.outside, new Subscriber.Options(Via.UDP, feeds));
+
+        rig.programs[source].kill();
+
+        assertReadsOnPromptly();
+    }
+
+    @Test
+    void readerOfSharedMemoryLeavesADeadNodePromptly() {
+        Subscriber subscriber = subscribe(rig.hosts.get(source), Subscriber.Options.DEFAULTS);
+        assertThat(subscriber.via()).isEqualTo(Via.SHM);
+
+        rig.programs[source].kill();
+
+        assertReadsOnPromptly();
+    }
+
+    @Test
+    void relayLeavesADeadFollowerPromptly() {
+        Machine host = rig.fabric.addMachine();
+        Program program = host.start("relay");
+        new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), host.address(8000), feeds)
+                .workers()
+                .forEach(program::run);
+        subscribe(host, new Subscriber.Options(Via.AUTO, List.of(host.address(8000))));
+
+        rig.programs[source].kill();
+
+        assertReadsOnPromptly();
+    }
+
+    @Test
+    void readerOfAFollowersMemoryStaysThereThroughAnElection() {
+        Subscriber subscriber = subscribe(rig.hosts.get(source), Subscriber.Options.DEFAULTS);
+
+        rig.programs[rig.leader()].kill();
+
+        assertThat(rig.world.runUntil(() -> subscriber.via() != Via.SHM, World.SECOND))
+                .isFalse();
+    }
+
+    @Test
+    void readerOfSharedMemoryStopsLeavingANodeThatOftenStalls() {
+        Subscriber subscriber = subscribe(rig.hosts.get(source), Subscriber.Options.DEFAULTS);
+        int departures = 0;
+
+        for (int stall = 0; stall < 20; stall++) {
+            rig.programs[source].pause();
+            publishFor(25);
+            departures += subscriber.via() == Via.SHM ? 0 : 1;
+            rig.programs[source].resume();
+            publishFor(100);
+        }
+
+        assertThat(departures).isBetween(1, 3);
+    }
+
+    @Test
+    void subscriberStaysWithAStalledNodeWhileNoOtherHasMore() {
+        subscribe(rig.outside, new Subscriber.Options(Via.UDP, feeds));
+        rig.world.runFor(100 * World.MS);
+        rig.programs[source].pause();
+        rig.world.runFor(80 * World.MS);
+        rig.programs[source].resume();
+        long sentBefore = rig.nodes[source].counters().get(Counter.FEED_BYTES_SENT);
+
+        publishFor(50);
+
+        assertThat(rig.nodes[source].counters().get(Counter.FEED_BYTES_SENT) - sentBefore)
+                .isGreaterThan(49L * Sender.PAYLOAD_BYTES);
+    }
+
+    private Subscriber subscribe(Machine host, Subscriber.Options options) {
+        Subscriber subscriber = rig.subscribe(host.start("subscriber"), From.START, options, message -> {
+            longestGapNs = Math.max(longestGapNs, rig.world.nowNs() - deliveredNs);
+            deliveredNs = rig.world.nowNs();
+            delivered.add(message.position());
+        });
+        publishFor(1500);
+        longestGapNs = 0;
+        return subscriber;
+    }
+
+    private void assertReadsOnPromptly() {
+        publishFor(300);
+        rig.world.runFor(10 * World.MS);
+        assertThat(delivered).isEqualTo(List.copyOf(sender.positions.values()));
+        assertThat(longestGapNs).isBetween(3 * World.MS, PROMPT_NS);
+    }
+
+    private void publishFor(int ms) {
+        for (int left = ms; left > 0; left--) {
+            assertThat(sender.offer()).isTrue();
+            rig.world.runFor(World.MS);
+        }
+    }
+}
