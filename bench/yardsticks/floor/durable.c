@@ -29,6 +29,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "probe.h"
+
 enum {
     FRAME = 136,
     FILE_BYTES = 128 << 20,
@@ -56,22 +58,7 @@ static int pad, whole, copy, joint, datasync, sleeps, polls;
 static _Atomic int over;
 static double per_ns;
 
-static long now(void) {
-    struct timespec t;
-    clock_gettime(CLOCK_MONOTONIC, &t);
-    return t.tv_sec * 1000000000L + t.tv_nsec;
-}
 static long least(long a, long b) { return a < b ? a : b; }
-static int ascending(const void *a, const void *b) {
-    long x = *(long *)a, y = *(long *)b;
-    return (x > y) - (x < y);
-}
-static void must(int ok, const char *what) {
-    if (!ok) {
-        perror(what);
-        exit(1);
-    }
-}
 static int has(const char *word) { return strstr(variant, word) != NULL; }
 static long number(const char *name, long otherwise) {
     char *at = strstr(variant, name);

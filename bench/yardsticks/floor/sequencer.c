@@ -11,6 +11,8 @@
 #include <string.h>
 #include <time.h>
 
+#include "probe.h"
+
 enum { REQUEST = 144, FRAME = 136, PER_ENVELOPE = 4, SLOTS = 4096, TURN = 128, LOG = 256 << 20, CLIENTS = 64 };
 static struct {
     _Alignas(128) _Atomic long written;
@@ -18,12 +20,6 @@ static struct {
     _Alignas(128) long ring[SLOTS][REQUEST / 8];
 } lanes[16];
 static long last[16 * CLIENTS];
-
-static long now(void) {
-    struct timespec t;
-    clock_gettime(CLOCK_MONOTONIC, &t);
-    return t.tv_sec * 1000000000L + t.tv_nsec;
-}
 
 static _Noreturn void *lane(void *arg) {
     for (long me = (long)arg, at = 0, seq[CLIENTS] = {0};; lanes[me].written = at) {

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import org.junit.jupiter.api.AutoClose;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -25,17 +26,8 @@ class BehindByAgeIT {
     /** Well beyond the default {@code behind_after}. */
     private static final Duration STALE = Duration.ofSeconds(2);
 
-    private static ProcessCluster cluster;
-
-    @BeforeAll
-    static void start() {
-        cluster = ProcessCluster.started(3);
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
+    @AutoClose
+    private static final ProcessCluster cluster = ProcessCluster.started(3);
 
     @ParameterizedTest
     @EnumSource(names = {"SHM", "UDP"})

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import org.junit.jupiter.api.AutoClose;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,17 +38,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The Java client against real processes. The tests share a cluster, and each has client IDs of its own. */
 class ClientIT {
-    private static ProcessCluster cluster;
-
-    @BeforeAll
-    static void start() {
-        cluster = ProcessCluster.started(3);
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
+    @AutoClose
+    private static final ProcessCluster cluster = ProcessCluster.started(3);
 
     @ParameterizedTest
     @EnumSource(names = {"SHM", "UDP"})

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import org.junit.jupiter.api.AutoClose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.cluster.RevokedKeysFile;
@@ -29,17 +30,8 @@ import org.junit.jupiter.api.Test;
 
 /** Only the holder of a key gets in, and only to do what it allows. Each test has client IDs of its own. */
 class KeysIT {
-    private static ProcessCluster cluster;
-
-    @BeforeAll
-    static void start() {
-        cluster = ProcessCluster.started(3);
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
+    @AutoClose
+    private static final ProcessCluster cluster = ProcessCluster.started(3);
 
     @Test
     void keyAddNamesEverythingThatTheNewKeyAllows() {

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import org.junit.jupiter.api.AutoClose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Event;
@@ -19,17 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /** Topics, filters, limited keys and events on real processes. The tests share a cluster; each has client IDs and topics of its own. */
 class TopicsAndEventsIT {
-    private static ProcessCluster cluster;
-
-    @BeforeAll
-    static void start() {
-        cluster = ProcessCluster.started(3);
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
+    @AutoClose
+    private static final ProcessCluster cluster = ProcessCluster.started(3);
 
     @Test
     void subscriberGetsOnlyItsTopicsAndClientsAtTheStreamsPositions() {

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import org.junit.jupiter.api.AutoClose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,17 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What scripts rely on. The tests share a cluster, and each has client IDs of its own. */
 class VerbsIT {
-    private static ProcessCluster cluster;
-
-    @BeforeAll
-    static void start() {
-        cluster = ProcessCluster.started(3);
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
+    @AutoClose
+    private static final ProcessCluster cluster = ProcessCluster.started(3);
 
     @Test
     void subThatAsksForSharedMemorySaysSoWhenItFollowsOverUdp() throws IOException {

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.server.runtime.TimedWorker;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.SegmentPreallocator;
@@ -12,12 +13,10 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 
 /** The thread for disk work that no message waits for: retention, spare segments, scrubbing, repair, and watching the witness. */
-final class Housekeeping implements Worker {
+final class Housekeeping extends TimedWorker {
     private static final long REVIEW_NS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long WITNESS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private final NanoClock clock;
-    private final Network network;
     private final DiskWriter writer;
     private final Retention retention;
     private final Runnable reviewRecords;
@@ -30,7 +29,6 @@ final class Housekeeping implements Worker {
 
     private long reviewDueNs = Long.MIN_VALUE;
     private long witnessDueNs = Long.MIN_VALUE;
-    private long dueNs;
 
     Housekeeping(
             NanoClock clock,
@@ -42,9 +40,8 @@ final class Housekeeping implements Worker {
             SegmentPreallocator preallocator,
             Scrubber scrubber,
             DurabilityMark witness) {
+        super(clock, network);
         this.witness = witness;
-        this.clock = clock;
-        this.network = network;
         this.writer = writer;
         this.retention = retention;
         this.reviewRecords = reviewRecords;
@@ -75,19 +72,4 @@ final class Housekeeping implements Worker {
         return 0;
     }
 
-    @Override
-    public Network network() {
-        return network;
-    }
-
-    @Override
-    public long patienceNs() {
-        long nowNs = clock.nanoTime();
-        return dueNs <= nowNs ? 0 : dueNs - nowNs;
-    }
-
-    @Override
-    public boolean latencyMatters() {
-        return false;
-    }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.server.replica;
 
+import io.kestrel.server.runtime.TimedWorker;
 import io.kestrel.archive.CommitRecord;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.LogHasher;
@@ -14,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The thread that keeps the {@link CommitRecord} close behind the log, with the hashes of what is committed. It has no other work, so that none can delay this. */
-public final class CommitRecorder implements Worker {
+public final class CommitRecorder extends TimedWorker {
     private static final Logger LOG = LoggerFactory.getLogger(CommitRecorder.class);
     private static final long GAP_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
@@ -23,23 +24,19 @@ public final class CommitRecorder implements Worker {
 
     private static final long NOT_WRITING = Long.MIN_VALUE;
 
-    private final NanoClock clock;
-    private final Network network;
     private final NodeStorage storage;
     private final DiskWriter writer;
     private final LogHasher hasher;
 
     private long startedNs = NOT_WRITING;
     private long lastWriteNs;
-    private long dueNs = Long.MIN_VALUE;
     /** The log is hashed at every look, before it leaves memory, but on a slow or failing disk the record waits until this time. */
     private long writeDueNs = Long.MIN_VALUE;
 
     private boolean isFailing;
 
     public CommitRecorder(NanoClock clock, Network network, NodeStorage storage, DiskWriter writer) {
-        this.clock = clock;
-        this.network = network;
+        super(clock, network);
         this.storage = storage;
         this.writer = writer;
         this.hasher = new LogHasher(storage.segments, storage.terms);
@@ -84,21 +81,6 @@ public final class CommitRecorder implements Worker {
         return 0;
     }
 
-    @Override
-    public Network network() {
-        return network;
-    }
-
-    @Override
-    public long patienceNs() {
-        long nowNs = clock.nanoTime();
-        return dueNs <= nowNs ? 0 : dueNs - nowNs;
-    }
-
-    @Override
-    public boolean latencyMatters() {
-        return false;
-    }
 
     /**
      * The order of the reads matters. The known commit is cleared before a history changes or the log is set aside, and it

@@ -1,34 +1,23 @@
 package io.kestrel.server.replica;
 
+import java.util.EnumSet;
+import java.util.Set;
 import io.kestrel.log.History;
 import java.util.List;
 
 /**
  * What the operator has said about one start of a node.
  *
- * @param trustsDisk the disk is as the node last wrote it
  * @param origin where the data folder has come from
- * @param acceptsLoss if the cluster cannot go on otherwise, it is to start a new history from the longest copy within reach
  * @param lostHistory the ID of the history whose absent nodes may be given up. In any other, every node must be present,
  *     so that a flag which was left in a service's file cannot give up a host that is only slow to return.
- * @param skipsColdCheck the cluster may take messages although it cannot compare its log with the cold tier
- * @param imports not the operator's word, but that of the node's last start: see {@link io.kestrel.server.disaster.ImportNeededException}
- * @param trustsHistory the cold tier's record of an earlier loss is sound, though it has no checksum and cannot be checked
- * @param trustsUnsigned the end of the cold tier is no forgery, though the nodes' key has not signed it
  * @param lastLoss the latest history of which the operator has a record; the original one if there is none
  * @param namedVoters with a loss, the IDs of the new history's voters; empty if they stay as they are
  */
-public record StartMode(
-        boolean trustsDisk,
-        Origin origin,
-        boolean acceptsLoss,
-        long lostHistory,
-        boolean skipsColdCheck,
-        boolean imports,
-        boolean trustsHistory,
-        boolean trustsUnsigned,
-        History lastLoss,
-        List<Integer> namedVoters) {
+public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, History lastLoss, List<Integer> namedVoters) {
+    /** Each is explained at the method of its name. */
+    public enum Flag { TRUSTS_DISK, ACCEPTS_LOSS, SKIPS_COLD_CHECK, IMPORTS, TRUSTS_HISTORY, TRUSTS_UNSIGNED }
+
     /** The operator's word on a folder that may be a copy. */
     public enum Origin {
         UNSTATED,
@@ -39,16 +28,43 @@ public record StartMode(
     }
 
     /** The node recovers unless its witness shows the disk to be current. */
-    public static final StartMode NORMAL =
-            new StartMode(false, Origin.UNSTATED, false, 0, false, false, false, false, History.ORIGINAL, List.of());
+    public static final StartMode NORMAL = new StartMode(Set.of(), Origin.UNSTATED, 0, History.ORIGINAL, List.of());
 
-    public static final StartMode TRUST_DISK =
-            new StartMode(true, Origin.UNSTATED, false, 0, false, false, false, false, History.ORIGINAL, List.of());
+    public static final StartMode TRUST_DISK = NORMAL.with(Flag.TRUSTS_DISK);
     public static final StartMode ACCEPT_LOSS = acceptLossIn(0);
 
     public static StartMode acceptLossIn(long history) {
-        return new StartMode(
-                false, Origin.UNSTATED, true, history, false, false, false, false, History.ORIGINAL, List.of());
+        return new StartMode(Set.of(Flag.ACCEPTS_LOSS), Origin.UNSTATED, history, History.ORIGINAL, List.of());
+    }
+
+    /** The disk is as the node last wrote it. */
+    public boolean trustsDisk() {
+        return flags.contains(Flag.TRUSTS_DISK);
+    }
+
+    /** If the cluster cannot go on otherwise, it is to start a new history from the longest copy within reach. */
+    public boolean acceptsLoss() {
+        return flags.contains(Flag.ACCEPTS_LOSS);
+    }
+
+    /** The cluster may take messages although it cannot compare its log with the cold tier. */
+    public boolean skipsColdCheck() {
+        return flags.contains(Flag.SKIPS_COLD_CHECK);
+    }
+
+    /** This is not the operator's word, but that of the node's last start: see {@link io.kestrel.server.disaster.ImportNeededException}. */
+    public boolean imports() {
+        return flags.contains(Flag.IMPORTS);
+    }
+
+    /** The cold tier's record of an earlier loss is sound, though it has no checksum and cannot be checked. */
+    public boolean trustsHistory() {
+        return flags.contains(Flag.TRUSTS_HISTORY);
+    }
+
+    /** The end of the cold tier is no forgery, though the nodes' key has not signed it. */
+    public boolean trustsUnsigned() {
+        return flags.contains(Flag.TRUSTS_UNSIGNED);
     }
 
     boolean isFromBackup() {
@@ -67,87 +83,34 @@ public record StartMode(
         return from(Origin.MOVED);
     }
 
-    private StartMode from(Origin stated) {
-        return new StartMode(
-                trustsDisk,
-                stated,
-                acceptsLoss,
-                lostHistory,
-                skipsColdCheck,
-                imports,
-                trustsHistory,
-                trustsUnsigned,
-                lastLoss,
-                namedVoters);
-    }
-
     public StartMode skippingColdCheck() {
-        return new StartMode(
-                trustsDisk,
-                origin,
-                acceptsLoss,
-                lostHistory,
-                true,
-                imports,
-                trustsHistory,
-                trustsUnsigned,
-                lastLoss,
-                namedVoters);
-    }
-
-    public StartMode withRecords(boolean trustsStoredHistory, History notedLoss) {
-        return new StartMode(
-                trustsDisk,
-                origin,
-                acceptsLoss,
-                lostHistory,
-                skipsColdCheck,
-                imports,
-                trustsStoredHistory,
-                trustsUnsigned,
-                notedLoss,
-                namedVoters);
+        return with(Flag.SKIPS_COLD_CHECK);
     }
 
     public StartMode trustingUnsigned() {
-        return new StartMode(
-                trustsDisk,
-                origin,
-                acceptsLoss,
-                lostHistory,
-                skipsColdCheck,
-                imports,
-                trustsHistory,
-                true,
-                lastLoss,
-                namedVoters);
-    }
-
-    public StartMode withVoters(List<Integer> ids) {
-        return new StartMode(
-                trustsDisk,
-                origin,
-                acceptsLoss,
-                lostHistory,
-                skipsColdCheck,
-                imports,
-                trustsHistory,
-                trustsUnsigned,
-                lastLoss,
-                List.copyOf(ids));
+        return with(Flag.TRUSTS_UNSIGNED);
     }
 
     public StartMode importing() {
-        return new StartMode(
-                trustsDisk,
-                origin,
-                acceptsLoss,
-                lostHistory,
-                skipsColdCheck,
-                true,
-                trustsHistory,
-                trustsUnsigned,
-                lastLoss,
-                namedVoters);
+        return with(Flag.IMPORTS);
+    }
+
+    public StartMode withRecords(boolean trustsStoredHistory, History notedLoss) {
+        Set<Flag> stated = trustsStoredHistory ? with(Flag.TRUSTS_HISTORY).flags : flags;
+        return new StartMode(stated, origin, lostHistory, notedLoss, namedVoters);
+    }
+
+    public StartMode withVoters(List<Integer> ids) {
+        return new StartMode(flags, origin, lostHistory, lastLoss, List.copyOf(ids));
+    }
+
+    private StartMode from(Origin stated) {
+        return new StartMode(flags, stated, lostHistory, lastLoss, namedVoters);
+    }
+
+    private StartMode with(Flag flag) {
+        Set<Flag> more = EnumSet.of(flag);
+        more.addAll(flags);
+        return new StartMode(Set.copyOf(more), origin, lostHistory, lastLoss, namedVoters);
     }
 }
