@@ -34,9 +34,9 @@ Each split was checked by the hashes of 60 seeds, which stayed the same. None wa
 | `Election` | `VoterState` | Standing for election and granting votes both change the phase, the ballot and the timer. |
 | `Subscriber` | `SubscriberSources`, `BatchReader` | The API, the start and the histories. |
 | `Upstream` | `FlowReceiver`, `StreamFilter` | The exchange with the sources, and some thirty one-line questions that its owners ask. |
-| `Segments` | `SegmentFiles`, `SegmentDamage` | All that moves the log's start. `SegmentFiles` shares its monitor, as a second lock would let a file be recycled while the start moves back. |
+| `Segments` | `SegmentFiles`, `SegmentDamage`; later `StrideIo`, `SegmentForgeries` | All that moves the log's start. `SegmentFiles` shares its monitor, as a second lock would let a file be recycled while the start moves back. |
 | `Retention` | `RoomGauge`, `DamagedStart`, `AsideExpiry` | The decision that a segment may go. |
-| `LossAcceptance` | `LossRefusals` | Founding and joining a history are one state machine. |
+| `LossAcceptance` | `LossRefusals`; later `FounderChoice`, `OtherHistories` | Announcing, and entering a history. The later two only decide, so the state that a join resets stays together. For both later splits, the traces of 6 seeds and 202 scripted tests (64,978 lines) were identical before and after. |
 
 ## Old words in variables
 

@@ -1,6 +1,5 @@
 package io.kestrel.cli;
 
-import org.junit.jupiter.api.AutoClose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.cluster.RevokedKeysFile;
@@ -24,8 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** Only the holder of a key gets in, and only to do what it allows. Each test has client IDs of its own. */

@@ -75,7 +75,7 @@ final class DamagedStart {
         for (int i = 0; i < READS_TO_CONVICT; i++) {
             boolean mayBeSound = read(suspect)
                     ? reader.verifies(suspect, stride, stride.capacity())
-                    : wouldExpire || !segments.endsWithin(suspect, stride);
+                    : wouldExpire || !segments.io().endsWithin(suspect, stride);
             if (mayBeSound || !isSoundOnDisk(control)) {
                 return false;
             }

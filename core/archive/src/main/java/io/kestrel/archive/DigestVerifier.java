@@ -67,7 +67,7 @@ public final class DigestVerifier {
             return;
         }
         if (seal != null && !seal.digest().equals(digest)) {
-            segments.condemn(segment, resets);
+            segments.forgeries().condemn(segment, resets);
             return;
         }
         digester.onHashed(segment, digest);

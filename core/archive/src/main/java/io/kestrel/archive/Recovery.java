@@ -79,7 +79,7 @@ public final class Recovery {
         if (mendLastBlock()) {
             findEnd(terms, chain, listener);
         }
-        segments.setLoaded(check.result(end));
+        segments.forgeries().setLoaded(check.result(end));
     }
 
     private void findEnd(TermBuffers terms, Chain chain, Listener listener) {

@@ -188,7 +188,7 @@ public final class SegmentDigester {
         int resets = segments.resets();
         if (!own.digest().equals(agreed.digest())) {
             if (own.digest().equals(recentDigests.get(own.segment()))) {
-                segments.condemnInMemoryToo(own.segment(), resets);
+                segments.forgeries().condemnInMemoryToo(own.segment(), resets);
             } else {
                 segments.strideHashes().forget(own.segment());
             }

@@ -1,10 +1,8 @@
 package io.kestrel.archive;
 
-import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
-import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableSet;
@@ -35,7 +33,6 @@ public final class Segments implements StrideSource {
 
     private final Disk disk;
     private final Geometry geometry;
-    private final Counters counters;
     private final SmallFiles smallFiles;
     private final TwoSlotFile<Long> startFile;
     private final Expiry expiry;
@@ -44,7 +41,9 @@ public final class Segments implements StrideSource {
     private final HintFile<Long> givenUp;
 
     private final SegmentFiles files;
+    private final StrideIo io;
     private final SegmentDamage damage;
+    private final SegmentForgeries forgeries;
     private final StrideHashes strideHashes;
     private final Unproven unproven;
 
@@ -52,16 +51,12 @@ public final class Segments implements StrideSource {
 
     private volatile long oldest;
     private volatile int resets;
-    private volatile long lastUnopened = -1;
-    private volatile LoadedLog loaded = LoadedLog.NONE;
-    private volatile long forgedInMemoryEnd;
     private LongToIntFunction epochs = _ -> ANY_EPOCH;
 
     public Segments(SmallFiles smallFiles, Geometry geometry, Counters counters) {
         this.smallFiles = smallFiles;
         this.disk = smallFiles.disk();
         this.geometry = geometry;
-        this.counters = counters;
         this.damage = new SegmentDamage(geometry, counters, this::oldest);
         this.strideHashes = new StrideHashes(disk, smallFiles.memory(), geometry, this::oldest);
         this.unproven = new Unproven(strideHashes, geometry);
@@ -72,6 +67,8 @@ public final class Segments implements StrideSource {
         this.aside = new SetAside(disk, geometry);
         this.givenUp = hintFile(GIVEN_UP);
         this.files = new SegmentFiles(this, smallFiles.memory(), counters);
+        this.io = new StrideIo(disk, files, geometry, counters);
+        this.forgeries = new SegmentForgeries(this);
         List<String> names = disk.list();
         for (String name : names) {
             aside.onListed(name);
@@ -162,42 +159,14 @@ public final class Segments implements StrideSource {
 
     @Override
     public boolean read(long stride, UnsafeBuffer into, int pieceBytes) {
-        if (damage.hasForgedIn(stride, stride + into.capacity())) {
-            return false;
-        }
-        long segment = geometry.segmentStart(stride);
-        try (Disk.File file = disk.open(name(segment))) {
-            counters.add(Counter.ARCHIVE_BYTES_READ, into.capacity());
-            boolean whole = file != null;
-            for (int at = 0; whole && at < into.capacity(); at += pieceBytes) {
-                int piece = Math.min(pieceBytes, into.capacity() - at);
-                whole = file.read(stride - segment + at, into, at, piece) == piece;
-            }
-            return whole;
-        } catch (Disk.CannotOpen e) {
-            onUnopened(segment, e);
-            throw e;
-        } catch (UncheckedIOException e) {
-            LOG.warn("Cannot read {}: {}", name(segment), e.getMessage());
-            return false;
-        }
-    }
-
-    /** Whether the disk says, without an error, that the stride's file lacks some of it. */
-    boolean endsWithin(long stride, UnsafeBuffer scratch) {
-        long segment = geometry.segmentStart(stride);
-        try (Disk.File file = disk.open(name(segment))) {
-            return file != null && file.read(stride - segment, scratch, 0, scratch.capacity()) < scratch.capacity();
-        } catch (UncheckedIOException e) {
-            return false;
-        }
+        return !damage.hasForgedIn(stride, stride + into.capacity()) && io.read(stride, into, pieceBytes);
     }
 
     @Override
     public boolean admits(long stride, UnsafeBuffer bytes) {
         boolean isForged = strideHashes.contradicts(stride, bytes, 0);
         if (isForged) {
-            condemn(geometry.segmentStart(stride), resets);
+            forgeries.condemn(geometry.segmentStart(stride), resets);
         }
         return !isForged;
     }
@@ -225,59 +194,22 @@ public final class Segments implements StrideSource {
         return damage.isMissing(stride);
     }
 
-    /** The segment is not the one that was sealed, so none of it is read until it has been replaced. */
-    synchronized void condemn(long segment, int expectedResets) {
-        if (resets == expectedResets && segment >= oldest && !damage.isWhollyForged(segment)) {
-            if (segment < loaded.end()) {
-                forgedInMemoryEnd = Math.max(forgedInMemoryEnd, segment + geometry.segmentBytes());
-            }
-            damage.onForgedSegment(segment);
-            strideHashes.forget(segment);
-        }
-    }
-
-    /** The peers have disproved that stride, so it is not read until it has been replaced. */
-    public synchronized void condemnStride(long stride, int expectedResets) {
-        if (resets == expectedResets && stride >= oldest) {
-            damage.onForgedStride(stride);
-        }
-    }
-
-    /** As {@link #condemn}, for bytes that may have been wrong in memory too, wherever they came from. */
-    synchronized void condemnInMemoryToo(long segment, int expectedResets) {
-        if (resets == expectedResets) {
-            forgedInMemoryEnd = Math.max(forgedInMemoryEnd, segment + geometry.segmentBytes());
-        }
-        condemn(segment, expectedResets);
-    }
-
-    /** The peers have disproved the stride at that position, which the start loaded. The caller must stop the node. */
-    public void rejectAtNextStart(long history, long position) {
-        TailHash unmatchable = new TailHash();
-        unmatchable.end = position + Long.BYTES;
-        unmatchable.signedEnd = strideHashes.newMac().signEnd(unmatchable.end);
-        commitRecord.pinTailHash(history, unmatchable);
-        condemnInMemoryToo(geometry.segmentStart(position), resets);
-    }
-
-    /** What memory has of that came from this disk, and is no better than it. */
-    void setLoaded(LoadedLog log) {
-        loaded = log;
-        strideHashes.setFreshFrom(log.provenEnd() >= log.end() ? geometry.segmentStart(log.end()) : log.end());
-    }
-
-    public LoadedLog loaded() {
-        return loaded;
-    }
-
     /** Memory may hold a condemned segment before this position, so it must give up all before it. */
     public long forgedInMemoryEnd() {
-        return forgedInMemoryEnd;
+        return forgeries.forgedInMemoryEnd();
     }
 
     /** The strides that wait to be repaired. */
     public StrideSet damaged() {
         return damage.strides();
+    }
+
+    public StrideIo io() {
+        return io;
+    }
+
+    public SegmentForgeries forgeries() {
+        return forgeries;
     }
 
     public SegmentDamage damage() {
@@ -296,7 +228,7 @@ public final class Segments implements StrideSource {
                 if (!files.hasRoomFor(geometry.segmentStart(stride))) {
                     return;
                 }
-                overwrite(stride, bytes);
+                io.overwrite(stride, bytes);
             } catch (Disk.NoRoom | Disk.CannotOpen e) {
                 return;
             }
@@ -309,33 +241,6 @@ public final class Segments implements StrideSource {
     public void forgetHashesOf(long segment) {
         commitRecord.dropTailHash();
         strideHashes.forget(segment);
-    }
-
-    /** Writes and syncs one stride, which the disk's writer must not be using. */
-    public void overwrite(long stride, UnsafeBuffer bytes) {
-        long segment = geometry.segmentStart(stride);
-        try (Disk.File file = files.openOrCreate(segment)) {
-            file.write(stride - segment, bytes, 0, geometry.strideBytes());
-            file.sync();
-        }
-    }
-
-    /** Makes durable what a killed process left of a repair, which reads as intact but may not stay so. */
-    public void settle(long segment) {
-        try {
-            disk.settle(name(segment));
-        } catch (Disk.CannotOpen e) {
-            onUnopened(segment, e);
-            throw e;
-        }
-    }
-
-    private void onUnopened(long segment, Disk.CannotOpen failure) {
-        counters.increment(Counter.FAILED_OPENS);
-        if (segment != lastUnopened) {
-            lastUnopened = segment;
-            LOG.warn("Readers must use other nodes, as this one {}; check the file and its disk", failure.getMessage());
-        }
     }
 
     /** Gives up everything before that segment, for which the caller must have proof. */
@@ -438,8 +343,7 @@ public final class Segments implements StrideSource {
             finishSettingAside(tailStart);
         }
         damage.clear();
-        setLoaded(LoadedLog.NONE);
-        forgedInMemoryEnd = 0;
+        forgeries.onReset();
     }
 
     /**

@@ -1,14 +1,13 @@
 package io.kestrel.server;
 
-import io.kestrel.server.runtime.TimedWorker;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.SegmentPreallocator;
 import io.kestrel.server.integrity.Backfill;
 import io.kestrel.server.integrity.Scrubber;
 import io.kestrel.server.replica.DurabilityMark;
+import io.kestrel.server.runtime.TimedWorker;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Worker;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 
@@ -71,5 +70,4 @@ final class Housekeeping extends TimedWorker {
         dueNs = backfill == null ? dueNs : Math.min(dueNs, backfill.poll(durable, nowNs));
         return 0;
     }
-
 }

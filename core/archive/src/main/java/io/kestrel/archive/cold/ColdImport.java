@@ -167,7 +167,7 @@ public final class ColdImport {
                 } else {
                     stride.setMemory(0, stride.capacity(), (byte) 0);
                 }
-                segments.overwrite(at, stride);
+                segments.io().overwrite(at, stride);
             }
             if (segment < end) {
                 segments.catalog(memory).put(cold.seal(segment));

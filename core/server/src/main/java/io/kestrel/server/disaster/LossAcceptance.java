@@ -9,7 +9,6 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.log.MemberList;
 import io.kestrel.server.peer.PeerChannel;
-import io.kestrel.server.peer.PeerHandshake;
 import io.kestrel.server.replica.ForkCheck;
 import io.kestrel.server.replica.Founding;
 import io.kestrel.server.replica.MemberTracker;
@@ -18,12 +17,9 @@ import io.kestrel.server.replica.Replica;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.wire.RevocationsDecoder;
-import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,36 +42,26 @@ import org.slf4j.LoggerFactory;
 public final class LossAcceptance {
     private static final Logger LOG = LoggerFactory.getLogger(LossAcceptance.class);
 
-    /** An absent node may have the longest copy, and may only be slow to start. */
-    private static final long WAIT_FOR_ABSENT_NS = TimeUnit.SECONDS.toNanos(10);
-
-    private static final long NOT_YET = Long.MAX_VALUE;
-
     private final NodeContext node;
     private final Replica replica;
     private final Election election;
     private final PeerChannel peers;
     private final Announcer announcer;
     private final LossRefusals refusals;
+    private final OtherHistories otherHistories;
+    private final FounderChoice founderChoice;
     private final StartMode mode;
     private final MemberTracker members;
     private final ForkCheck forkCheck;
     private final long highestHistory;
     private final BooleanSupplier awaitsRollCall;
     private final Consumer<String> stop;
-    /** The part of the wait for absent nodes that follows a copy from the cold tier, as the node must then hear its peers anew. */
-    private final long waitAfterImportNs;
-
-    /** By then, every member that runs has greeted this process. */
-    private final long greetedByNs;
 
     private boolean accepts;
     /** Whether it tells its peers so, which with nodes absent takes more than a flag that may have been forgotten. */
     private boolean offersToAccept;
 
     private boolean hasAskedForHistory;
-    private boolean hasToldOfLaterHistory;
-    private boolean hasToldOfForkChecks;
     /** Its ballot file was missing or damaged, so nothing says which history its log is of. */
     private boolean hasLostBallot;
 
@@ -87,9 +73,7 @@ public final class LossAcceptance {
     private boolean isCompletingFounding;
 
     private LogEnd stored;
-    private long splitSinceNs = NOT_YET;
     private long knownEnd;
-    private long stuckSinceNs = NOT_YET;
     private Founding founding;
     private boolean awaitsStanding;
     private boolean announcedLeader;
@@ -112,18 +96,18 @@ public final class LossAcceptance {
         this.peers = peers;
         this.announcer = new Announcer(node, peers);
         this.mode = mode;
-        this.greetedByNs = node.nowNs() + 2 * PeerHandshake.renewalNs(node.settings());
         this.members = storage.members;
         this.forkCheck = forkCheck;
         this.highestHistory =
                 Math.max(storage.highestStoredHistory(), mode.lastLoss().id());
         this.refusals = new LossRefusals(node, storage, replica, mode.lastLoss());
+        this.otherHistories = new OtherHistories(node, replica, election, announcer);
+        this.founderChoice = new FounderChoice(node, replica, members, announcer, forkCheck, refusals, mode);
         this.awaitsRollCall = storage::awaitsRollCall;
         this.stop = stop;
         this.hasLostBallot = storage.identity.found() == null;
         this.knownEnd = storage.knownEnd();
         this.stored = storage.stored();
-        this.waitAfterImportNs = Math.min(WAIT_FOR_ABSENT_NS / 2, announcer.absentAfterNs());
         this.founding = Founding.of(storage.founders.read(), storage.history());
         if (mode.acceptsLoss()) {
             LOG.warn(
@@ -189,13 +173,6 @@ public final class LossAcceptance {
         return members.proposed() == null ? node.members() : new Membership(members.proposed());
     }
 
-    /** Voters that have lost their disks know of no standby until it greets them, and it may hold all that they have lost. */
-    private boolean hasHeardEveryMember(Survivors survivors, long nowNs) {
-        return survivors.present().size() + survivors.others().size()
-                        >= members.latest().members().size()
-                && nowNs >= greetedByNs;
-    }
-
     private boolean namesVoters() {
         return members.proposed() != null;
     }
@@ -230,81 +207,22 @@ public final class LossAcceptance {
 
     /** For a node without a leader. Returns whether it has joined another history, or must stop because of one. */
     private boolean meet(List<Announcement> others, Survivors survivors, long nowNs) {
-        Announcement invitation = others.stream()
-                .filter(other -> invites(other, survivors))
-                .findFirst()
-                .orElse(null);
-        Announcement foremost = others.stream()
-                .filter(other -> other.hasLeader()
-                        || other.history().id() > replica.history().id())
-                .max(Comparator.comparing(Announcement::hasLeader)
-                        .thenComparingLong(other -> other.history().id())
-                        .thenComparing(other -> other.log().equals(LogEnd.founding(other.history()))))
-                .orElse(null);
-        if (invitation != null) {
-            join(invitation.history(), invitation.founding(), survivors, nowNs);
-            return true;
+        OtherHistories.Decision decision = otherHistories.meet(others, survivors, nonce, accepts, hasLostBallot, nowNs);
+        Announcement peer = decision.peer();
+        switch (decision.action()) {
+            case STAY -> {}
+            case TAKE_INVITATION -> join(peer.history(), peer.founding(), survivors, nowNs);
+            case JOIN -> join(peer.history(), Founding.UNSEEN, survivors, nowNs);
+            case COMPLETE_FOUNDING -> {
+                isCompletingFounding = true;
+                join(peer.history(), Founding.UNSEEN, survivors, nowNs);
+            }
+            case STOP ->
+                stop.accept(
+                        "The cluster has gone on without this disk, in a new history or past one that only this node began; keep this folder"
+                                + " aside, as it may hold messages that were lost, and start the node on an empty one.");
         }
-        if (foremost == null || announcer.hearsOfLeaderIn(replica.history(), nowNs)) {
-            splitSinceNs = NOT_YET;
-            return false;
-        }
-        long holders = others.stream()
-                .filter(other -> other.history().equals(foremost.history()) && other.disk() == DiskState.INTACT)
-                .count();
-        boolean isNeedless = foremost.hasLeader() || holders >= node.members().majoritySize();
-        if (holdsNothing() || (isNeedless && (hasLostBallot || hasForgottenItsHistory()))) {
-            join(foremost.history(), Founding.UNSEEN, survivors, nowNs);
-            return true;
-        }
-        // Two disks of the old history may come back and elect each other. That is no reason to give up a later one.
-        boolean isOutdone = foremost.history().id() > replica.history().id()
-                || !replica.history().isBegunBy(replica.commit());
-        if (foremost.hasLeader() && isOutdone) {
-            stop.accept(
-                    "The cluster has gone on without this disk, in a new history or past one that only this node began; keep this folder"
-                            + " aside, as it may hold messages that were lost, and start the node on an empty one.");
-            return true;
-        }
-        return endSplit(foremost, survivors, nowNs);
-    }
-
-    /** A fellow founder that restarts misses its invitation, and neither history may then have a majority. */
-    private boolean endSplit(Announcement other, Survivors survivors, long nowNs) {
-        if (survivors.areAMajority()) {
-            splitSinceNs = NOT_YET;
-            return false;
-        }
-        if (splitSinceNs == NOT_YET) {
-            LOG.warn(
-                    "Node {} is of another history, and neither has a majority; if that lasts, see `kestrel status`",
-                    other.node());
-            splitSinceNs = nowNs;
-        }
-        boolean losesNothing = other.log().equals(LogEnd.founding(other.history()))
-                && !other.log().isBehind(replica.logEnd())
-                && replica.commit()
-                        <= other.history()
-                                .sharedEnd(replica.history(), replica.logEnd().epoch());
-        boolean joins = accepts && losesNothing && nowNs - splitSinceNs >= WAIT_FOR_ABSENT_NS;
-        if (joins) {
-            isCompletingFounding = true;
-            join(other.history(), Founding.UNSEEN, survivors, nowNs);
-        }
-        return joins;
-    }
-
-    /**
-     * A founder that could not hear the longest copy is not followed by a node that can. Nor does a node go back to a history
-     * that never began, whose other founders still name it until they have followed it into the next.
-     */
-    private boolean invites(Announcement other, Survivors survivors) {
-        return other.founding().founder(node.slot()) == nonce
-                && (other.hasLeader()
-                        || other.history().id() > replica.history().id())
-                && survivors
-                        .commits()
-                        .allMatch(commit -> commit.position() <= other.history().end());
+        return decision.action() != OtherHistories.Action.STAY;
     }
 
     private void review(Survivors survivors, boolean canGoOn, long nowNs) {
@@ -323,92 +241,24 @@ public final class LossAcceptance {
         offersToAccept = accepts && !awaitsRollCall.getAsBoolean() && mayGiveUpAbsent(survivors);
         boolean areEnough = survivors.members().isVoter(node.slot())
                 && (namesVoters() ? survivors.areEveryone() : survivors.areAMajority());
-        if (canGoOn || !survivors.anyAcceptsLoss() || !areEnough || hearsOfLaterHistory(nowNs)) {
-            stuckSinceNs = NOT_YET;
-            forkCheck.request(LogEnd.EMPTY);
+        if (canGoOn || !survivors.anyAcceptsLoss() || !areEnough || otherHistories.hearsOfLaterHistory(nowNs)) {
+            founderChoice.cancel();
             return;
         }
-        if (survivors.areBehindTheStore() || survivors.awaitForkChecks()) {
-            forkCheck.request(replica.committedEnd());
-            if (!accepts && forkCheck.isOwed(replica.committedEnd())) {
-                return;
-            }
-        }
-        if (survivors.commits().anyMatch(replica::tailContradicts)) {
-            // It would otherwise pass for the longest copy. The peer has whatever of it was committed.
-            replica.keepCopyOfTail(node.host().memory());
-            replica.truncateTo(replica.commit());
-            return;
-        }
-        if (stuckSinceNs == NOT_YET && !absent(survivors.nonces()).isEmpty()) {
-            LOG.warn("Waiting a moment for nodes {}, which may have a longer copy", absent(survivors.nonces()));
-        }
-        stuckSinceNs = Math.min(stuckSinceNs, nowNs);
-        long waitNs = mode.imports()
-                ? waitAfterImportNs
-                : WAIT_FOR_ABSENT_NS - (survivors.areBehindTheStore() ? waitAfterImportNs : 0);
-        boolean isTime = hasHeardEveryMember(survivors, nowNs) || nowNs - stuckSinceNs >= waitNs;
-        if (survivors.areBehindTheStore()) {
-            if (isTime && survivors.seesMoreInStore(announcement(nowNs))) {
-                LOG.warn(
-                        "No node within reach has all that the cold tier has, so node {} starts again to copy it",
-                        node.id());
-                throw new ImportNeededException();
-            }
-            return;
-        }
-        if (survivors.awaitForkChecks()) {
-            if (accepts && !hasToldOfForkChecks && nowNs - stuckSinceNs > announcer.absentAfterNs()) {
-                hasToldOfForkChecks = true;
-                LOG.warn(
-                        "Waiting for a node whose log has not been found to agree with the cold tier; see the other nodes' logs");
-            }
-            return;
-        }
-        Announcement longest = survivors.longest();
-        Announcement damaged = survivors.damagedCopy().orElse(null);
-        if (isTime && damaged != null && accepts) {
-            throw refusals.refusalOf(damaged);
-        }
-        Announcement leftOut = survivors.uncountedWithMore().orElse(null);
-        if (isTime && leftOut != null && accepts) {
-            throw refusals.refusalToLeaveOut(leftOut);
-        }
-        if (isTime
-                && damaged == null
-                && leftOut == null
-                && longest.node() == node.id()
-                && replica.durable() == replica.end()) {
-            if (hasForgottenItsHistory()) {
+        if (founderChoice.fallsOnThisNode(survivors, accepts, () -> announcement(nowNs), nowNs)) {
+            if (otherHistories.hasForgottenItsHistory()) {
                 throw new KestrelException(
                         "This log goes on past an earlier loss, and without its own file named ballot its"
                                 + " positions are unknown; put that file back, or start the node on an empty folder.");
             }
             survivors.present().forEach(refusals::requireNoEndInAHole);
-            Founding how = new Founding(survivors.nonces(), longest.disk() == DiskState.RESTORED, null);
+            Founding how = new Founding(survivors.nonces(), survivors.longest().disk() == DiskState.RESTORED, null);
             join(HistoryStart.after(replica, survivors, node), how, survivors, nowNs);
         }
     }
 
-    /** A node that runs in a later history is not absent, and has more than any log of this one. */
-    private boolean hearsOfLaterHistory(long nowNs) {
-        List<Integer> later = announcer.ofOtherHistories(replica.history(), nowNs).stream()
-                .filter(other -> other.history().id() > replica.history().id()
-                        && other.history().isBegunBy(other.commit().position()))
-                .map(Announcement::node)
-                .toList();
-        if (!later.isEmpty() && !hasToldOfLaterHistory) {
-            hasToldOfLaterHistory = true;
-            LOG.warn(
-                    "Nodes {} have a later history than this folder, so no loss is accepted from it; keep it aside, and start"
-                            + " this node on an empty one. To give those nodes up instead, stop them",
-                    later);
-        }
-        return !later.isEmpty();
-    }
-
     private boolean mayGiveUpAbsent(Survivors survivors) {
-        boolean may = absent(survivors.nonces()).isEmpty()
+        boolean may = founderChoice.absent(survivors.nonces()).isEmpty()
                 || isCompletingFounding
                 || (mode.lostHistory() == replica.history().id() && survivors.knowTheirHistory());
         if (!may && survivors.areAMajority() && !hasAskedForHistory) {
@@ -418,7 +268,7 @@ public final class LossAcceptance {
                             ? "A loss has been accepted before, so this one waits for nodes {}; to give them up, start with --accept-loss="
                                     + replica.history().id()
                             : "Every folder within reach was empty, so this waits for nodes {}; if their disks are gone too, start them on empty folders",
-                    absent(survivors.nonces()));
+                    founderChoice.absent(survivors.nonces()));
         }
         return may;
     }
@@ -442,10 +292,10 @@ public final class LossAcceptance {
         boolean keepsLog = isFounder
                 && (!how.fromStore() || hasTheCopy)
                 && !LogEnd.founding(next).isBehind(log);
-        forkCheck.request(LogEnd.EMPTY);
+        founderChoice.cancel();
         replica.loseStanding();
         replica.eraseSealsFrom(next.startAfter(replica.history()));
-        if (!keepsLog && !holdsNothing()) {
+        if (!keepsLog && !otherHistories.holdsNothing()) {
             replica.giveUpLog();
         } else if (keepsLog && log.epoch() != next.epoch()) {
             replica.keepCopyOfTail(node.host().memory());
@@ -460,21 +310,12 @@ public final class LossAcceptance {
         offersToAccept = false;
         hasLostBallot = false;
         knownEnd = 0;
-        stuckSinceNs = NOT_YET;
         announcer.announceSoon();
-    }
-
-    private boolean holdsNothing() {
-        return replica.logEnd().equals(LogEnd.EMPTY) && !replica.logBreak().hasRemains();
-    }
-
-    private boolean hasForgottenItsHistory() {
-        return election.voter().state().lacksHistoryOf(replica.logEnd());
     }
 
     private void report(History next, Founding how, long endOnceReached) {
         History old = election.voter().state().history();
-        List<Integer> absent = absent(how.founders());
+        List<Integer> absent = founderChoice.absent(how.founders());
         LOG.warn(
                 "The loss is accepted. The longest copy within reach{} has {} messages that are known to be committed, up to position {}.{} Whatever else was"
                         + " sequenced after that is lost, as is any revocation of which no other record is left: {}.{} A new history goes on from"
@@ -504,12 +345,5 @@ public final class LossAcceptance {
         if (!doesAccept) {
             members.withdrawProposal();
         }
-    }
-
-    private List<Integer> absent(List<Long> nonces) {
-        return IntStream.range(0, nonces.size())
-                .filter(slot -> node.members().isVoter(slot) && nonces.get(slot) == 0)
-                .mapToObj(node.members()::idAt)
-                .toList();
     }
 }

@@ -151,7 +151,7 @@ public final class Scrubber {
             return;
         }
         if (scrubAt >= settledEnd) {
-            segments.settle(geometry.segmentStart(scrubAt));
+            segments.io().settle(geometry.segmentStart(scrubAt));
             settledEnd = geometry.segmentStart(scrubAt) + geometry.segmentBytes();
         }
         if (!enter(nowNs)) {

@@ -60,7 +60,7 @@ final class StrideCheck {
                 return false;
             }
             case ACCEPTED -> segments.unproven().waive(tally.from);
-            case FORGED -> segments.condemnStride(tally.from, resets);
+            case FORGED -> segments.forgeries().condemnStride(tally.from, resets);
         }
         tally.close();
         return true;

@@ -46,7 +46,7 @@ final class TailCheck {
         this.resets = segments.resets();
         this.position = node.cluster().size() == 1
                 ? storage.loadedEnd()
-                : segments.loaded().provenEnd();
+                : segments.forgeries().loaded().provenEnd();
         publish();
     }
 
@@ -125,7 +125,7 @@ final class TailCheck {
         }
         // One peer's proof stops no follower, which the majority may need. A leader would hold up the whole cluster.
         if (verdict == RangeVote.Verdict.FORGED || (verdict == RangeVote.Verdict.DISPROVED && hasLed)) {
-            segments.rejectAtNextStart(history, tally.from);
+            segments.forgeries().rejectAtNextStart(history, tally.from);
             throw new KestrelException("The log between positions " + tally.from + " and " + tally.end
                     + " was changed on this node's disk, as its peers' copies show; find out who can write there,"
                     + " and start the node again to copy it from them.");

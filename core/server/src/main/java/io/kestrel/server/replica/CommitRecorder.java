@@ -1,13 +1,12 @@
 package io.kestrel.server.replica;
 
-import io.kestrel.server.runtime.TimedWorker;
 import io.kestrel.archive.CommitRecord;
 import io.kestrel.archive.DiskWriter;
 import io.kestrel.archive.LogHasher;
 import io.kestrel.archive.TailHash;
 import io.kestrel.consensus.EpochTable;
+import io.kestrel.server.runtime.TimedWorker;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Worker;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
@@ -80,7 +79,6 @@ public final class CommitRecorder extends TimedWorker {
         }
         return 0;
     }
-
 
     /**
      * The order of the reads matters. The known commit is cleared before a history changes or the log is set aside, and it

@@ -105,7 +105,7 @@ public final class NodeStorage implements AutoCloseable {
             throw e;
         }
         // The replica publishes its commit as soon as it is made, which is before there is a tail check.
-        this.clearance = new TailClearance(segments.loaded().provenEnd());
+        this.clearance = new TailClearance(segments.forgeries().loaded().provenEnd());
         LOG.info(
                 "Node {} has the log up to position {}, and is {}",
                 node.id(),
@@ -195,12 +195,12 @@ public final class NodeStorage implements AutoCloseable {
     /** For any thread: whether memory holds that range, and none of it came from the disk without a keyed hash. */
     public boolean isProvenInMemory(long from, long end) {
         return from >= Math.max(terms.floor(), segments.forgedInMemoryEnd())
-                && Math.max(from, segments.loaded().provenEnd()) >= Math.min(end, loadedEnd());
+                && Math.max(from, segments.forgeries().loaded().provenEnd()) >= Math.min(end, loadedEnd());
     }
 
     /** For any thread: where the bytes end that the start has loaded and no truncation has dropped since. */
     public long loadedEnd() {
-        return Math.min(segments.loaded().end(), lowestTruncation);
+        return Math.min(segments.forgeries().loaded().end(), lowestTruncation);
     }
 
     /** For the consensus thread. */

@@ -1,9 +1,9 @@
 package io.kestrel.server.replica;
 
-import java.util.EnumSet;
-import java.util.Set;
 import io.kestrel.log.History;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What the operator has said about one start of a node.
@@ -16,7 +16,14 @@ import java.util.List;
  */
 public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, History lastLoss, List<Integer> namedVoters) {
     /** Each is explained at the method of its name. */
-    public enum Flag { TRUSTS_DISK, ACCEPTS_LOSS, SKIPS_COLD_CHECK, IMPORTS, TRUSTS_HISTORY, TRUSTS_UNSIGNED }
+    public enum Flag {
+        TRUSTS_DISK,
+        ACCEPTS_LOSS,
+        SKIPS_COLD_CHECK,
+        IMPORTS,
+        TRUSTS_HISTORY,
+        TRUSTS_UNSIGNED
+    }
 
     /** The operator's word on a folder that may be a copy. */
     public enum Origin {
