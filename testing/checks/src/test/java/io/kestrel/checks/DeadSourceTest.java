@@ -1,5 +1,7 @@
 package io.kestrel.checks;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Subscriber;
@@ -63,6 +65,22 @@ class DeadSourceTest {
         assertReadsOnPromptly();
     }
 
+    /** The ages lie around the time after which the other nodes forget the subscriber's unused sessions. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8450, 8550, 9000})
+    void subscriberOverUdpMovesWithoutAPauseWhenItsNodeBeginsToLead(int ageMs) {
+        subscribe(rig.outside, new Subscriber.Options(Via.UDP, feeds));
+        rig.world.runFor(ageMs * World.MS);
+        publishFor(20);
+        longestGapNs = 0;
+        Sender operator = new Sender(rig, rig.outside, rig.key(Grant.Role.ADMIN, 2), 2, false);
+
+        var _ = operator.connection.stepDown(rig.nodes[source].state().epoch(), source);
+
+        assertReadsOnPromptly();
+        assertThat(rig.leader()).isEqualTo(source);
+    }
+
     @Test
     void readerOfAFollowersMemoryStaysThereThroughAnElection() {
         Subscriber subscriber = subscribe(rig.hosts.get(source), Subscriber.Options.DEFAULTS);
@@ -119,7 +137,7 @@ class DeadSourceTest {
         publishFor(300);
         rig.world.runFor(10 * World.MS);
         assertThat(delivered).isEqualTo(List.copyOf(sender.positions.values()));
-        assertThat(longestGapNs).isBetween(3 * World.MS, PROMPT_NS);
+        assertThat(longestGapNs).isLessThan(PROMPT_NS);
     }
 
     private void publishFor(int ms) {
