@@ -27,6 +27,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Recognising a data folder that is a copy](copied-folders.md)
 - [An independent check of the data folder](check-of-the-data-folder.md)
 - [An independent check of clients' records, on file format 2](check-of-clients-records.md)
+- [The audit at the peak, and the promises that it had not covered](peak-audit.md)
 - [Trying to refute the "impossible" known issues](assumptions.md)
 - [When a checksum is not enough](checksums-are-not-enough.md)
 - [Keyed hashes on the disk](keyed-hashes-on-disk.md)

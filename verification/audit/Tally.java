@@ -1,4 +1,5 @@
 import io.kestrel.client.Message;
+import io.kestrel.log.Filter;
 import io.kestrel.service.Context;
 import io.kestrel.service.Service;
 import io.kestrel.service.ServiceRunner;
@@ -14,17 +15,30 @@ public final class Tally implements Service {
     private static final int CLIENT = 900;
     private static final long TIMER_NS = 20_000_000;
 
+    private final Filter inputs;
     private long messages;
     private long timers;
     private boolean isTimerSet;
 
-    /** The arguments are the cluster file, the key, and a folder for snapshots. */
+    private Tally(Filter inputs) {
+        this.inputs = inputs;
+    }
+
+    /** The arguments are the cluster file, the key, a folder for snapshots, and perhaps the first and last client to answer. */
     public static void main(String[] args) {
+        Filter inputs = args.length > 3
+                ? Filter.NONE.orClients(Integer.parseInt(args[3]), Integer.parseInt(args[4]))
+                : Filter.ALL;
         ServiceRunner runner = ServiceRunner.builder(Path.of(args[0]), Path.of(args[1]), CLIENT, Path.of(args[2]))
                 .snapshotEvery(Duration.ofSeconds(1))
-                .start(Tally::new);
+                .start(() -> new Tally(inputs));
         System.out.println("{\"start\":" + runner.startPosition() + "}");
         runner.join();
+    }
+
+    @Override
+    public Filter inputs() {
+        return inputs;
     }
 
     @Override

@@ -6,7 +6,7 @@
 #            If it has a file named hosts, names are looked up in that alone.
 #   DATA     the node's data folder (default DIR/data)
 #
-#   format, start, start=FLAG     `kestrel format`, and `kestrel node` with at most one more flag
+#   format, start, start=FLAGS    `kestrel format`, and `kestrel node` with further flags
 #   stop, kill, pause, resume     SIGTERM, SIGKILL, SIGSTOP and SIGCONT
 #   kill-at=TEXT                  SIGKILL as soon as the node's log has that text; fails after 30 s without it
 #   expect-removal                from now on, note the node's own end as the result of its removal
@@ -16,6 +16,7 @@
 #   swap-host                     exchange the data folder and shared memory for those set aside, at first none
 #   garble=FILE:OFFSET, cut=FILE:BYTES, remove=FILE     damage a file in the data folder
 #   drop=ADDRESS, lose=PERCENT, heal                    discard UDP that arrives at this host (needs root and nft)
+#   isolate=FIRST-LAST            discard all traffic from and to those ports, until `heal`
 #   clock=OFFSET                  with libfaketime, set the wall clock off by +40d or +0; give it once before `start`
 #   verify, memory, log           `kestrel verify --data`; the node's anonymous memory in KiB; its log
 #   can-drop, can-set-clock       succeed if this host can do that
@@ -85,7 +86,7 @@ exchange() {
 
 discard() {
     nft "add table ip $(table); add chain ip $(table) arriving { type filter hook input priority 0; };
-        add rule ip $(table) arriving meta l4proto udp $* drop"
+        add rule ip $(table) arriving meta l4proto ${PROTOCOLS:-udp} $* drop"
 }
 
 heal() { nft delete table ip "$(table)" 2>/dev/null || true; }
@@ -96,7 +97,7 @@ for verb; do
     case $verb in
     format) "$KESTREL" format --cluster "$CLUSTER" --id "$ID" --data "$DATA" </dev/null ;;
     start) start ;;
-    start=*) start "$value" ;;
+    start=*) read -ra flags <<<"$value" && start "${flags[@]}" ;;
     stop) end TERM ;;
     kill) end KILL ;;
     kill-at=*) kill_at "$value" ;;
@@ -116,6 +117,7 @@ for verb; do
     remove=*) rm "$DATA/$value" ;;
     drop=*) discard ip saddr "$value" ;;
     lose=*) discard numgen random mod 100 "<" "$value" ;;
+    isolate=*) for side in sport dport; do PROTOCOLS="{ udp, tcp }" discard th "$side" "$value"; done ;;
     heal) heal ;;
     clock=*) echo "$value" >"$DIR/clock.next" && mv "$DIR/clock.next" "$DIR/clock" ;;
     verify) "$KESTREL" verify --data "$DATA" </dev/null ;;

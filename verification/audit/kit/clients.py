@@ -56,6 +56,10 @@ class Program:
     def printed_bytes(self):
         return os.fstat(self.out.fileno()).st_size
 
+    def lines(self):
+        """The JSON that it has printed so far."""
+        return [abridged(json.loads(line)) for line in contents(self.out).split("\n")[:-1] if line.startswith("{")]
+
     def await_lines(self, count, seconds=30):
         return recorder.wait_until(lambda: contents(self.out).count("\n") >= count, seconds)
 
@@ -73,7 +77,7 @@ class Program:
             "status": status,
             "seconds": round(time.time() - self.began, 1),
             "text": text,
-            "lines": [abridged(json.loads(line)) for line in lines if line.startswith("{")],
+            "lines": self.lines(),
         }
 
     def kill(self):

@@ -35,11 +35,11 @@ class Cluster:
         self.start_founders()
 
     def configure(self, size=3, beside=None, **settings):
+        """A setting that is None keeps Kestrel's default."""
         self.ids = list(range(size))
         flags = [f"--node={self.address(n)}" for n in self.ids]
-        flags += [
-            f"--set={name}={value}" for name, value in {**SETTINGS, **settings, "shared_memory": "/MEMORY"}.items()
-        ]
+        settings = {**SETTINGS, **settings, "shared_memory": "/MEMORY"}
+        flags += [f"--set={name}={value}" for name, value in settings.items() if value is not None]
         self.must(self.clients.run("init", "--dir", self.folder, *flags), "init")
         self.template = self.file.read_text()
         self.file.write_text(self.cluster_file("clients" if beside is None else beside))

@@ -39,9 +39,16 @@ def on_given_hosts(names, template, launcher, folder):
 
 
 @contextlib.contextmanager
-def in_namespaces(name, launcher, folder):
-    """Three hosts on a bridge. The bridge and the clients get a fourth namespace, not the machine's own."""
-    spaces = [f"kestrel-audit-{name}-{part}" for part in ("clients", 0, 1, 2)]
+def on_private_loopback(name, launcher, folder):
+    """Nodes and clients share one namespace, so that a firewall's rules reach nothing else on the machine."""
+    with in_namespaces(name, launcher, folder, hosts=0) as site:
+        yield site._replace(hosts=[Host("127.0.0.1", site.client_prefix, launcher, folder)])
+
+
+@contextlib.contextmanager
+def in_namespaces(name, launcher, folder, hosts=3):
+    """Hosts on a bridge. The bridge and the clients get a further namespace, not the machine's own."""
+    spaces = [f"kestrel-audit-{name}-{part}" for part in ("clients", *range(hosts))]
     hub, made = spaces[0], []
     try:
         try:

@@ -37,6 +37,8 @@ def play_to_the_end(scenario, cluster):
 
 
 def site_for(scenario, name, launcher, folder, given_site):
+    if "private loopback" in scenario.needs:
+        return hosts.on_private_loopback(name, launcher, folder)
     if "namespaces" in scenario.needs or ("firewall" in scenario.needs and not given_site):
         return hosts.in_namespaces(name, launcher, folder)
     if given_site and "this machine" not in scenario.needs:

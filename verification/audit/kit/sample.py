@@ -2,6 +2,7 @@
 from typing import Any
 
 from kit import recorder
+from kit.peak.doctoring import DOCTORINGS
 from kit.record import Record
 
 START = 1_800_000_000
@@ -12,7 +13,8 @@ DOWN, UP = 50.2, 50.8
 def sample():
     observations = {**of_nodes(), **of_clients(), **of_losses(), **of_endings(), **of_overload()}
     observations.update(of_members_filters_and_services())
-    observations.update(of_backups(), **of_rolling_changes_and_forwarding())
+    observations.update(of_backups(), **of_rolling_changes_and_forwarding(), **of_the_peak())
+    observations.update(of_stores_sites_and_departures())
     return Record(files(), {name: [value] for name, value in observations.items()})
 
 
@@ -216,6 +218,7 @@ def of_backups() -> dict[str, Any]:
             "retries": result(0, [{**message, "duplicate": True} for message in messages(1, 1, 2)]),
             "new": result(0, messages(50, 1, 2, 10**6)),
             "revoked key": result(1, text="The key is revoked."),
+            "revoked key's replay": result(1, text="The key is revoked."),
             "true heads": [result(0)],
             "false head": result(1),
         },
@@ -231,6 +234,72 @@ def of_rolling_changes_and_forwarding() -> dict[str, Any]:
         "retired key": result(1),
         "older node": ["The cluster's version has been raised to 8.", "AUDIT 0 stopped by itself with status 1"],
         "events of steady gateways": result(0, [{"event": "opened", "client": 100}]),
+    }
+
+
+def of_stores_sites_and_departures() -> dict[str, Any]:
+    def replay(*further: dict[str, Any]) -> dict[str, Any]:
+        return result(0, [*(message._asdict() for message in Record(files(), {}).stream), *further])
+
+    def event(name: str, client: int) -> dict[str, Any]:
+        return {"event": name, "client": client, "time": (START + 3) * 10**9}
+
+    firsts = [{"client": client} for client in (1, 2, 3, 4)]
+    departures = [event("closed", 1), event("silent", 2), event("silent", 3), {"client": 3}, event("silent", 3)]
+    return {
+        "faulty store": {"was cold": True, "replay": replay(), "mended after": 12},
+        "from the store alone": {"owed before": START + 10, "replay": replay()},
+        "expired by hand": {
+            "acknowledged": messages(1, 1, 6),
+            "border": 64 * 4,
+            "after the preview": result(0, messages(1, 1, 6)),
+            "replays": [result(0, messages(1, 1, 6)[2:]) for _ in range(3)],
+            "from the first position": result(1, text="expired"),
+        },
+        "another stream": {"before": replay(), "after": result(1), "running": result(1, messages(1, 1, 1))},
+        "second site": {
+            "copied": 640,
+            "lost at": START + SECONDS,
+            "new": result(0, messages(50, 1, 2, 10**6)),
+            "replays": [replay(*messages(50, 1, 2, 10**6)) for _ in range(3)],
+            "old voter": "AUDIT 0 stopped by itself with status 1",
+        },
+        "departures": {**span(0, 0), "replay": result(0, firsts + departures)},
+        "differing copy": result(1, text="DivergenceException"),
+    }
+
+
+def of_the_peak() -> dict[str, Any]:
+    intervals = [
+        {
+            "from_ms": 1000 * second,
+            "to_ms": 1000 * (second + 1),
+            "sequenced": 100,
+            "failed": 0,
+            "longest_wait_ms": 2,
+            "slowest_outcome_ms": 1,
+            "first_sequenced_ms": 1000 * second + 1,
+            "highest_position": 64 * second,
+        }
+        for second in range(SECONDS)
+    ]
+    notices = [{"event": event, "time_ms": 1000 * (START + 31)} for event in ("fell-behind", "caught-up")]
+    return {
+        "load": {"began": START, "stopped": START + SECONDS, "rate": 100, "result": result(0)},
+        "check": {
+            "violations": {doctoring.violation: {"count": 0, "first": ""} for doctoring in DOCTORINGS},
+            "outcomes": {"SEQUENCED": 6000, "DUPLICATE": 1, "CONFLICT": 1, "REFUSED": 0, "OPENED": 2},
+            "deliveries": {"reference": 6000},
+            "outputs": 10,
+            "intervals": intervals,
+        },
+        "readers": {"stalled": result(0, notices)},
+        "stalled reader": {"name": "stalled", **span(20, 30)},
+        "forwarded gateways": {"after": "the start", "expected": [2], "relayed": [2]},
+        "standby": {"after": "the start", "lags_ms": [3]},
+        "verified backup": result(0),
+        "relay": result(None),
+        "doctored rows": {"what": "loses a message", "violation": "acknowledged is lost", "count": 1},
     }
 
 

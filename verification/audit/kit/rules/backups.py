@@ -128,14 +128,17 @@ def restore_keeps_numbers(record: Record) -> int:
 
 @rule(
     8,
-    "a revoked key stays revoked after a restore",
+    "a revoked key stays revoked after a restore, and `sub` says so, with `--to-end` too",
     SCOPE,
     forged("restored", "revoked key.status", 0),
     forged("restored", "revoked key.lines", DELIVERY),
+    forged("restored", "revoked key's replay.text", "No node answered."),
     figure="{} restores",
     combine=sum,
 )
 def restore_keeps_revocations(record: Record) -> int:
-    result = record.one("restored")["revoked key"]
-    demand(result["status"] == 1 and not delivered(result) and mentions(result["text"], "revoked"), summary(result))
+    for name in "revoked key", "revoked key's replay":
+        result = record.one("restored")[name]
+        is_told = result["status"] == 1 and not delivered(result) and mentions(result["text"], "revoked")
+        demand(is_told, f"the {name}: {summary(result)}")
     return 1

@@ -125,6 +125,12 @@ def lesser_key_stays_in_bounds(record):
     return all_turned_away(record, "lesser key")
 
 
+def demand_revoked_in_use(record):
+    gateway, subscriber = record.one("revoked in use")["gateway"], record.one("revoked in use")["subscriber"]
+    demand([line["seq"] for line in sequenced(gateway)] == [1], f"the gateway: {summary(gateway)}")
+    demand(len(delivered(subscriber)) == 1 and subscriber["status"] == 1, f"the subscriber: {summary(subscriber)}")
+
+
 @rule(
     8,
     "once `key revoke` has returned, the key sends and gets nothing more, even after every host has rebooted",
@@ -134,9 +140,7 @@ def lesser_key_stays_in_bounds(record):
     forged("revoked in use", "subscriber.lines", lambda lines: lines + DELIVERY),
 )
 def revoked_key_is_out(record):
-    gateway, subscriber = record.one("revoked in use")["gateway"], record.one("revoked in use")["subscriber"]
-    demand([line["seq"] for line in sequenced(gateway)] == [1], f"the gateway: {summary(gateway)}")
-    demand(len(delivered(subscriber)) == 1 and subscriber["status"] == 1, f"the subscriber: {summary(subscriber)}")
+    demand_revoked_in_use(record)
     return f"2 sessions, and {all_turned_away(record, 'revoked key')}"
 
 

@@ -1,5 +1,6 @@
 """Rules for filtered readers, limited keys and the stream's events."""
 from collections.abc import Callable
+from typing import Any
 
 from kit.parts import Part, entries
 from kit.record import Record
@@ -8,6 +9,14 @@ from kit.rules import doctoring as d
 
 SCOPE = "filtered-readers"
 EVERYTHING = "part-everything"
+ENTRIES_OF_DEPARTING_CLIENTS = {
+    1: "message closed",
+    2: "message silent",
+    3: "message silent message silent",
+    4: "message",
+}
+# The timeout of 3 s counts from a gateway's last report, and it sends two a second. The event may be 0.4 s late.
+EARLIEST_SILENCE_S, LATEST_SILENCE_S = 2.5, 3.4
 Lines = list[str]
 
 
@@ -114,3 +123,32 @@ def limited_key_gets_no_more(record: Record) -> str:
     result = record.one("read beyond a key's limit")
     demand(result["status"] == 1 and not delivered(result), summary(result))
     return "exit 1"
+
+
+def with_silences_moved(seconds: float) -> Any:
+    def move(line: dict[str, Any]) -> dict[str, Any]:
+        return {**line, "time": line["time"] + seconds * 1e9} if line.get("event") == "silent" else line
+
+    return forged("departures", "replay.lines", lambda lines: list(map(move, lines)))
+
+
+@rule(
+    2,
+    "a closed gateway is `closed`; a dead or frozen one is `silent` after 3 s, but not fenced; an idle one neither",
+    "departures",
+    with_silences_moved(1),
+    with_silences_moved(-1),
+    forged("departures", "replay.lines", lambda lines: lines[:-1]),
+    forged("departures", "replay.lines", lambda lines: lines + [{"event": "silent", "client": 4, "time": 0}]),
+    figure="silent after at most {:.2f} s",
+)
+def departures_are_reported(record: Record) -> float:
+    seen = record.one("departures")
+    lines = [line for line in seen["replay"]["lines"] if line.get("event") != "opened"]
+    for client, wanted in ENTRIES_OF_DEPARTING_CLIENTS.items():
+        got = [line.get("event", "message") for line in lines if line.get("client") == client]
+        demand(got == wanted.split(), f"the stream has {got} for client {client}")
+    times = [line["time"] / 1e9 for line in lines if line.get("event") == "silent"][:2]
+    demand(min(times) >= seen["from"] + EARLIEST_SILENCE_S, f"one was silent after {min(times) - seen['from']:.2f} s")
+    demand(max(times) <= seen["to"] + LATEST_SILENCE_S, f"one was silent only after {max(times) - seen['to']:.2f} s")
+    return float(max(times) - seen["to"])

@@ -1,6 +1,7 @@
 """Rules for changes of members. The rules for the whole stream judge what gateways and subscribers saw meanwhile."""
 from kit.record import Record
-from kit.rules import demand, forged, mentions, rule, sequenced, summary
+from kit.rules import delivered, demand, demand_none, forged, identity, mentions, rule, sequenced, summary
+from kit.rules.stream import acknowledged
 
 SCOPE = "grow-and-shrink replace-dead-host"
 
@@ -70,3 +71,26 @@ def removed_node_is_not_needed(record: Record) -> int:
     for result in results:
         demand(sequenced(result), f"the remaining nodes did not serve: {summary(result)}")
     return len(results)
+
+
+@rule(
+    1,
+    "standbys that take over keep all that one of them had, and all but the last second; an old voter then stops",
+    "lost-site",
+    forged("second site", "replays.0.lines", lambda lines: lines[1:]),
+    forged("second site", "replays", lambda replays: [{**one, "lines": one["lines"][1:]} for one in replays]),
+    forged("second site", "new.lines.0.position", 64),
+    forged("second site", "old voter", "Node 0 leads"),
+    figure="{:,} messages",
+)
+def second_site_takes_over(record: Record) -> int:
+    seen, old = record.one("second site"), acknowledged(record)
+    stream = list(map(identity, delivered(seen["replays"][0])))
+    for replay in seen["replays"]:
+        demand(replay["status"] == 0 and list(map(identity, delivered(replay))) == stream, summary(replay))
+    owed = [one._asdict() for one in old if one.position < seen["copied"] or one.answered < seen["lost at"] - 1]
+    new, last = sequenced(seen["new"]), max(offer.position for offer in old)
+    demand(new and all(line["position"] > last for line in new), f"publishing beyond {last}: {summary(seen['new'])}")
+    demand_none(sorted(set(map(identity, owed + new)) - set(stream)), "acknowledged messages are lost or moved")
+    demand(seen["old voter"].endswith("stopped by itself with status 1"), f"its log ends: {seen['old voter']}")
+    return len(stream)

@@ -155,7 +155,8 @@ def nodes_catch_up(record):
     "no node stops by itself",
     "crashes five-nodes partitions wrong-clock bad-disks forgetful-node returning-host "
     "full-archive unlinked-witness new-address runaway uneven-turns crowded-links crowded-links-at-peak "
-    "restored-backup restored-cold-tier changing-keys forwarding removed-and-gone",
+    "restored-backup restored-cold-tier changing-keys forwarding removed-and-gone "
+    "two-cold-stores unsealed-cold-tier expired-and-refounded departures filtered-readers service-copies",
     d.crash_a_node,
     figure="{} nodes",
     combine=sum,

@@ -55,3 +55,16 @@ def outputs_follow_the_model(record: Record) -> str:
     pairs = enumerate(zip_longest(outputs, expected_outputs(record)), 1)
     demand_none((f"number {seq} is {got}, not {wanted}" for seq, (got, wanted) in pairs if got != wanted), "differ")
     return f"{len(outputs):,} outputs, {len(starts) - 1} snapshots loaded"
+
+
+@rule(
+    3,
+    "a copy of a service that differs from the stream stops, and says so",
+    "service-copies",
+    forged("differing copy", "status", None),
+    forged("differing copy", "text", "OutOfMemoryError"),
+)
+def differing_copy_stops(record: Record) -> str:
+    copy = record.one("differing copy")
+    demand(copy["status"] == 1 and "DivergenceException" in copy["text"], summary(copy))
+    return "exit 1"

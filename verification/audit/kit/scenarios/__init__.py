@@ -15,6 +15,7 @@ def scenario(seconds: int, needs: Iterable[str] = (), whole_stream: bool = True)
         "firewall"      a host for each node, on which datagrams can be dropped
         "namespaces"    network namespaces on this machine, even if hosts are given
         "this machine"  loopback, even if hosts are given, because it serves the cold tier itself
+        "private loopback"  loopback in a network namespace, where a node can be cut off by its ports
         "quiet"         no other scenario beside it, because it measures speed
     """
 
@@ -40,4 +41,6 @@ from kit.scenarios import (
     services,
     backups,
     rolling,
+    stores,
+    peak,
 )  # noqa: E402 (they register themselves)

@@ -53,6 +53,7 @@ class Site:
                 "retries": clients.publish(RETRIED_CLIENT, 1, 100),
                 "new": clients.publish(50, 1, 10),
                 "revoked key": clients.run("sub", "--json", "--from", "start", "--key", self.revoked_key),
+                "revoked key's replay": clients.replay("--key", self.revoked_key),
                 "true heads": [verification.result(90) for verification in verifications],
                 "false head": clients.run("verify", "--head", f"{heads[-1].split(':')[0]}:{heads[0].split(':')[1]}"),
             },

@@ -71,6 +71,22 @@ def numbers(cluster):
     )
 
 
+def revoke_in_use(cluster, writer, reader, client, start="start"):
+    """Revokes the keys of a running gateway and subscriber. Afterwards `client` and the next ID both publish."""
+    clients = cluster.clients
+    gateway = clients.kestrel("pub", "--json", "--key", writer, "--client", client, "--timeout", "3s").send([b"before"])
+    subscriber = clients.kestrel(
+        "sub", "--json", "--key", reader, "--from", start, "--via", "udp", "--client", client, "--client", client + 1
+    )
+    gateway.await_lines(1)
+    subscriber.await_lines(1)
+    for key in writer, reader:
+        cluster.must(clients.run("key", "revoke", key), "key revoke")
+    gateway.send([b"after"])
+    cluster.must(clients.publish(client + 1, 1, 10), "publishing")
+    cluster.observe("revoked in use", {"gateway": gateway.result(), "subscriber": subscriber.result(5)})
+
+
 @scenario(60)
 def keys(cluster):
     """Foreign, altered and lesser keys are tried, and two keys are revoked while in use."""
@@ -134,17 +150,7 @@ def keys(cluster):
         },
     )
 
-    gateway = clients.kestrel("pub", "--json", "--key", writer, "--client", 2, "--timeout", "3s").send([b"before"])
-    subscriber = clients.kestrel(
-        "sub", "--json", "--key", reader, "--from", "start", "--via", "udp", "--client", 2, "--client", 3
-    )
-    gateway.await_lines(1)
-    subscriber.await_lines(1)
-    for key in writer, reader:
-        cluster.must(clients.run("key", "revoke", key), "key revoke")
-    gateway.send([b"after"])
-    cluster.must(clients.publish(3, 1, 10), "publishing")
-    cluster.observe("revoked in use", {"gateway": gateway.result(), "subscriber": subscriber.result(5)})
+    revoke_in_use(cluster, writer, reader, 2)
     kill_all(cluster)
     end_outage(cluster, cluster.ids, "forget start")
     try_all(

@@ -1,5 +1,6 @@
 """Readers that take only a part of the stream follow it while nodes and a relay fail."""
-from time import sleep
+import signal
+from time import sleep, time
 from typing import Any
 
 from kit import recorder
@@ -69,3 +70,24 @@ def filtered_readers(cluster: Cluster) -> None:
         replays.append(cluster.read_part(f"replay-{n}", part, *flags, "--to-end", "--node", n))
     for replay in replays:
         replay.result(60)
+
+
+@scenario(30, whole_stream=False)
+def departures(cluster: Cluster) -> None:
+    """Of four gateways, one is closed, one is killed, one is paused and then publishes again, and one only idles."""
+    cluster.found()
+    gateways = [cluster.clients.kestrel("pub", "--json", "--client", client) for client in (1, 2, 3, 4)]
+    if not all(gateway.send([b"first"]).await_lines(1) for gateway in gateways):
+        raise Stuck("a gateway got no answer within 30 s")
+    closed, killed, paused, _ = gateways
+    closed.result()
+    began = time()
+    killed.process.kill()
+    paused.process.send_signal(signal.SIGSTOP)
+    ended = time()
+    sleep(SILENCE_S)
+    paused.process.send_signal(signal.SIGCONT)
+    paused.send([b"second"]).await_lines(2)
+    paused.kill()
+    sleep(SILENCE_S)
+    cluster.observe("departures", {"from": began, "to": ended, "replay": cluster.clients.replay("--events")})

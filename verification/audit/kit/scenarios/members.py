@@ -1,6 +1,6 @@
 """The members change under load, and the leader is killed in the middle of the changes."""
 import shlex
-from time import sleep
+from time import sleep, time
 from typing import Any
 
 from kit import recorder
@@ -13,6 +13,7 @@ from kit.scenarios.failures import bring_back, end_outage, kill_all
 ELECTION_TIMEOUT = "1s"
 COMMAND_START_S = 3
 NO_MAJORITY_S = 1.5
+WAIT_FOR_OLD_VOTERS_S = 10
 
 
 class Operator:
@@ -173,3 +174,38 @@ def removed_and_gone(cluster: Cluster) -> None:
         cluster.observe("without the removed node", cluster.clients.publish(client, 1, 1, "--timeout", "30s"))
         operator.conclude(command, "remove", removed)
         cluster.await_level()
+
+
+@scenario(70, whole_stream=False)
+def lost_site(cluster: Cluster) -> None:
+    """All voters die under load, and three standbys, of which one is behind, take over. Then an old voter returns."""
+    cluster.found()
+    cluster.load()
+    operator, standbys = Operator(cluster), [3, 4, 5]
+    for n in standbys:
+        operator.conclude(operator.command("add", n), "add", n)
+    for n in standbys:
+        operator.start_standby(n)
+    cluster.node(standbys[0], "kill")
+    sleep(3)
+    copied = max(node.get("durable") or 0 for node in cluster.status()["nodes"] if node["id"] in standbys)
+    lost_at = time()
+    cluster.nodes(cluster.ids, "kill")
+    cluster.abandon_load()
+    cluster.ids = standbys
+    cluster.nodes(standbys, "stop " + shlex.quote("start=--accept-loss --voters=3,4,5"))
+    sleep(WAIT_FOR_OLD_VOTERS_S)
+    cluster.await_level()
+    new = cluster.clients.publish(50, 1, 10)
+    cluster.node(0, "start")
+    recorder.wait_until(lambda: "stopped by itself" in cluster.node(0, "log"), 30)
+    cluster.observe(
+        "second site",
+        {
+            "copied": copied,
+            "lost at": lost_at,
+            "new": new,
+            "replays": [cluster.clients.replay("--node", n) for n in standbys],
+            "old voter": cluster.node(0, "log").splitlines()[-1],
+        },
+    )

@@ -92,6 +92,7 @@ def observe_paths(cluster: Cluster, expected: str, after: str) -> None:
     sleep(RETURN_S)
     rows = cluster.must(cluster.clients.run("clients", "--json"), "clients")["lines"]
     paths = [row["via"] for row in rows if row["client"] in STEADY_CLIENTS]
+    paths += ["none" for client in STEADY_CLIENTS if all(row["client"] != client for row in rows)]
     cluster.observe("paths", {"after": after, "expected": expected, "paths": paths})
 
 

@@ -40,10 +40,11 @@ def restart_clients_and_run(cluster: Cluster, *command: str) -> None:
         cluster.must(cluster.clients.run(*command), " ".join(command))
 
 
-def observe_burst(cluster: Cluster, name: str, key: Path, client: int) -> None:
+def observe_burst(cluster: Cluster, name: str, key: Path, client: int, start: object = "start") -> None:
     gateway = cluster.clients.kestrel("pub", "--json", "--key", key, "--client", client, "--timeout", "30s")
     result = gateway.send(CAPPED_MESSAGES).result(60)
-    stamps_ns = [line["time"] for line in cluster.clients.replay("--client", client)["lines"] if "seq" in line]
+    replay = cluster.clients.replay("--client", client, start=start)
+    stamps_ns = [line["time"] for line in replay["lines"] if "seq" in line]
     sent = {"messages": len(CAPPED_MESSAGES), "bytes": sum(map(len, CAPPED_MESSAGES)), "cap": CAP_BYTES_PER_S}
     cluster.observe(name, {**sent, "status": result["status"], "stamps_ns": stamps_ns})
 

@@ -40,6 +40,8 @@ def service_copies(cluster: Cluster) -> None:
     kill_all(cluster)
     end_outage(cluster, cluster.ids, "forget start")
     replace_oldest(2)
+    differing = cluster.clients.java("Tally.java", key, cluster.folder / "other-snapshots", 101, 101)
+    cluster.observe("differing copy", differing.result())  # It answers only one of the gateways.
     recorder.stop_gateways(cluster.record)
     recorder.wait_until(has_answered_all, 30)
     for copy in copies:

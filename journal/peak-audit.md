@@ -1,0 +1,60 @@
+# The audit at the peak, and the promises that it had not covered
+
+[The audit](../verification/audit/README.md) recorded at most 4,000 messages a second, through `pub` and `sub`, on nodes with small segments and no spinning.
+So nothing in the repository held the promises against a record at 2M a second, or under the default settings. An independent check added that, and listed the documents' promises again.
+
+## The recorder
+
+An earlier check had written a fast recorder outside the repository. It had its own code to start nodes, used few features, and could not cut a node off.
+It also had no rule about waits. On an overloaded host it printed PASS for a run in which 1.8M messages had timed out and one had waited 98 s.
+
+| choice | why |
+|---|---|
+| The peak is a set of the audit's scenarios, not a second tool. | Nodes, faults, marks, verdicts and the self-test are then written once. Five rules are shared unchanged. |
+| Java writes and compares binary rows, and Python judges the findings. | A minute of the peak has 120M outcomes, and about a billion deliveries. |
+| A subscriber records one hash for 4,096 deliveries, also if it is filtered. | Only the reference needs a row for each. The checker applies its own filter to that, and computes the same hashes. |
+| All processes share one private loopback, and a node is cut off by its ports. | That needs no bridge on the path of every datagram, and works for any number of nodes. |
+| A message repeats 16 random bytes. | The cold store and the backup then fit in memory beside the nodes. |
+| A gateway gives a message up once it has been held back for 5 s, and that counts as a failure. | Otherwise an outage would leave a backlog of tens of millions, and the rest of the run would test overload. |
+
+The checker's 21 kinds of violation are shown to fire by 30 edits of a real record. Each Python rule fails on a doctored record too.
+
+Two mistakes of the recorder looked like faults of the cluster:
+
+- It replaced all of a thread's connections before it polled again. For 400 connections that took over 5 s, in which nothing was sent. It now polls after each.
+- While the rate rose, it drew each gap at the rate of that moment, so light gateways slept through the first seconds. The load fell 7% short. It now draws at the full rate, and thins.
+
+## Promises that had no rule
+
+| promise | scenario |
+|---|---|
+| Standbys take over with all that they had copied, and an old voter then stops. | `lost-site` |
+| The cold tier gets each message within a minute. | `unsealed-cold-tier` |
+| Of two cold stores, either serves replays, and each mends the other. | `two-cold-stores` |
+| `expire` takes only what was ordered. No reader takes a new stream for the old. | `expired-and-refounded` |
+| `closed` and `silent` come when the documents say, and `silent` fences nobody. | `departures` |
+| A copy of a service that differs stops. | `service-copies` |
+| A standby is under a second behind, and serves the same stream. A retry with another topic is a conflict. A message that is sent after another's acknowledgment comes later. | at the peak |
+
+The audit's page lists what is still unchecked.
+
+## Two earlier changes of the audit
+
+**A revoked key after a restore.** The scenario had been [changed from `sub --to-end` to a plain `sub`](check-of-backups-keys-and-forwarding.md#the-runs) after its rule failed. That kept the rule's
+point, that the key gets nothing. But it hid a bug: `sub --to-end`, `status` and `backup` told the holder of a revoked key that no node had answered. That is mended, and the scenario now tries both forms.
+
+**`forwarding`.** Every change since its first version added faults or rules, and the one doctoring that was replaced had stopped being a forgery. It had two weaknesses.
+Its rule passed if only one of the three watched gateways was listed at all; now each must be. And eight gateways do not crowd a relay, so the peak sends 200 through one.
+
+## A run that overloaded its host
+
+Five scenarios and the old recorder once ran side by side, at a load of 130 on 32 cores. Both rules about waits failed.
+
+| failure | what the records show |
+|---|---|
+| 4,763 messages waited 8 to 10 s while a majority was up. | All were written to the input of 12 `pub` processes that had just been launched, before the process's first answer. All were sequenced, within 0.3 s of that process's first timestamp. Gateways that were already running waited at most 0.4 s in those seconds. |
+| Service resumed 10.8 and 12.5 s after the command that restarted the nodes. | The nodes took 4 to 5 s to log their first line, and 5 to 7 s more to elect a leader. The gateways were served 1 to 1.6 s after that. |
+
+Once a `pub` with a timeout of 5 s had given its first answer, every outcome came within 6.8 s, and the limit is 8 s. The records do not say when a new process began to read its input.
+So five `pub` processes were started on one busy core, with no cluster. Each first read its input after 8.5 to 8.7 s, and printed its error 5.0 s later.
+No running client is seen to go without its error, and the starts of starved JVMs explain the waits. No rule was changed.
