@@ -39,11 +39,10 @@ final class Audit {
     }
 
     void onDelivered(int client, long seq, long position, long digest) {
-        long fingerprint = Payloads.fingerprint(seq, position, digest);
         if (isItemized()) {
-            itemize(client, seq, position, fingerprint);
+            itemize(client, seq, position, Payloads.fingerprint(seq, position, digest));
         }
-        runningHash = runningHash * 31 + (fingerprint ^ client);
+        runningHash = Payloads.absorb(runningHash, Payloads.absorb(digest, position, seq), client);
         lastPosition = position;
         count++;
     }

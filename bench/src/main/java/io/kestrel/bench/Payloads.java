@@ -12,6 +12,7 @@ record Payloads(long seed) {
     /** A buffer for {@link #fill} needs this much room beyond the message. */
     static final int SLACK_BYTES = Long.BYTES;
 
+    private static final int LINE_BYTES = 8 * Long.BYTES;
     private static final long GOLDEN = 0x9E3779B97F4A7C15L;
 
     /** The words are a Weyl sequence with a random start and step. That costs one addition each, and zstd still finds nothing to compress. */
@@ -41,30 +42,57 @@ record Payloads(long seed) {
         buffer.boundsCheck(offset, length);
         byte[] array = buffer.byteArray();
         long at = buffer.addressOffset() + offset;
-        long end = at + length;
         long digest = length;
-        for (; at + 4 * Long.BYTES <= end; at += 4 * Long.BYTES) {
-            digest = absorb(digest, UnsafeApi.getLong(array, at));
-            digest = absorb(digest, UnsafeApi.getLong(array, at + Long.BYTES));
-            digest = absorb(digest, UnsafeApi.getLong(array, at + 2 * Long.BYTES));
-            digest = absorb(digest, UnsafeApi.getLong(array, at + 3 * Long.BYTES));
+        int left = length;
+        for (; left >= 2 * LINE_BYTES; left -= LINE_BYTES, at += LINE_BYTES) {
+            digest = absorbLine(digest, array, at);
         }
-        for (; at + Long.BYTES <= end; at += Long.BYTES) {
-            digest = absorb(digest, UnsafeApi.getLong(array, at));
+        // A usual message meets no loop, as entering one costs more than these bytes do.
+        if ((left & LINE_BYTES) != 0) {
+            digest = absorbLine(digest, array, at);
+            at += LINE_BYTES;
         }
-        for (; at < end; at++) {
-            digest = absorb(digest, UnsafeApi.getByte(array, at));
+        if ((left & 4 * Long.BYTES) != 0) {
+            digest = absorbFourWords(digest, array, at);
+            at += 4 * Long.BYTES;
         }
-        return digest;
+        if ((left & 2 * Long.BYTES) != 0) {
+            digest = absorbTwoWords(digest, array, at);
+            at += 2 * Long.BYTES;
+        }
+        long word = (left & Long.BYTES) != 0 ? UnsafeApi.getLong(array, at) : 0;
+        int oddBytes = left & Long.BYTES - 1;
+        return absorb(digest, word, oddBytes == 0 ? 0 : oddWord(array, at + (left & Long.BYTES), oddBytes));
     }
 
-    /** All that is known of one of a client's messages, as a term for a sum or a running hash. */
+    /** All that is known of one of a client's messages, as a term for a sum. */
     static long fingerprint(long seq, long position, long digest) {
         return mix(digest + mix(seq * GOLDEN + position));
     }
 
-    private static long absorb(long digest, long word) {
-        return Long.rotateLeft(digest, 23) + word * GOLDEN;
+    /** Adds two words to a hash with one multiplication. A change to any one of the three changes the result. */
+    static long absorb(long hash, long first, long second) {
+        return (Long.rotateLeft(hash, 23) + first) * GOLDEN + second;
+    }
+
+    private static long absorbTwoWords(long hash, byte[] array, long at) {
+        return absorb(hash, UnsafeApi.getLong(array, at), UnsafeApi.getLong(array, at + Long.BYTES));
+    }
+
+    private static long absorbFourWords(long hash, byte[] array, long at) {
+        return absorbTwoWords(absorbTwoWords(hash, array, at), array, at + 2 * Long.BYTES);
+    }
+
+    private static long absorbLine(long hash, byte[] array, long at) {
+        return absorbFourWords(absorbFourWords(hash, array, at), array, at + 4 * Long.BYTES);
+    }
+
+    private static long oddWord(byte[] array, long at, int bytes) {
+        long word = 0;
+        for (int i = 0; i < bytes; i++) {
+            word = word << Byte.SIZE | Byte.toUnsignedLong(UnsafeApi.getByte(array, at + i));
+        }
+        return word;
     }
 
     private long key(int client, long seq) {
