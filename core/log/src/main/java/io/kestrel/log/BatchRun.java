@@ -58,18 +58,28 @@ public final class BatchRun {
 
     /** Moves to the present batch's next frame, and returns whether there is one. */
     public boolean nextFrame() {
-        int start = nextFrame;
-        if (batchEnd - start < Frame.HEADER_BYTES) {
-            return false;
-        }
-        int found = intAt(start);
+        int found = wordAt(nextFrame);
         if (found == 0) {
             return false;
         }
-        word = found;
-        frame = start;
-        nextFrame = start + Frame.bytes(Frame.payloadBytesOf(found));
+        moveToFrame(nextFrame, found);
         return true;
+    }
+
+    public int nextFrameOffset() {
+        return nextFrame;
+    }
+
+    public int wordAt(int offset) {
+        return batchEnd - offset < Frame.HEADER_BYTES ? 0 : intAt(offset);
+    }
+
+    public int moveToFrame(int offset, int itsWord) {
+        word = itsWord;
+        frame = offset;
+        int end = offset + Frame.bytes(Frame.payloadBytesOf(itsWord));
+        nextFrame = end;
+        return end;
     }
 
     /** The present batch at the present frame, for code that reads records. */
