@@ -150,12 +150,7 @@ final class Cursor {
         }
         BatchRun run = frames;
         while (!closed) {
-            if (!isFiltered && !tooEarly && position <= run.frameEnd()) {
-                deliverPlainMessages(run, handler);
-            }
-            if (closed) {
-                return;
-            } else if (run.nextFrame()) {
+            if (run.nextFrame()) {
                 if (Frame.isMessage(run.type())) {
                     onMessage(run, handler);
                 } else {
@@ -165,23 +160,6 @@ final class Cursor {
                 inBatch = false;
                 return;
             }
-        }
-    }
-
-    /** The usual case, in which every message is wanted. It stops before the first frame that needs more thought, or at the batch's end. */
-    private void deliverPlainMessages(BatchRun run, Handler handler) {
-        Message next = message;
-        StalenessTracker staleness = backlog;
-        long batchPosition = run.batchPosition();
-        int at = run.nextFrameOffset();
-        for (int word; Frame.isMessage(Frame.typeOf(word = run.wordAt(at))); ) {
-            if (closed || (live && staleness.isStale(batchPosition))) {
-                return;
-            }
-            at = run.moveToFrame(at, word);
-            next.number++;
-            position = run.frameEnd();
-            handler.onMessage(next);
         }
     }
 

@@ -58,28 +58,18 @@ public final class BatchRun {
 
     /** Moves to the present batch's next frame, and returns whether there is one. */
     public boolean nextFrame() {
-        int found = wordAt(nextFrame);
+        int start = nextFrame;
+        if (batchEnd - start < Frame.HEADER_BYTES) {
+            return false;
+        }
+        int found = intAt(start);
         if (found == 0) {
             return false;
         }
-        moveToFrame(nextFrame, found);
+        word = found;
+        frame = start;
+        nextFrame = start + Frame.bytes(Frame.payloadBytesOf(found));
         return true;
-    }
-
-    public int nextFrameOffset() {
-        return nextFrame;
-    }
-
-    public int wordAt(int offset) {
-        return batchEnd - offset < Frame.HEADER_BYTES ? 0 : intAt(offset);
-    }
-
-    public int moveToFrame(int offset, int itsWord) {
-        word = itsWord;
-        frame = offset;
-        int end = offset + Frame.bytes(Frame.payloadBytesOf(itsWord));
-        nextFrame = end;
-        return end;
     }
 
     /** The present batch at the present frame, for code that reads records. */
