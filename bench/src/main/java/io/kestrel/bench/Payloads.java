@@ -70,9 +70,9 @@ record Payloads(long seed) {
         return mix(digest + mix(seq * GOLDEN + position));
     }
 
-    /** Adds two words to a hash with one multiplication. A change to any one of the three changes the result. */
+    /** Adds two words to a hash with one multiplication, which need not wait for the hash. A change to any one of the three changes the result. */
     static long absorb(long hash, long first, long second) {
-        return (Long.rotateLeft(hash, 23) + first) * GOLDEN + second;
+        return Long.rotateLeft(hash, 23) + (first * GOLDEN + second);
     }
 
     private static long absorbTwoWords(long hash, byte[] array, long at) {
@@ -80,7 +80,8 @@ record Payloads(long seed) {
     }
 
     private static long absorbFourWords(long hash, byte[] array, long at) {
-        return absorbTwoWords(absorbTwoWords(hash, array, at), array, at + 2 * Long.BYTES);
+        long three = absorbTwoWords(UnsafeApi.getLong(array, at), array, at + Long.BYTES);
+        return absorb(hash, three, UnsafeApi.getLong(array, at + 3 * Long.BYTES));
     }
 
     private static long absorbLine(long hash, byte[] array, long at) {
