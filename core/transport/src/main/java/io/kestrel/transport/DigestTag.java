@@ -10,7 +10,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Hash-then-MAC, for trailing bytes that go to many readers: the session's tag covers the header, the block, and the SHA-256 of the trailing
  * bytes in their place. The sender hashes those bytes once for all readers. The hash has no key and resists collisions, so a reader knows nothing that
  * would help it to forge another's datagram. The block must say which kind of tag it has, so that neither kind can pass for the other.
- * An instance belongs to one thread.
+ * A sender tags the datagram with the digest as its only trailing bytes, and then puts the hashed bytes in their place. An instance belongs to one thread.
  */
 public final class DigestTag {
     public static final int DIGEST_BYTES = 32;
@@ -36,20 +36,6 @@ public final class DigestTag {
             throw new IllegalStateException(e);
         }
         into.putBytes(offset, digest);
-    }
-
-    /**
-     * Tags the datagram that has been begun, whose only trailing bytes are a digest. The caller then puts the hashed bytes in the digest's
-     * place, and sends as much of {@link Wire#out} as this returns.
-     */
-    public static int finish(Wire wire, PacketMac mac, int hashedBytes) {
-        int tagAt = wire.finish(mac) - PacketMac.TAG_BYTES;
-        int movedTo = tagAt - DIGEST_BYTES + hashedBytes;
-        long first = wire.out().getLong(tagAt);
-        long second = wire.out().getLong(tagAt + Long.BYTES);
-        wire.out().putLong(movedTo, first);
-        wire.out().putLong(movedTo + Long.BYTES, second);
-        return movedTo + PacketMac.TAG_BYTES;
     }
 
     /**

@@ -33,8 +33,8 @@ public final class PacketMac {
 
     // The top two bits of each block that is encrypted say what it is for, so that no two uses of the cipher ever meet.
     private static final long USE_BITS = 3L << 62;
-    private static final long INNER_BLOCK = 0;
-    private static final long LAST_BLOCK = 1L << 62;
+    static final long INNER_BLOCK = 0;
+    static final long LAST_BLOCK = 1L << 62;
     private static final long HASH_KEY_BLOCK = 2L << 62;
 
     private static final long[] NO_HASH_KEY = {};
@@ -46,6 +46,12 @@ public final class PacketMac {
         private final long[] chunk = new long[CHUNK_BYTES / Long.BYTES];
         private final byte[] in = new byte[BLOCK];
         private final byte[] out = new byte[BLOCK];
+
+        // The four sums of the chunk that was hashed last.
+        long sum0;
+        long sum1;
+        long sum2;
+        long sum3;
 
         /** The first or second half of the last tag. */
         long tagWord(int half) {
@@ -97,23 +103,28 @@ public final class PacketMac {
 
     /** Leaves the tag in the scratch. */
     void tag(DirectBuffer buffer, int offset, int length, Scratch scratch) {
-        Objects.checkFromIndexSize(offset, length, buffer.capacity());
-        int keyWords = (length <= SHORT_CHUNK_BYTES ? SHORT_CHUNK_BYTES : CHUNK_BYTES) / Long.BYTES + PASSES;
-        if (hashKey.length < keyWords) {
-            makeHashKey(keyWords, scratch);
-        }
-        WORD.set(scratch.out, 0, 0L);
-        WORD.set(scratch.out, Long.BYTES, 0L);
+        long low = 0;
+        long high = 0;
         int done = 0;
         do {
             int bytes = Math.min(CHUNK_BYTES, length - done);
-            absorb(buffer, offset + done, bytes, done + bytes == length ? LAST_BLOCK : INNER_BLOCK, scratch);
+            hash(buffer, offset + done, bytes, scratch);
             done += bytes;
+            encrypt(low ^ scratch.sum0, high ^ scratch.sum1, INNER_BLOCK, scratch);
+            long use = done == length ? LAST_BLOCK : INNER_BLOCK;
+            encrypt(scratch.tagWord(0) ^ scratch.sum2, scratch.tagWord(1) ^ scratch.sum3, use, scratch);
+            low = scratch.tagWord(0);
+            high = scratch.tagWord(1);
         } while (done < length);
     }
 
-    /** Hashes one chunk, and chains its four sums onto the scratch's tag. */
-    private void absorb(DirectBuffer buffer, int offset, int bytes, long use, Scratch scratch) {
+    /** Leaves the four sums of one chunk in the scratch. */
+    void hash(DirectBuffer buffer, int offset, int bytes, Scratch scratch) {
+        Objects.checkFromIndexSize(offset, bytes, buffer.capacity());
+        int keyWords = (bytes <= SHORT_CHUNK_BYTES ? SHORT_CHUNK_BYTES : CHUNK_BYTES) / Long.BYTES + PASSES;
+        if (hashKey.length < keyWords) {
+            makeHashKey(keyWords, scratch);
+        }
         long[] chunk = scratch.chunk;
         long[] key = hashKey;
         int words = Math.max(1, (bytes + Long.BYTES - 1) / Long.BYTES);
@@ -138,8 +149,10 @@ public final class PacketMac {
             sum2 += pass(chunk, key, 2, words * Long.BYTES);
             sum3 += pass(chunk, key, 3, words * Long.BYTES);
         }
-        encrypt(scratch.tagWord(0) ^ sum0, scratch.tagWord(1) ^ sum1, INNER_BLOCK, scratch);
-        encrypt(scratch.tagWord(0) ^ sum2, scratch.tagWord(1) ^ sum3, use, scratch);
+        scratch.sum0 = sum0;
+        scratch.sum1 = sum1;
+        scratch.sum2 = sum2;
+        scratch.sum3 = sum3;
     }
 
     /**
@@ -178,9 +191,18 @@ public final class PacketMac {
 
     private void encrypt(long low, long high, long use, Scratch scratch) {
         WORD.set(scratch.in, 0, low);
-        WORD.set(scratch.in, Long.BYTES, (high & ~USE_BITS) | use);
+        WORD.set(scratch.in, Long.BYTES, forUse(high, use));
+        encryptBlocks(scratch.in, BLOCK, scratch.out);
+    }
+
+    /** The second word of a block, marked with what the block is for. */
+    static long forUse(long high, long use) {
+        return (high & ~USE_BITS) | use;
+    }
+
+    void encryptBlocks(byte[] plain, int bytes, byte[] encrypted) {
         try {
-            int _ = aes.update(scratch.in, 0, BLOCK, scratch.out, 0);
+            int _ = aes.update(plain, 0, bytes, encrypted, 0);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }

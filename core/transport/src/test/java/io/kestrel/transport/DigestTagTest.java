@@ -44,15 +44,44 @@ class DigestTagTest {
         }
     }
 
+    @Test
+    void tagsThatAreMadeTogetherEqualThoseThatAreMadeAlone() {
+        TagBatch tags = new TagBatch();
+        for (int count = 1; count <= TagBatch.CAPACITY; count++) {
+            PacketMac key = new PacketMac(Secret.random(random));
+            byte[][] alone = new byte[count][];
+            tags.begin(key);
+            for (int i = 0; i < count; i++) {
+                wire.begin(new SupplyEncoder());
+                wire.extend(random.nextInt(wire.room() + 1) >> random.nextInt(6));
+                random.nextBytes(wire.out().byteArray());
+                tags.add(wire);
+                int length = wire.finish(key);
+                alone[i] = Arrays.copyOfRange(wire.out().byteArray(), length - PacketMac.TAG_BYTES, length);
+            }
+            tags.finish();
+
+            for (int i = 0; i < count; i++) {
+                byte[] together = new byte[PacketMac.TAG_BYTES];
+                tags.putTag(i, new UnsafeBuffer(together), 0);
+                assertThat(together).isEqualTo(alone[i]);
+            }
+        }
+    }
+
     private byte[] fullDatagram() {
         wire.begin(new SupplyEncoder()).session(7).position(4096).hasDigestTag(Wire.flag(true));
         byte[] bytes = new byte[wire.room()];
         random.nextBytes(bytes);
         int trailingAt = wire.extend(DigestTag.DIGEST_BYTES);
         digestTag.putDigest(bytes, bytes.length, wire.out(), trailingAt);
-        int length = DigestTag.finish(wire, mac, bytes.length);
+        TagBatch tags = new TagBatch();
+        tags.begin(mac);
+        tags.add(wire);
+        tags.finish();
+        tags.putTag(0, wire.out(), trailingAt + bytes.length);
         wire.out().putBytes(trailingAt, bytes);
-        byte[] whole = new byte[length];
+        byte[] whole = new byte[wire.datagramBytes()];
         wire.out().getBytes(0, whole);
         return whole;
     }

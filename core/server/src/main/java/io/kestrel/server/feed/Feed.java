@@ -27,6 +27,7 @@ import io.kestrel.transport.Network;
 import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
+import io.kestrel.transport.TagBatch;
 import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
@@ -111,6 +112,7 @@ public final class Feed implements Worker {
 
     final SupplyEncoder supply = new SupplyEncoder();
     final LoanEncoder loan = new LoanEncoder();
+    final TagBatch tags = new TagBatch();
 
     final NanoClock clock;
     private final NanoClock bootClock;

@@ -8,8 +8,10 @@ import io.kestrel.transport.DigestTag;
 import io.kestrel.transport.Extracts;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.SendWindow;
 import io.kestrel.transport.Session;
+import io.kestrel.transport.TagBatch;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.DemandDecoder;
 
@@ -181,22 +183,29 @@ final class SupplySender implements SendWindow.Source {
         }
         ChunkDigests digests = feed.digests;
         long start = digests.chunkStart(position);
-        long end = digests.chunkStart(limit);
+        long end = digests.chunkStart(Math.min(limit, start + (long) TagBatch.CAPACITY * digests.chunkBytes));
         if (limit - position < (long) MIN_CHUNKS * digests.chunkBytes || !digests.covers(start, end) || !mayHave(end)) {
             return 0;
         }
         Wire wire = beginSupply(start, false, committedNs);
         feed.supply.hasDigestTag(Wire.flag(true));
         int trailingAt = wire.extend(DigestTag.DIGEST_BYTES);
-        for (; start < end; start += digests.chunkBytes) {
+        feed.tags.begin(session.seal());
+        for (long chunk = start; chunk < end; chunk += digests.chunkBytes) {
+            feed.supply.position(chunk);
+            digests.copyDigest(chunk, wire.out(), trailingAt);
+            feed.tags.add(wire);
+        }
+        feed.tags.finish();
+        int tagAt = trailingAt + digests.chunkBytes;
+        for (int datagram = 0; start < end; start += digests.chunkBytes) {
             feed.supply.position(start);
-            digests.copyDigest(start, wire.out(), trailingAt);
-            int length = DigestTag.finish(wire, session.seal(), digests.chunkBytes);
+            feed.tags.putTag(datagram++, wire.out(), tagAt);
             if (!feed.terms.copy(start, wire.out(), trailingAt, digests.chunkBytes)
                     || history != feed.terms.historyId()) {
                 break;
             }
-            feed.socket.send(session.address(), wire.out(), 0, length);
+            feed.socket.send(session.address(), wire.out(), 0, tagAt + PacketMac.TAG_BYTES);
         }
         return (int) Math.max(0, start - position);
     }
