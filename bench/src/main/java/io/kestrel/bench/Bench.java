@@ -71,8 +71,9 @@ public final class Bench {
                         ? null
                         : new ServiceCopies(rig, local.clusterFile().resolveSibling("snapshots"))) {
             await("The subscribers did not find the stream", () -> subscribers.slowestPosition() >= 0);
-            try (Publishers publishers =
-                    new Publishers(rig, subscribers.threads() + (local == null ? 0 : local.relayThreads()))) {
+            // A reader counts twice, because one that must share its core with a spinning loader falls behind.
+            int busyThreads = 2 * subscribers.threads() + (local == null ? 0 : local.relayThreads());
+            try (Publishers publishers = new Publishers(rig, busyThreads)) {
                 await("The gateways were not given their client IDs", publishers::areOpen);
                 progress.accept(
                         "node %d leads; %d loader and %d reader threads; warming up for %s, checked but not measured"

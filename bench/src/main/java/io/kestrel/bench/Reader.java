@@ -17,6 +17,7 @@ final class Reader implements Worker {
     /** With more deliveries than this, only a share is timed: the clock would cost more than the rest. */
     private static final double TIMINGS_PER_SECOND = 125_000;
 
+    private static final int CROWD = 16;
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long STALL_NAP_NS = TimeUnit.MICROSECONDS.toNanos(200);
 
@@ -85,6 +86,12 @@ final class Reader implements Worker {
         slowestPosition.setRelease(slowest);
         deliveries.setRelease(delivered);
         return work;
+    }
+
+    /** A crowd's threads sleep until a datagram comes, as real subscribers do. Spinning would take half a core from a thread that feeds them. */
+    @Override
+    public boolean latencyMatters() {
+        return !selects || rig.plan().audience().subscribers() <= CROWD;
     }
 
     @Override
