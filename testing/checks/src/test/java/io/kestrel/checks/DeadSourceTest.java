@@ -108,6 +108,28 @@ class DeadSourceTest {
     }
 
     @Test
+    void crowdThatLeavesTheMemoryOfAStalledNodeDelaysNoPublisherAndReturnsAtOnce() {
+        Machine host = rig.hosts.get(source);
+        List<Subscriber> crowd = IntStream.range(0, 100)
+                .mapToObj(_ -> rig.subscribe(host.start("subscriber"), From.LIVE, Subscriber.Options.DEFAULTS, _ -> {}))
+                .toList();
+        publishFor(300);
+        List<Long> acknowledgedNs = new ArrayList<>(List.of(rig.world.nowNs()));
+        sender.onAcknowledged = () -> acknowledgedNs.add(rig.world.nowNs());
+
+        rig.programs[source].pause();
+        publishFor(16);
+        assertThat(crowd).allMatch(reader -> reader.via() == Via.UDP);
+        rig.programs[source].resume();
+        publishFor(5);
+
+        assertThat(crowd).allMatch(reader -> reader.via() == Via.SHM);
+        assertThat(acknowledgedNs).hasSizeGreaterThan(20);
+        assertThat(IntStream.range(1, acknowledgedNs.size()))
+                .allMatch(i -> acknowledgedNs.get(i) - acknowledgedNs.get(i - 1) < 3 * World.MS);
+    }
+
+    @Test
     void subscriberStaysWithAStalledNodeWhileNoOtherHasMore() {
         subscribe(rig.outside, new Subscriber.Options(Via.UDP, feeds));
         rig.world.runFor(100 * World.MS);

@@ -19,6 +19,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class LocalStream implements AutoCloseable {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** A writer that has stopped may only be held up, so its readers first look again after this time, and then ever less often. */
+    private static final long FIRST_RETURN_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
     /** The writer may have a longer election timeout in its cluster file than the reader. */
     private static final long LEASE_SLACK_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -44,6 +47,7 @@ public final class LocalStream implements AutoCloseable {
     private long streamId = StreamId.UNKNOWN;
 
     private long retryDueNs = Long.MIN_VALUE;
+    private long retryGapNs = RETRY_NS;
     private long damagedAt = -1;
     private long tendedNs;
 
@@ -105,7 +109,8 @@ public final class LocalStream implements AutoCloseable {
         if (nowNs < retryDueNs) {
             return false;
         }
-        retryDueNs = nowNs + RETRY_NS;
+        retryDueNs = nowNs + retryGapNs;
+        retryGapNs = Math.min(RETRY_NS, retryGapNs + retryGapNs / 4);
         for (long feed : feeds.get()) {
             region = tryOpen(host.memory(), Cluster.streamName(host.current(feed)));
             terms = region == null ? null : TermBuffers.attach(region.buffer());
@@ -179,6 +184,7 @@ public final class LocalStream implements AutoCloseable {
         boolean hasStopped = pulseMissedNs <= nowNs - hedgeDelay.atNs(nowNs);
         if (hasStopped) {
             hedgeDelay.onRanOut(nowNs);
+            retryGapNs = FIRST_RETURN_NS;
         }
         return hasStopped;
     }
