@@ -131,3 +131,10 @@ A change of leader loses a little time, and a follower keeps its old offset as f
 The bound that the new leader's heartbeats give is not enough alone. If the first is 900 ms late, as at a follower that was paused, every age would be 900 ms too low, and a stale message would pass for fresh.
 So the bound is never lower than the old offset less the 100 ms that a change of leader may lose. The test of whether a commit is recent still uses the higher reading, as it errs safely that way.
 With this change alone, the seed passes at that commit.
+
+## A marker that is cut off
+
+In seed 810028272, at 044e3155, a subscriber got a message that was 801 ms old and was not told. Its source had been the last leader. The next one cut off that node's last marker, and set the log's clock back to just before it, with a gap.
+The marker's reading then looked 25 ms old. It lived on in two places in `LoggedCommits`: in a sample that reached beyond what the remaining markers had dated, and in the time of the last commit, which proves later commits recent.
+
+Our first guess was the sample alone. With only that mended, the age was 0 in place of 25 ms. With both mended, the seed passes, and `LoggedCommitsTest` has a test for each.

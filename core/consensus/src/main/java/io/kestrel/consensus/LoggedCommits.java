@@ -66,7 +66,8 @@ public final class LoggedCommits {
         if (position >= datedEnd || !commits.find(position, into)) {
             return false;
         }
-        into.end = Math.min(into.end, gapsAmongCommits.next(position));
+        // A marker that was cut off may reach further, but its reading does not count a gap that came after it.
+        into.end = Math.min(Math.min(into.end, datedEnd), gapsAmongCommits.next(position));
         return true;
     }
 
@@ -135,7 +136,9 @@ public final class LoggedCommits {
         }
         if (record.type() == Frame.MARKER || record.type() == Frame.TIME) {
             remove(positions.size() - 1);
-            datedEnd = datedEnds.isEmpty() ? 0 : last(datedEnds);
+            long keptEnd = datedEnds.isEmpty() ? 0 : last(datedEnds);
+            lastCommitNs = keptEnd < datedEnd ? Long.MIN_VALUE : lastCommitNs;
+            datedEnd = keptEnd;
         }
     }
 

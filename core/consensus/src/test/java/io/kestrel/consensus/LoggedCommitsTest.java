@@ -74,6 +74,30 @@ class LoggedCommitsTest {
         assertThat(commits.datedEnd()).isEqualTo(kept);
     }
 
+    @Test
+    void markerThatIsCutOffDatesNothingBeyondTheMarkersThatStay() {
+        long keptEnd = cutOffTheSecondOfTwoMarkers();
+
+        assertThat(commits.findCommit(0, sample)).isTrue();
+        assertThat(sample.end).isEqualTo(keptEnd);
+    }
+
+    @Test
+    void markerThatIsCutOffDoesNotMakeItsCommitsLookRecent() {
+        cutOffTheSecondOfTwoMarkers();
+
+        assertThat(commits.lastCommitNs()).isEqualTo(Long.MIN_VALUE);
+    }
+
+    /** Returns the end of what the first has dated. */
+    private long cutOffTheSecondOfTwoMarkers() {
+        appendAt(SECOND);
+        long kept = appendMarker(SECOND, 0);
+        appendAt(SECOND);
+        follower.undo(batchAt(appendMarker(SECOND, 0)));
+        return kept;
+    }
+
     /** Returns the batch's position. */
     private long appendAt(long newReadingNs) {
         readingNs = newReadingNs;
