@@ -35,6 +35,7 @@ for a changed message to keep a head, or for the old root to open anything after
 
 ## Not tried, or left
 
-- Bursty loss on a long path, a leader killed just after the switch with full segments, and a restore or take-over across `raise-version` were not run.
-- With over 256 capped keys, `key renew` runs out of places. The manual now gives the way round.
+- Bursty loss on a long path, and a leader killed just after the switch with full segments, were not run. Restores and take-overs across `raise-version` have since got `RecoveryAfterRaiseIT`.
+- With over 256 capped keys, `key renew` runs out of places. It now stops there, with the count of files left and the remedy, which `KeyChangesIT` follows to the end.
+  We did not double the table, as checkpoints would have to take that room from the clients' table. Nor does `key renew` move the cap, which would leave a running gateway uncapped.
 - A forged piece that names another key was restored with a warning. It has [since been refused](unsigned-restores.md).

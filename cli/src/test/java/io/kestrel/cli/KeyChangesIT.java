@@ -1,5 +1,10 @@
 package io.kestrel.cli;
 
+import io.kestrel.client.status.AdminChange;
+import io.kestrel.cli.cluster.Operator;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -170,6 +175,44 @@ class KeyChangesIT {
                         .doesNotContain("accept only this");
             }
         }
+    }
+
+    /** These small segments leave the log 128 places for caps, and a renewed key takes two. */
+    @Test
+    void renewalThatRunsOutOfPlacesForCapsSaysHowToGoOnAndLeavesNoNewKeyUncapped() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Key nodeKey = KeyFile.read(cluster.folder.resolve("node.key"));
+            Operator operator = new Operator(cluster.cluster, cluster.key());
+            List<Path> files = new ArrayList<>();
+            for (int id = 1; id <= 66; id++) {
+                files.add(cluster.folder.resolve("gateway-" + id + ".key"));
+                KeyFile.write(files.getLast(), nodeKey.issue(new Grant(id, Grant.Role.PUBLISH, id, id)));
+                assertThat(capAfter(operator, AdminChange.cap(id, 1000 * id))).isPositive();
+            }
+            for (String step : List.of("start", "switch")) {
+                cluster.run("key", "rotate", step).succeeds();
+                restart(cluster, 0, 1, 2);
+            }
+
+            cluster.run("key", "renew", files.toArray())
+                    .failsWith(1, "gateway-63.key", "4 of the 66", "kestrel key cap ID --remove", "renews");
+
+            assertThat(KeyFile.read(files.get(62)).grant().keyId()).isEqualTo(63);
+            cluster.run("key", "list", "--json").succeeds().json().stream()
+                    .flatMap(key -> key.findValuesAsText("renews").stream())
+                    .limit(4)
+                    .forEach(old -> cluster.run("key", "cap", old, "--remove").succeeds());
+            cluster.run("key", "renew", files.toArray()).succeeds();
+            for (Path file : files) {
+                Grant renewed = KeyFile.read(file).grant();
+                assertThat(renewed.keyId()).isNotEqualTo(renewed.firstClient());
+                assertThat(capAfter(operator, AdminChange.nothing(renewed.keyId()))).isEqualTo(1000 * renewed.firstClient());
+            }
+        }
+    }
+
+    private static int capAfter(Operator operator, AdminChange change) {
+        return operator.administer(change, it -> it.ruling().isPresent(), Run.PATIENCE).ruling().orElseThrow().cap();
     }
 
     private static Path add(ProcessCluster cluster, String name, String role) {

@@ -24,23 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** The procedures of docs/upgrading.md under load, between this build and the one that verification/next-release makes of it. The gateways are of this build. */
-class RollingUpgradeIT {
-    private static final int OLD = ClusterVersion.NEWEST;
-    private static final int NEW = OLD + 1;
-    private static final String RAISED = "The cluster's version has been raised to " + NEW;
-
-    private static String nextJar;
-
-    @BeforeAll
-    static void buildNextRelease() throws IOException, InterruptedException {
-        Path script = Path.of(System.getProperty("kestrel.launcher")).resolveSibling("verification/next-release/build");
-        Process build =
-                new ProcessBuilder(script.toString()).redirectErrorStream(true).start();
-        String output = new String(build.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        assertThat(build.waitFor()).as(output).isZero();
-        nextJar = output.lines().toList().getLast();
-    }
-
+class RollingUpgradeIT extends TwoReleases {
     @Test
     void everyNodeGoesForwardAndBackThroughCrashesWhileClientsAndRelaysOfBothReleasesRunOn() {
         try (ProcessCluster cluster = ProcessCluster.started(3);
@@ -167,16 +151,6 @@ class RollingUpgradeIT {
         assertThat(answers.ruling().orElseThrow().verdict()).isEqualTo(AdminChange.Verdict.MEMBER_CANNOT_FOLLOW);
     }
 
-    private static void restart(ProcessCluster cluster, int id, int version) {
-        cluster.node(id).terminate().succeeds();
-        start(cluster, id, version);
-    }
-
-    private static void start(ProcessCluster cluster, int id, int version) {
-        Run _ = inRelease(cluster, version, () -> cluster.start(id));
-        cluster.awaitReady(id);
-    }
-
     private static Run startRelay(ProcessCluster cluster, int version, String address, Object... flags) {
         Path key = cluster.folder.resolve("relay-" + version + ".key");
         cluster.run("key", "add", "--role=relay", "--out", key).succeeds();
@@ -185,21 +159,6 @@ class RollingUpgradeIT {
 
     private static Run read(ProcessCluster cluster, int version, Object... flags) {
         return run(cluster, version, "sub", "--json", "--from=start", flags);
-    }
-
-    private static Run run(ProcessCluster cluster, int version, Object... arguments) {
-        return inRelease(cluster, version, () -> cluster.run(arguments));
-    }
-
-    private static Run inRelease(ProcessCluster cluster, int version, Supplier<Run> launch) {
-        cluster.environment.putAll(version == NEW ? Map.of("KESTREL_JAR", nextJar) : Map.of());
-        Run run = launch.get();
-        cluster.environment.clear();
-        return run;
-    }
-
-    private static String freeAddress() {
-        return "127.0.0.1:" + ProcessCluster.freePorts(Cluster.PORTS);
     }
 
     private static Map<Path, Integer> hashes(Path folder) throws IOException {

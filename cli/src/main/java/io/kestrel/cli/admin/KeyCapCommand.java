@@ -74,6 +74,11 @@ final class KeyCapCommand implements Runnable {
 
     /** Returns what the leader says once the change is committed. */
     static AdminClient.Report commit(Operator operator, AdminChange change, Duration timeout) {
+        return commit(operator, change, timeout, "The log has no room for another key's cap; remove one with `kestrel key cap --remove`.");
+    }
+
+    /** @param noRoom the error if the log has no place left for a cap */
+    static AdminClient.Report commit(Operator operator, AdminChange change, Duration timeout, String noRoom) {
         NodeState _ = operator.requireLeader(timeout);
         AdminClient.Report ruling = operator.administer(
                         change, it -> it.ruling().isPresent(), timeout)
@@ -82,8 +87,7 @@ final class KeyCapCommand implements Runnable {
                         () -> new KestrelException(
                                 "No majority confirmed that in time, though it may yet take effect; check `kestrel status`, then try again."));
         if (ruling.verdict() != AdminChange.Verdict.DONE) {
-            throw new KestrelException(
-                    "The log has no room for another key's cap; remove one with `kestrel key cap --remove`.");
+            throw new KestrelException(noRoom);
         }
         return ruling;
     }

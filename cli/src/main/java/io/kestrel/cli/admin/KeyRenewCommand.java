@@ -93,7 +93,7 @@ final class KeyRenewCommand implements Runnable {
                 : cluster.cluster().settings().keyBytesPerSecond().getOrDefault(old.keyId(), 0L);
         if (cap != 0 && freshState.cap() == 0) {
             AdminChange change = AdminChange.cap(fresh.keyId(), Math.clamp(cap, 1, Integer.MAX_VALUE));
-            AdminClient.Report _ = KeyCapCommand.commit(operator, change, timeout);
+            AdminClient.Report _ = KeyCapCommand.commit(operator, change, timeout, noRoomFor(file));
         }
         KeyRegister register = new KeyRegister(cluster.file());
         register.noteIssued(register.names().getOrDefault(old.keyId(), KeyCommand.nameOf(file)), fresh);
@@ -103,5 +103,12 @@ final class KeyRenewCommand implements Runnable {
         }
         KeyFile.write(file, nodeKey.issue(fresh));
         return fresh;
+    }
+
+    private String noRoomFor(Path file) {
+        return "The log has no room for a second cap of %s, so %d of the %d files are left; restart the clients of the renewed keys,"
+                        .formatted(file, files.size() - files.indexOf(file), files.size())
+                + " run `kestrel key cap ID --remove` with each ID that `kestrel key list --json` gives under \"renews\""
+                + " (or with any, if there is none yet), and run this again.";
     }
 }
