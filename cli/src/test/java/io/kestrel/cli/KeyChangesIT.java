@@ -1,21 +1,21 @@
 package io.kestrel.cli;
 
-import io.kestrel.client.status.AdminChange;
-import io.kestrel.cli.cluster.Operator;
-import io.kestrel.transport.Grant;
-import io.kestrel.transport.Key;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.cli.cluster.Operator;
 import io.kestrel.cli.cluster.RevokedKeysFile;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.client.status.AdminChange;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -206,13 +206,17 @@ class KeyChangesIT {
             for (Path file : files) {
                 Grant renewed = KeyFile.read(file).grant();
                 assertThat(renewed.keyId()).isNotEqualTo(renewed.firstClient());
-                assertThat(capAfter(operator, AdminChange.nothing(renewed.keyId()))).isEqualTo(1000 * renewed.firstClient());
+                assertThat(capAfter(operator, AdminChange.nothing(renewed.keyId())))
+                        .isEqualTo(1000 * renewed.firstClient());
             }
         }
     }
 
     private static int capAfter(Operator operator, AdminChange change) {
-        return operator.administer(change, it -> it.ruling().isPresent(), Run.PATIENCE).ruling().orElseThrow().cap();
+        return operator.administer(change, it -> it.ruling().isPresent(), Run.PATIENCE)
+                .ruling()
+                .orElseThrow()
+                .cap();
     }
 
     private static Path add(ProcessCluster cluster, String name, String role) {

@@ -20,7 +20,8 @@ class RecoveryAfterRaiseIT extends TwoReleases {
             Path early = folder.resolve("early");
             Path spanning = folder.resolve("spanning");
             cluster.publish(1, "before\n");
-            List.of(early, spanning).forEach(to -> cluster.run("backup", "--to", to).succeeds());
+            List.of(early, spanning)
+                    .forEach(to -> cluster.run("backup", "--to", to).succeeds());
             upgrade(cluster);
             List<Entry> stream = raiseUnderLoad(cluster);
 
@@ -73,7 +74,11 @@ class RecoveryAfterRaiseIT extends TwoReleases {
             standbys.forEach(cluster::awaitReady);
             List<Entry> stream = raiseUnderLoad(cluster);
             long end = cluster.leaderState().commit();
-            cluster.await("a standby to have it all", answers -> answers.of(5).filter(state -> state.durable() >= end).isPresent());
+            cluster.await(
+                    "a standby to have it all",
+                    answers -> answers.of(5)
+                            .filter(state -> state.durable() >= end)
+                            .isPresent());
             cluster.kill(cluster.ids());
             standbys.forEach(id -> cluster.node(id).terminate().succeeds());
 
@@ -103,7 +108,8 @@ class RecoveryAfterRaiseIT extends TwoReleases {
             traffic.stop();
             traffic.assertAllSequenced();
             List<Entry> stream = replay(cluster);
-            traffic.assertHonouredBy(stream.stream().filter(entry -> entry.client() != 1).toList());
+            traffic.assertHonouredBy(
+                    stream.stream().filter(entry -> entry.client() != 1).toList());
             return stream;
         }
     }
@@ -133,6 +139,7 @@ class RecoveryAfterRaiseIT extends TwoReleases {
     }
 
     private static List<Entry> replay(ProcessCluster cluster) {
-        return Entry.all(run(cluster, NEW, "sub", "--json", "--from=start", "--to-end").succeeds());
+        return Entry.all(
+                run(cluster, NEW, "sub", "--json", "--from=start", "--to-end").succeeds());
     }
 }

@@ -3,14 +3,11 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.cluster.Operator;
-import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Via;
 import io.kestrel.client.status.AdminChange;
 import io.kestrel.client.status.AdminClient;
-import io.kestrel.log.ClusterVersion;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,9 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** The procedures of docs/upgrading.md under load, between this build and the one that verification/next-release makes of it. The gateways are of this build. */

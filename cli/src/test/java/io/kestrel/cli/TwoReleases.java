@@ -2,26 +2,14 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.cli.cluster.Operator;
 import io.kestrel.client.Cluster;
-import io.kestrel.client.Kestrel;
-import io.kestrel.client.Via;
-import io.kestrel.client.status.AdminChange;
-import io.kestrel.client.status.AdminClient;
 import io.kestrel.log.ClusterVersion;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 
 /** Runs programs of this build, and of the one that verification/next-release makes of it. */
 abstract class TwoReleases {
@@ -65,5 +53,4 @@ abstract class TwoReleases {
     static String freeAddress() {
         return "127.0.0.1:" + ProcessCluster.freePorts(Cluster.PORTS);
     }
-
 }

@@ -74,7 +74,11 @@ final class KeyCapCommand implements Runnable {
 
     /** Returns what the leader says once the change is committed. */
     static AdminClient.Report commit(Operator operator, AdminChange change, Duration timeout) {
-        return commit(operator, change, timeout, "The log has no room for another key's cap; remove one with `kestrel key cap --remove`.");
+        return commit(
+                operator,
+                change,
+                timeout,
+                "The log has no room for another key's cap; remove one with `kestrel key cap --remove`.");
     }
 
     /** @param noRoom the error if the log has no place left for a cap */
