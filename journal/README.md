@@ -74,6 +74,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Who may change the cold store](store-ownership.md)
 - [Signed indexes in the cold tier](signed-cold-indexes.md)
 - [Backups, restores, and the unfinished segment](backup-and-restore.md)
+- [Does a backup slow publishers?](backup-beside-publishers.md)
 - [Forged restores, and a store that passed for filled](unsigned-restores.md)
 - [An independent check of the cold tier](check-of-the-cold-tier.md)
 

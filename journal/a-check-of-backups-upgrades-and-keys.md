@@ -30,7 +30,8 @@ for a changed message to keep a head, or for the old root to open anything after
 - `SendWindowTest` had lost its upper bound on the bytes in flight, and has one again. The first 4 MiB are no longer paced, by design.
 - `SecondSiteTest` keeps its limits and the far link's loss. It no longer has loss between the voters at the same time.
 - In `ops/drill`, moving a check out of the timed span lost nothing. But the wait for "no remark" had been put before the leader's crash, so the crash missed the very moment that may explain the wait of 2.6 s.
-  The wait now comes only before the next planned restart. The drill was not run again, and it prints its longest waits without bounding them.
+  The wait now comes only before the next planned restart. The drill prints its longest waits without bounding them.
+  It has since passed whole, in one run on four shared cores, with the next release's jar. The change of keys had waits of 217 and 404 ms at most, so the 2.6 s did not return, and its cause is still only a guess.
 - This check changed one fault test: `claimOnOneHostsBareMountPointOutdatesNothing` lists what a claim leaves in a store, and that now includes the mark.
 
 ## Not tried, or left

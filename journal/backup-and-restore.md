@@ -64,7 +64,7 @@ Both rows read eight strides ahead. We did not time that change by itself.
 
 **Whether a backup slows the cluster is not shown.** It is a replay like any other, which the link's and the disk's schedulers serve last. But our runs shared one host and one disk with the backup and with 2 to 9 cores of other work.
 At 2M messages a second, p99 was 9 ms without a backup and 1.5 s with one, in one run each; even the first is far from a quiet host's, and the backup read nothing from the saturated nodes before they stopped.
-At 1M, p99 was 3.9 ms with a backup running, and from 51 to 150 ms in three later runs without one. That needs repeating on a quiet host, with the backup on another.
+At 1M, p99 was 3.9 ms with a backup running, and from 51 to 150 ms in three later runs without one. It has since been [repeated on a quiet host](backup-beside-publishers.md).
 
 ## How it was tried
 

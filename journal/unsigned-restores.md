@@ -23,6 +23,8 @@ A node whose own disk is committed as far as the store takes nothing from it, an
 | The manifest bears its author's grant and a MAC | A backup whose head was made to match | `backupWhoseManifest...` |
 | Both secrets of a `node.key` in mid-change count | A needless refusal | `restoreInTheMiddleOfAChangeOfKey...` |
 
+With the two calls of the checks taken out, the five tests that expect a refusal fail.
+
 **A wrong guess.** We expected the head from the last `seal` to be a store's very end. But a few bytes of the leader's own records may follow it, even on an idle stream. So that way is sure only for a backup.
 
 **What remains** is the assumption about the only copy: unsigned segments before a missing index have no chain to the signed end. The gap itself is reported.
