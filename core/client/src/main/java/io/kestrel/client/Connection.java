@@ -1,9 +1,7 @@
 package io.kestrel.client;
 
-import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.LivenessProber;
-import io.kestrel.client.publish.NodePlaces;
 import io.kestrel.client.publish.NodeSession;
 import io.kestrel.client.publish.Outbox;
 import io.kestrel.client.publish.UplinkLimit;
@@ -20,14 +18,9 @@ import io.kestrel.transport.Socket;
 import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 
@@ -62,10 +55,7 @@ public final class Connection implements AutoCloseable {
 
     private final NanoClock clock;
     private final Socket socket;
-    private final Wire wire;
-    private final MemberDirectory directory;
-    private final IntFunction<NodeSession> sessionOpener;
-    private final NodePlaces places;
+    private final MemberSessions members;
     private final RequestTracker requests;
     private final UplinkLimit uplink;
     private final PresenceSender presence;
@@ -74,11 +64,10 @@ public final class Connection implements AutoCloseable {
     private final int maxPayloadBytes;
     private final boolean hasNodesKeyId;
 
-    /** One with each member. That with a standby tells of the members, should the standbys take over. */
+    /** The present sessions of {@link #members}, at hand for each poll. */
     private NodeSession[] lines = {};
 
     private boolean haveMembersChanged;
-    private boolean hasCommanded;
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
     private long history;
@@ -103,16 +92,14 @@ public final class Connection implements AutoCloseable {
         this.guard = network.closeGuard(this::release);
         this.clock = host.clock();
         this.socket = network.open(0);
-        this.wire = new Wire(cluster.settings().datagramBytes());
+        Wire wire = new Wire(cluster.settings().datagramBytes());
         this.maxPayloadBytes = cluster.settings().geometry().maxPayloadBytes();
         this.hasNodesKeyId = Key.isNodesId(key.grant().keyId());
         this.requests = new RequestTracker(host, key.grant(), options, maxPayloadBytes);
         this.presence = new PresenceSender(
                 wire, socket, requests.publishers, cluster.settings().gatewayTimeoutNs(), clock.nanoTime());
         this.uplink = new UplinkLimit(options.timeoutNs());
-        this.places = new NodePlaces();
-        this.directory = new MemberDirectory(host, cluster);
-        this.sessionOpener = node -> new NodeSession(host, directory.cluster(), node, key, options.via(), wire, socket);
+        this.members = new MemberSessions(host, cluster, key, options.via(), wire, socket);
         followMembers();
     }
 
@@ -234,22 +221,13 @@ public final class Connection implements AutoCloseable {
 
     /** What a node has claimed to be wrong with this connection, if any has: a hint for an error message. */
     public Optional<Rejection> rejection() {
-        return Arrays.stream(lines)
-                .map(line -> line.handshake.rejection())
-                .filter(Objects::nonNull)
-                .min(Comparator.comparing(why -> why != Rejection.REVOKED));
+        return members.rejection();
     }
 
     /** A clause for an error message, if this connection knows of no leader that it can talk to, and some node speaks another wire version. */
     public Optional<String> versionMismatch() {
         boolean hasLeader = leader != null && !leader.handshake.isRunning();
-        for (int node = 0; node < lines.length && !hasLeader; node++) {
-            Optional<VersionRange> theirs = lines[node].handshake.versionProbe().otherVersions();
-            if (theirs.isPresent()) {
-                return Optional.of(theirs.get().describeMismatch("node " + lines[node].node));
-            }
-        }
-        return Optional.empty();
+        return hasLeader ? Optional.empty() : members.versionMismatch();
     }
 
     public int maxPayloadBytes() {
@@ -321,7 +299,7 @@ public final class Connection implements AutoCloseable {
 
     /** Whether the leader has just said that it has no room for this connection. */
     boolean isRefusedAPlace() {
-        return places.isRefused(nowNs);
+        return members.isRefusedAPlace(nowNs);
     }
 
     /** Called when a request times out. Only a node can say that the key is revoked, and it does so only once that is committed. */
@@ -383,17 +361,10 @@ public final class Connection implements AutoCloseable {
 
     private CompletableFuture<Void> command(int type, int client, long seq) {
         CompletableFuture<Void> done = requests.commands.command(type, client, seq);
-        hasCommanded = true;
-        keepCommandsFromRelay();
+        // A node takes no operator's command through a relay, which could have invented it.
+        members.renounceRelay();
         touch();
         return done;
-    }
-
-    /** A node takes no operator's command through a relay, which could have invented it. */
-    private void keepCommandsFromRelay() {
-        if (hasCommanded) {
-            Arrays.stream(lines).forEach(NodeSession::renounceRelay);
-        }
     }
 
     /** No datagram announces an answer that comes through shared memory. */
@@ -401,18 +372,10 @@ public final class Connection implements AutoCloseable {
         return leader != null && leader.sharesMemory() && !requests.isEmpty();
     }
 
-    /** Opens a session with each new member, and closes that with each one that has left. */
     private void followMembers() {
         haveMembersChanged = false;
-        Map<Integer, NodeSession> old = new TreeMap<>();
-        Arrays.stream(lines).forEach(open -> old.put(open.node, open));
-        lines = directory.cluster().ids().stream()
-                .map(id -> old.containsKey(id) ? old.remove(id) : sessionOpener.apply(id))
-                .toArray(NodeSession[]::new);
-        old.values().forEach(NodeSession::close);
-        places.setSessions(lines);
-        keepCommandsFromRelay();
-        if (old.containsValue(leader)) {
+        lines = members.update();
+        if (!Arrays.asList(lines).contains(leader)) {
             leader = null;
             leaderPipe = null;
         }
@@ -438,14 +401,7 @@ public final class Connection implements AutoCloseable {
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
-        int type = wire.open(buffer, offset, length);
-        for (NodeSession line : lines) {
-            if (type == Wire.MALFORMED) {
-                line.handshake.versionProbe().onRefused(buffer, offset, length);
-            } else if (line.handshake.id() == wire.session()) {
-                places.onDatagram(line, type, epoch, nowNs);
-            }
-        }
+        members.onDatagram(buffer, offset, length, epoch, nowNs);
     }
 
     private int readAnswers(NodeSession line) {
@@ -467,7 +423,7 @@ public final class Connection implements AutoCloseable {
             } else if (kind == Answer.STREAM) {
                 line.streamId = value;
             } else if (kind == Answer.MEMBERS) {
-                haveMembersChanged |= directory.learn(line.onMembersWord(value, answered));
+                haveMembersChanged |= members.onMembersWord(line, value, answered);
             } else if (kind == Answer.LEADING) {
                 onLeading(line, (int) value);
             } else if (pipe == leaderPipe) {
