@@ -29,7 +29,7 @@ The audit's page lists what is still unchecked, such as the cold tier's minute w
 | 704b91b3 | 50 to 75 | 400 gateways through one relay, offering 500,000 a second, while they, the relay and leaders were killed or paused and a disk was wiped | 34.6M acknowledgments and 176M deliveries matched the stream (5). |
 
 1. The rule for a revoked key after a restore wants an error that names the revocation. The scenario used `sub --to-end`, which first asks for the status, and nodes do not answer that for a revoked key.
-   So it printed "No node answered", with a hint at the key. The scenario now uses a plain `sub`, and the rule is unchanged. The vague message remains.
+   So it printed "No node answered", with a hint at the key. The scenario now uses a plain `sub`, and the rule is unchanged. It has since been mended.
 2. In the second run, all late messages were the first of three `pub` processes, which had no answer until 8 to 10 s after their start. A gateway that was already running waited 75 ms at most in the last three of those seconds.
    In the third run, the first offender was again a new process's first message in eight scenarios. Service also took 13 to 20 s to resume after an outage. Those cases were not traced one by one.
 3. Each successor had been restarted seconds before. It won its epoch, logged that it was held up for 287, 385 or 1,059 ms, which is longer than its election timeout, and was unseated. `step-down` reported that truthfully.

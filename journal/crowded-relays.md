@@ -35,6 +35,14 @@ A full link delivers steadily, and a crowded thread in bunches, so silence tells
 | A gateway goes direct when its bytes have waited long | It cannot tell a starved relay from a full link, a capped key or a slow leader, and going direct makes those worse. Only the relay knows that it was off its core. |
 | The relay grants credit | The credit is used within a millisecond of a fail-over, before any measurement. |
 
+## Starved gateways were called silent
+
+On four crowded cores, an audit saw relayed gateways reported as silent, but no direct ones of the same threads. A gateway that moves sent its presence just after the Hello that ends its old session,
+so that report was dropped. A gateway that ran every 2 s was thus unheard for 4 s. It now reports first, and `ForwardingTest` has the case.
+
+That audit also saw 39 messages time out after the relay was replaced. Two runs on less crowded cores did not repeat it (the longest waits were 0.2 and 0.4 s), and it was not traced.
+A move takes about five polls, and maps memory on the gateway's thread, so a starved thread with many gateways is the likeliest cause.
+
 ## Other attempts to break it
 
 Eight gateways sent messages of 1 byte to 64 KiB through 50 random faults in a row, on five seeds: the relay paused or killed for up to 700 ms, pauses around the heartbeat's limit, paused nodes and single lanes, and 15% loss.

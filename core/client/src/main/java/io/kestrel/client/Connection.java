@@ -194,6 +194,10 @@ public final class Connection implements AutoCloseable {
         work += sendRequests();
         long probeDueNs = prober.probeIfOverdue(requests.outbox, lines, leader, atNs);
         long nextNs = Math.min(Math.min(requests.deadlineNs(atNs), probeDueNs), Math.max(beginDueNs, atNs + 1));
+        if (leader != null && leader.handshake.isChallenged()) {
+            // The next Hello ends the present session, and a report that followed it would be dropped.
+            long _ = presence.poll(leader, atNs);
+        }
         for (NodeSession line : lines) {
             nextNs = Math.min(nextNs, line.poll(atNs));
         }

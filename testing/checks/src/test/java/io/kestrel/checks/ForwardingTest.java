@@ -287,6 +287,28 @@ class ForwardingTest {
         assertThat(events).containsExactly("OPENED 1", "OPENED 2", "OPENED 3", "CLOSED 1", "SILENT 2");
     }
 
+    @Test
+    void gatewayThatSeldomRunsIsNotCalledSilentForLeavingADeadRelay() {
+        List<Event.Kind> events = new ArrayList<>();
+        subscribe(new Subscriber.Handler() {
+            @Override
+            public void onMessage(Message message) {}
+
+            @Override
+            public void onEvent(Event event) {
+                events.add(event.kind());
+            }
+        });
+        Sender sender = sender(1, false);
+        long gapNs = cluster.settings().gatewayTimeoutNs() * 2 / 3;
+        sender.program.tasks().forEach(task -> task.afterEachCycle(() -> task.hold(gapNs)));
+        relay.kill();
+        rig.world.runFor(6 * gapNs);
+
+        assertThat(sender.connection.isRelayed()).isFalse();
+        assertThat(events).containsExactly(Event.Kind.OPENED);
+    }
+
     private void assertOutlives(Runnable fault, Runnable repair) {
         List<Long> delivered = new ArrayList<>();
         subscribe(message -> delivered.add(message.seq()));
