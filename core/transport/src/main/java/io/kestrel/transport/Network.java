@@ -38,6 +38,9 @@ public interface Network extends AutoCloseable {
      */
     default void giveWay() {}
 
+    /** For a thread that will meet a sudden backlog, once it has a socket: takes the page faults of a full receive now. That costs 2 MiB. */
+    default void prepareForBursts() {}
+
     /** A guard for a client of this network. The default suits only a network with no other threads, such as a simulated one. */
     default CloseGuard closeGuard(Runnable release) {
         return release::run;

@@ -39,7 +39,10 @@ public record ForwardingNetwork(Network network, LongFunction<Socket> opener) im
     }
 
     @Override
-    public void giveWay() {
+public void prepareForBursts() { network.prepareForBursts(); }
+
+@Override
+public void giveWay() {
         network.giveWay();
     }
 

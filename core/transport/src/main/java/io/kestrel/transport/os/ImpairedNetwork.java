@@ -75,7 +75,10 @@ public final class ImpairedNetwork implements Network {
     }
 
     @Override
-    public void giveWay() {
+public void prepareForBursts() { network.prepareForBursts(); }
+
+@Override
+public void giveWay() {
         network.giveWay();
     }
 

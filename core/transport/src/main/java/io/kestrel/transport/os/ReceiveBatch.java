@@ -53,6 +53,10 @@ final class ReceiveBatch {
         return datagrams;
     }
 
+    void touch() {
+        memory.setMemory(DATA, SLOTS * SLOT_BYTES, (byte) 0);
+    }
+
     /** Nothing may be received afterwards. */
     void discard() {
         Pages.discard(memory);

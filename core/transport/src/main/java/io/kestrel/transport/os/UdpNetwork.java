@@ -102,7 +102,10 @@ public final class UdpNetwork implements Network {
     }
 
     @Override
-    public CloseGuard closeGuard(Runnable release) {
+public void prepareForBursts() { receiveBatch.touch(); }
+
+@Override
+public CloseGuard closeGuard(Runnable release) {
         return new BiasedCloseGuard(release);
     }
 
