@@ -15,6 +15,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [A follower that is ready to lead](warm-followers.md)
 - [A new leader's code must be compiled already](a-compiled-leader.md)
 - [Leaving a dead source in milliseconds](leaving-a-dead-source.md)
+- [Where the wait goes after an election](after-the-election.md)
 - [Who sends to the followers](replicator-threads.md)
 - [Heartbeats, the thin link, and who counts a majority](heartbeats-and-membership.md)
 - [A node that returns at peak](returning-at-peak.md)

@@ -80,7 +80,7 @@ public final class Lane implements Worker, AutoCloseable {
         this.wire = new Wire(node.settings().datagramBytes());
         long address = node.cluster().laneAddress(node.id(), index);
         this.socket = node.open(sequencerPipe.laneNetwork, address);
-sequencerPipe.laneNetwork.prepareForBursts();
+        sequencerPipe.laneNetwork.prepareForBursts();
         this.publisherSessions = new PublisherSessions(node, this, index, directory, replicatedState);
         this.acceptor = new Acceptor(
                 node.cluster().id(),

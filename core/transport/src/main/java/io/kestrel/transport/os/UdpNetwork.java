@@ -102,10 +102,12 @@ public final class UdpNetwork implements Network {
     }
 
     @Override
-public void prepareForBursts() { receiveBatch.touch(); }
+    public void prepareForBursts() {
+        receiveBatch.touch();
+    }
 
-@Override
-public CloseGuard closeGuard(Runnable release) {
+    @Override
+    public CloseGuard closeGuard(Runnable release) {
         return new BiasedCloseGuard(release);
     }
 
