@@ -16,3 +16,8 @@ At 1M the backup's reads double p99, which is what `ReadWindow` allows any repla
 Writing the backup to the nodes' disk costs far more, as no node schedules those writes, and each object is synced in one burst.
 
 At 2M, half the cases without a backup stall too, so the first pair proved nothing. But no case with a backup was good.
+
+## What remains
+
+Nothing was changed, as the cause at 2M is not traced. Our guess is the shared disk: three nodes write 800 MB/s of fresh files to it, and the backup's reads add to that.
+`bench/backup-load --dir /dev/shm - /dev/shm - /dev/shm` takes the disk out, and would test the guess. Neither that nor a disk for each node has been run.
