@@ -199,6 +199,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [An independent check of backups, upgrades and keys](a-check-of-backups-upgrades-and-keys.md)
 - [An independent check of forwarding relays and fan-out](check-of-forwarding-and-fan-out.md)
 - [An independent check of the feed balancer](check-of-the-feed-balancer.md)
+- [An independent check of the release, of old bugs' cases, and of changed tests](check-of-the-release.md)
 - [An independent check of members, whole-block writes, fail-over and multicast](check-of-members-and-writes.md)
 - [An independent check of clients' records: backups, keys, upgrades and forwarding](check-of-backups-keys-and-forwarding.md)
 - [An independent check of the datagram tag, the writer's own copy and other gains in speed](check-of-the-speed-work.md)

@@ -33,6 +33,7 @@ Twice the peak makes 8 segments a second. Expiry deleted 0.6, in short rounds.
 
 Real nodes now delete a backlog of 590 segments at 8.5 a second. The floor for this design is 10: one round trip a segment.
 A short backlog is slower. At 50 ms a request, 18 segments took 5.9 s, or 3.1 a second, of which 3.8 s passed between the first read of an index and the first deletion. On overloaded cores it was 1.9 a second.
+That start does not add up from round to round: [at a steady 4.5 segments a second](check-of-the-release.md#does-expiry-keep-up), expiry did not fall behind.
 
 `DeleteObjects`, or a window of parallel deletions, would be ten times as fast or more. Neither was built. Any one deletion may be refused, as by a policy, and the later ones would then have left a gap behind
 the object that stays. The manual promises that there is none. The price is that buckets of a list share those 10 a second.

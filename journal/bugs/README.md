@@ -238,3 +238,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)
+- [slow-13: syncs that stall for another cause starve replays](slow-13-stalled-syncs-starve-replays.md)

@@ -20,7 +20,7 @@ import org.opentest4j.TestAbortedException;
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownIssue.Handler.class)
-@interface KnownIssue {
+public @interface KnownIssue {
     /** The bug's name in docs/known-issues.md. */
     String value();
 

@@ -5,10 +5,12 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.checks.KnownIssue;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.sim.world.Drive;
+import io.kestrel.sim.world.RandomStream;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -129,6 +131,18 @@ class BusyDiskScenarioTest {
         finish();
     }
 
+    @Test
+    void replayOutrunsTheStreamOnAnAmpleDisk() {
+        requireReplayToOutrunTheStream(0);
+    }
+
+    @Test
+    @OnManySeeds(expectsSlow = true)
+    @KnownIssue("slow-13")
+    void replayOutrunsTheStreamThoughTheLogsWritesStallForAnotherCause() {
+        requireReplayToOutrunTheStream(0.1);
+    }
+
     /** The share is low because of the known issue slow-5, which shows on about seven seeds of 16. */
     @Test
     @OnManySeeds(fastOn = 8)
@@ -179,6 +193,29 @@ class BusyDiskScenarioTest {
             speed(() -> assertThat(4 * stage.committedDuring(SECOND / 4)).isGreaterThan(STREAM / 4));
         }
         finish();
+    }
+
+    /** That share of the writes stalls, as on a host that is short of cores, whether or not anything is read. */
+    private void requireReplayToOutrunTheStream(double stalledShare) {
+        start(AMPLE, true);
+        stage.world.runFor(8 * SECOND);
+        Member follower = stage.followers().getFirst();
+        stallWrites(follower, stalledShare, SECOND);
+        Reader reader = stage.read(follower, From.START);
+
+        stallWrites(follower, stalledShare, 2 * SECOND);
+
+        speed(() -> assertThat(reader.position() / 2).isGreaterThan(STREAM));
+        finish();
+    }
+
+    private void stallWrites(Member member, double share, long durationNs) {
+        RandomStream stalls = stage.world.stream("stalls");
+        for (long ns = 0; ns < durationNs; ns += MS) {
+            member.drive.delayWritesBy(stalls.chance(share) ? stalls.spread(4 * MS, 40 * MS) : 0);
+            stage.world.runFor(MS);
+        }
+        member.drive.delayWritesBy(0);
     }
 
     private record Copy(long copiedBytes, long committedBytes, long durationNs, long p99Ns) {
