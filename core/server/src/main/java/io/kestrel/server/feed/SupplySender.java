@@ -23,6 +23,9 @@ final class SupplySender implements SendWindow.Source {
     /** A shorter turn would waste too much of the link on the half chunk that it repeats on average. */
     private static final int MIN_CHUNKS = 6;
 
+    /** For a relay that is so busy that it shares digests. Each turn wakes the reader, and draws a status from it. */
+    private static final int LONG_TURN_BYTES = 4 * SubscriberSession.TURN_BYTES;
+
     private final Feed feed;
     private final Session session;
     private final SendWindow sendWindow;
@@ -99,7 +102,8 @@ final class SupplySender implements SendWindow.Source {
     /** Sends one turn's new bytes from before {@code end}, and returns how many went. */
     int advance(long end, int maxBytes) {
         long position = sendWindow.sent();
-        long fullEnd = position + SubscriberSession.TURN_BYTES;
+        boolean isLong = takesChunks && feed.digests.covers(position, position + SubscriberSession.TURN_BYTES);
+        long fullEnd = position + (isLong ? LONG_TURN_BYTES : SubscriberSession.TURN_BYTES);
         // A full turn ends with a chunk, so that the next repeats nothing.
         int turnBytes = (int) Math.min(maxBytes, (takesChunks ? feed.digests.chunkStart(fullEnd) : fullEnd) - position);
         return isFiltered ? advanceFiltered(end, turnBytes) : sendWindow.advance(end, turnBytes, this);
