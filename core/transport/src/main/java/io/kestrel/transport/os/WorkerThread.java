@@ -151,7 +151,6 @@ public final class WorkerThread implements AutoCloseable {
             }
             boolean shares = spinNs > 0 && worker.mayShareThread();
             boolean worked = false;
-            long cededUntilNs = Long.MIN_VALUE;
             long spinEndNs = System.nanoTime();
             for (long round = 1; running; round++) {
                 if ((shares ? sharing.runRound() : runCycle()) > 0) {
@@ -168,12 +167,10 @@ public final class WorkerThread implements AutoCloseable {
                     spinEndNs = nowNs + spinNs;
                 }
                 boolean wouldSpin = nowNs - spinEndNs < 0 && worker.latencyMatters();
-                if (!wouldSpin || !detector.allowsSpinning(nowNs) || nowNs < cededUntilNs) {
+                if (!wouldSpin || !detector.allowsSpinning(nowNs)) {
                     sleep(wouldSpin ? CROWDED_NAP_NS : 0);
                 } else {
                     worker.network().giveWay();
-                    long lostNs = System.nanoTime() - nowNs;
-                    cededUntilNs = lostNs > 100_000 ? nowNs + 17 * lostNs : cededUntilNs;
                     worked = sharing.mergeIfLight();
                 }
             }
