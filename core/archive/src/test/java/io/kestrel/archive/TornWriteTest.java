@@ -93,6 +93,23 @@ class TornWriteTest {
     }
 
     @Test
+    void noTornWriteTakesDurableBytesWhenTheLogGoesOnIntoAFileOfThePool(@TempDir Path afterPowerLoss) throws IOException {
+        SplittableRandom random = new SplittableRandom(4);
+        byte[] tornZeros = new byte[GEOMETRY.segmentBytes()];
+        random.nextBytes(tornZeros);
+        Path pooled = folder.resolve("0000000000000000.spare");
+        Files.write(pooled, tornZeros);
+        Files.write(folder.resolve("0000000000000001.spare"), tornZeros);
+        try (Archive archive = open(true)) {
+            while (archive.end() < 5L * GEOMETRY.segmentBytes() / 4) {
+                append(archive, random.nextInt(1, 16));
+                writeOnceAndTear(archive, afterPowerLoss, random);
+            }
+        }
+        assertThat(pooled).doesNotExist();
+    }
+
+    @Test
     void onAQuickDiskTheCopyComesAfterItsWriteIsDurableAndBeforeTheNext() {
         try (Archive archive = open(false)) {
             archive.tickNs = 0;
