@@ -19,7 +19,7 @@ final class LoadCheck {
         this.hashes = segments.strideHashes();
         this.geometry = segments.geometry();
         this.ring = terms.ring();
-        this.hasher = new LogHasher(segments, terms, () -> {});
+        this.hasher = new LogHasher(segments, terms);
         this.tail = segments.commitRecord().tailHash(hashes.historyAt(Long.MAX_VALUE));
         this.provenEnd = firstSegment;
     }

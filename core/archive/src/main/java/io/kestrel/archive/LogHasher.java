@@ -12,9 +12,6 @@ import java.lang.invoke.VarHandle;
  * segment and, once that is full, its {@link StrideHashes}. It belongs to one thread, which no message waits for.
  */
 public final class LogHasher {
-    /** Some tens of microseconds of hashing. */
-    private static final int BYTES_WITHOUT_GIVING_WAY = 32 << 10;
-
     private final Segments segments;
     private final StrideHashes known;
     private final TermBuffers terms;
@@ -23,17 +20,11 @@ public final class LogHasher {
     private final Chain chain;
     private final long[] hashes;
     private final TailHash tail = new TailHash();
-    private final Runnable giveWay;
 
     private long history = -1;
     private int resets;
 
-    /**
-     * @param giveWay lets others use the core. A thread that waits for the disk wakes on the core that takes the disk's interrupts, where
-     *     the kernel also finishes the log's writes, and one look's hashing at the peak takes over a millisecond.
-     */
-    public LogHasher(Segments segments, TermBuffers terms, Runnable giveWay) {
-        this.giveWay = giveWay;
+    public LogHasher(Segments segments, TermBuffers terms) {
         this.segments = segments;
         this.known = segments.strideHashes();
         this.terms = terms;
@@ -94,9 +85,6 @@ public final class LogHasher {
                 chain.extendWithCopy(ring.buffer(), ring.offset(at), limit - at) == Chain.Link.JOINED;
                 at = chain.position()) {
             mac.add(ring.buffer(), ring.offset(at), (int) (chain.position() - at));
-            if (at / BYTES_WITHOUT_GIVING_WAY != chain.position() / BYTES_WITHOUT_GIVING_WAY) {
-                giveWay.run();
-            }
         }
         VarHandle.loadLoadFence();
         if (from < terms.floor()) {

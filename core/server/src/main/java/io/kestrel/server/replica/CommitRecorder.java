@@ -38,7 +38,7 @@ public final class CommitRecorder extends TimedWorker {
         super(clock, network);
         this.storage = storage;
         this.writer = writer;
-        this.hasher = new LogHasher(storage.segments, storage.terms, network::giveWay);
+        this.hasher = new LogHasher(storage.segments, storage.terms);
     }
 
     @Override
