@@ -55,11 +55,6 @@ public interface Disk {
     /** Creates or replaces a file that reads as zeros, with its space reserved but not written. */
     File create(String name, long bytes);
 
-    /** As {@link #create}, for a file that nobody waits for. It may take longer, to make the first writes quicker. */
-    default File createAhead(String name, long bytes) {
-        return create(name, bytes);
-    }
-
     /** Replaces {@code to} atomically. Open files follow the rename. */
     void rename(String from, String to);
 

@@ -208,7 +208,7 @@ public final class SegmentPreallocator implements AutoCloseable {
 
     private void beginFile() {
         if (filling == null) {
-            filling = disk.createAhead(FILLING, segmentBytes);
+            filling = disk.create(FILLING, segmentBytes);
             filledBytes = 0;
         }
     }

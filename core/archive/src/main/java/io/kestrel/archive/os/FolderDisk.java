@@ -1,7 +1,5 @@
 package io.kestrel.archive.os;
 
-import io.kestrel.log.os.Pages;
-import io.kestrel.log.os.HostMemory;
 import static io.kestrel.log.os.Descriptors.O_CREAT;
 import static io.kestrel.log.os.Descriptors.O_DIRECT;
 import static io.kestrel.log.os.Descriptors.O_RDONLY;
@@ -52,9 +50,6 @@ public final class FolderDisk implements Disk, AutoCloseable {
     private final int access;
     private int lock;
     private PolledWriter polledWriter;
-
-    /** Null until it has been looked up. */
-    private volatile Boolean isInMemory;
 
     /** Makes the folder if it is missing, and fails if it is in use. */
     public FolderDisk(Path folder) {
@@ -126,33 +121,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
     @Override
     public File create(String name, long bytes) {
-        return create(name, bytes, false);
-    }
-
-    /** Reserving a file in memory does not touch its pages, and a virtual machine's first touch of a page is slow. */
-    @Override
-    public File createAhead(String name, long bytes) {
-        return create(name, bytes, isInMemory());
-    }
-
-    private boolean isInMemory() {
-        try {
-            isInMemory = isInMemory != null ? isInMemory : HostMemory.isInMemory(Files.getFileStore(folder));
-        } catch (IOException _) {
-            return false;
-        }
-        return isInMemory;
-    }
-
-    private File create(String name, long bytes, boolean makesPages) {
         Path path = folder.resolve(name);
         delete(name);
         int descriptor = openDirect(path, O_RDWR | O_CREAT);
         if (descriptor < 0) {
             throw refusal("create " + path, -descriptor);
-        }
-        if (makesPages) {
-            Pages.populateFile(descriptor, Math.toIntExact(bytes));
         }
         int reserved = Descriptors.reserve(descriptor, bytes);
         if (reserved < 0) {

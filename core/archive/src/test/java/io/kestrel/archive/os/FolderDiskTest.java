@@ -1,6 +1,5 @@
 package io.kestrel.archive.os;
 
-import org.agrona.IoUtil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,19 +44,6 @@ class FolderDiskTest {
             assertThatThrownBy(file::sync)
                     .isInstanceOf(UncheckedIOException.class)
                     .isNotInstanceOf(Disk.NoRoom.class);
-        }
-    }
-
-    @Test
-    void fileMadeAheadInMemoryHasItsSizeAndReadsAsZeros() throws IOException {
-        Path inMemory = Files.createTempDirectory(Path.of("/dev/shm"), "kestrel-test-");
-        try (FolderDisk disk = new FolderDisk(inMemory)) {
-            Files.writeString(inMemory.resolve("next"), "an earlier file");
-            disk.createAhead("next", 4 << 20).close();
-
-            assertThat(inMemory.resolve("next")).hasBinaryContent(new byte[4 << 20]);
-        } finally {
-            IoUtil.delete(inMemory.toFile(), false);
         }
     }
 

@@ -97,18 +97,6 @@ public final class Pages {
         }
     }
 
-    /** Gives an empty file in memory that size, and has its pages made. Like {@link #populate}, it stops quietly if it cannot. */
-    public static void populateFile(int descriptor, int bytes) {
-        long address = Descriptors.resize(descriptor, bytes) < 0
-                ? -1
-                : MMAP.callLong(freeHugePagesAddress(bytes), bytes, PROT_READ_WRITE, MAP_SHARED, descriptor, 0);
-        if (address != -1) {
-            collapse(new UnsafeBuffer(address, bytes));
-            MADVISE.call(address, bytes, MADV_POPULATE_WRITE);
-            unmap(address, bytes);
-        }
-    }
-
     /** Takes the page faults of fresh memory now, and not on the message path. */
     static UnsafeBuffer touch(UnsafeBuffer fresh) {
         for (long at = 0; at < fresh.capacity(); at += PAGE_BYTES) {
