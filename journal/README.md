@@ -164,6 +164,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 
 - [Measuring the work on headroom and fail-over as a whole](measuring-headroom.md)
 - [Closing on the floor: where the microseconds went](closing-on-the-floor.md)
+- [The disk's tail, fresh files, and 5M for a minute](the-disks-tail.md)
 - [Raising the rate, thread by thread](raising-the-rate.md)
 - [Performance, build by build](performance-history.md)
 - [Timing a sample of messages at each stage](stage-timing.md)

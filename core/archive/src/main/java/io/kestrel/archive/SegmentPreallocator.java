@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * the disk's work, so a busy log gets files that are only reserved.
  *
  * <p>Each file that a busy log has had to take unfilled adds one to the {@link SparePool}, which is filled in quiet times. So the next burst of that
- * length finds written files throughout. journal/spare-segments.md has the measurements.
+ * length finds written files throughout. journal/the-disks-tail.md has the measurements.
  */
 public final class SegmentPreallocator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentPreallocator.class);
@@ -27,7 +27,7 @@ public final class SegmentPreallocator implements AutoCloseable {
     private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A busy log's file is reserved this long before it is needed, as making one in memory can take a tenth of a second. */
+    /** A busy log's file is reserved this long before it is needed, so that the writer does not have to make it. */
     private static final double RESERVE_AHEAD_SECONDS = 0.25;
 
     /** With segments of the usual size, a minute at the peak. */

@@ -1,9 +1,9 @@
 package io.kestrel.archive;
 
-import java.util.function.Predicate;
 import java.util.HexFormat;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Files that have been filled with zeros for a burst, and are no segment's yet. They have names of their own, so that a start does not

@@ -114,9 +114,15 @@ class SegmentPreallocatorTest {
         archive = new Archive(folder, 42, Geometry.of(SEGMENT), disk -> (Disk) Proxy.newProxyInstance(
                 Disk.class.getClassLoader(),
                 new Class<?>[] {Disk.class},
-                (_, method, args) -> isDiskFull && method.getName().equals("canCreate") ? false : method.invoke(disk, args)));
+                (_, method, args) ->
+                        isDiskFull && method.getName().equals("canCreate") ? false : method.invoke(disk, args)));
         preallocator = new SegmentPreallocator(
-                archive.segments, new Retention.Policy(budgetBytes, false, 2), () -> hasDiskTime, archive.memory, durable, nowNs);
+                archive.segments,
+                new Retention.Policy(budgetBytes, false, 2),
+                () -> hasDiskTime,
+                archive.memory,
+                durable,
+                nowNs);
         preallocator.prepareFirst();
     }
 
@@ -137,7 +143,9 @@ class SegmentPreallocatorTest {
     }
 
     private List<String> files(String suffix) {
-        return archive.disk.list().stream().filter(name -> name.endsWith(suffix)).toList();
+        return archive.disk.list().stream()
+                .filter(name -> name.endsWith(suffix))
+                .toList();
     }
 
     private long idOf(String name) {

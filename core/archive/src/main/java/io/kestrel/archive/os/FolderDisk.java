@@ -88,6 +88,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public boolean allowsSpinning() {
+        return polledWriter != null && polledWriter.mayPoll();
+    }
+
+    @Override
     public int blockBytes() {
         return BLOCK_BYTES;
     }
