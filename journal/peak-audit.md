@@ -58,3 +58,32 @@ Five scenarios and the old recorder once ran side by side, at a load of 130 on 3
 Once a `pub` with a timeout of 5 s had given its first answer, every outcome came within 6.8 s, and the limit is 8 s. The records do not say when a new process began to read its input.
 So five `pub` processes were started on one busy core, with no cluster. Each first read its input after 8.5 to 8.7 s, and printed its error 5.0 s later.
 No running client is seen to go without its error, and the starts of starved JVMs explain the waits. No rule was changed.
+
+## Runs at the peak
+
+One host with 32 cores ran all nodes and clients. **No record showed a lost, doubled, moved or altered message.** These are all the complete runs above 200,000 a second, and each ran once.
+The limits never changed between them. The settings and the rate for five nodes did, in search of what this host holds.
+
+| voters | rate | settings | other work | acknowledged | longest wait | rules that failed |
+|---|---|---|---|---|---|---|
+| 3 | 700,000 | defaults | 15 cores | 39M | 8.8 s | rate, waits, the relay's use |
+| 3 | 2M | defaults | none | 126M | 7.1 s | rate (1.79M), waits, the service |
+| 3 | 2M | 3 lanes, no spin | none | 140M | 6.2 s | **waits,** in one tenth of a second |
+| 3 | 2M | 4 lanes, no spin, windows of 1 MiB | 6 to 12 cores | 90M | 9.8 s | rate (1.15M), waits, a wiped node's return in 30 s |
+| 3 | 2M | the same | 9 to 20 cores | 106M | 10 s | rate (1.02M), waits |
+| 5 | 1M | 3 lanes, no spin | 3 cores | 63M | 5.2 s | waits |
+| 5 | 1M | 4 lanes, no spin, windows of 1 MiB | 1 to 7 cores | 49M | 5.5 s | waits |
+| 5 | 750,000 | 3 lanes, no spin | up to 12 cores | 38M | 1.4 s | none |
+
+**No run at 2M has kept the limit of 5 s.** The gateway that waits is the busiest, which sends 15% of all messages. With every feature on this one host, a commit took 6 to 11 ms on average, and the leader held that gateway to little more
+than its own rate. So the backlog from each fault lasted until the next. Its thread was idle for 80% of the time, and the lanes for half. We first blamed its window, but a wider one did not help, and overflowed the lanes' sockets.
+Why commits are so slow while some cores are idle is not traced. The rule stays as it is.
+
+**A service whose reader falls behind emits nothing.** In the run at 2M with the defaults, both copies fell about 50 s behind, and 3.4M outputs were missing when the scenario stopped them.
+The likely cause is that a copy publishes only while it has under 1 MiB of the stream unread, which is 4 ms of the peak. The scenario had taken 4 s without an output for the end. It now waits for a snapshot beyond the last input, for up to 60 s.
+No rule limits a service's delay, as no document promises one.
+
+Once, at 2,000 messages a second on four crowded cores, some gateways got nothing in for 9 s after two leaders and the relay had been killed, and at least one forwarded gateway was called silent.
+That build lacked [the fix for crowded relays](crowded-relays.md). Four later tries with enough cores did not repeat it, and its cause is not traced.
+
+`peak-outages` has run only at 200,000 a second, and `peak-changing-keys` only at 2,000. Every rule held in both.

@@ -279,6 +279,7 @@ def of_the_peak() -> dict[str, Any]:
             "longest_wait_ms": 2,
             "slowest_outcome_ms": 1,
             "first_sequenced_ms": 1000 * second + 1,
+            "all_served_ms": 1000 * second + 2,
             "highest_position": 64 * second,
         }
         for second in range(SECONDS)

@@ -31,6 +31,9 @@ public final class Load {
     private static final long NEVER = Long.MAX_VALUE / 4;
     private static final long RAMP_NS = 5_000_000_000L;
     private static final double FIRST_SHARE_OF_RATE = 0.02;
+    /** All the messages cost 1. With this weight, the busiest gateway has one of eight threads to itself. */
+    private static final double COST_OF_ALL_SOCKETS = 0.2;
+
     private static final long IDLE_NS = 100_000;
     private static final long DRAIN_NS = 20_000_000_000L;
     private static final Connection.Options OPTIONS = new Connection.Options(
@@ -71,7 +74,7 @@ public final class Load {
             Sender idlest = Collections.min(senders, Comparator.comparingDouble(sender -> sender.cost));
             idlest.gateways.add(
                     new RecordedGateway(client, share * console.number("rate"), console.number("retry_every"), idlest));
-            idlest.cost += share + 0.5 / count; // All the sockets cost about half as much as all the messages.
+            idlest.cost += share + COST_OF_ALL_SOCKETS / count;
         }
         List<Thread> threads =
                 senders.stream().map(Thread.ofPlatform().name("sender")::start).toList();

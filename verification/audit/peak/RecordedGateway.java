@@ -18,7 +18,7 @@ final class RecordedGateway implements Publisher.Listener {
 
     private static final int TOPICS = 8;
     private static final int CLIENTS_PER_USER_OF_TOPICS = 4;
-    private static final int MOST_OFFERS_IN_A_TURN = 1024;
+    private static final int MOST_OFFERS_IN_A_TURN = 8192;
     private static final long GIVE_UP_NS = 5_000_000_000L;
 
     private final int client;

@@ -6,6 +6,7 @@ final class Timeline {
     private static final int INTERVAL_MS = 100;
 
     private final List<Interval> intervals = new ArrayList<>();
+    private final int[] firstUnservedInterval = new int[Rows.CLIENTS];
     private final long[] totals = new long[Rows.Kind.values().length];
 
     private static final class Interval {
@@ -18,6 +19,8 @@ final class Timeline {
         int firstSequencedMs = Integer.MAX_VALUE;
         // Of those that were answered in it:
         long highestPosition = -1;
+        // When the last gateway had its first acknowledgment since the interval began:
+        int allServedMs;
     }
 
     static void print(List<Rows> files) {
@@ -31,7 +34,8 @@ final class Timeline {
             Interval one = timeline.intervals.get(i);
             Console.print(
                     "{'from_ms':%d,'to_ms':%d,'sequenced':%d,'failed':%d,'longest_wait_ms':%d,"
-                            + "'slowest_outcome_ms':%d,'first_sequenced_ms':%d,'highest_position':%d}",
+                            + "'slowest_outcome_ms':%d,'first_sequenced_ms':%d,'highest_position':%d,"
+                            + "'all_served_ms':%d}",
                     i * INTERVAL_MS,
                     (i + 1) * INTERVAL_MS,
                     one.sequenced,
@@ -39,7 +43,8 @@ final class Timeline {
                     one.longestWaitMs,
                     one.slowestOutcomeMs,
                     one.firstSequencedMs,
-                    one.highestPosition);
+                    one.highestPosition,
+                    one.allServedMs);
         }
         for (Rows.Kind kind : Rows.Kind.values()) {
             Console.print("{'outcome':'%s','count':%d}", kind, timeline.totals[kind.ordinal()]);
@@ -59,10 +64,18 @@ final class Timeline {
         switch (kind) {
             case SEQUENCED -> {
                 due.sequenced++;
+                onServed(outcomes.client(row), answeredMs);
                 accepted.firstSequencedMs = Math.min(accepted.firstSequencedMs, answeredMs);
             }
             case OPENED, DUPLICATE, CONFLICT, CRASHED -> {}
             default -> due.failed++;
+        }
+    }
+
+    private void onServed(int client, int timeMs) {
+        while (firstUnservedInterval[client] <= timeMs / INTERVAL_MS) {
+            Interval interval = intervals.get(firstUnservedInterval[client]++);
+            interval.allServedMs = Math.max(interval.allServedMs, timeMs);
         }
     }
 

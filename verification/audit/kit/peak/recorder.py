@@ -11,7 +11,7 @@ from kit.clients import Program
 from kit.cluster import Cluster, Stuck
 
 GATEWAYS = 400
-MESSAGES_PER_SENDER_THREAD = 350_000
+MESSAGES_PER_SENDER_THREAD = 400_000
 RETRIES_PER_S = 200
 START_S = 60
 # The closing replays read the whole stream, most of it from the cold store.
@@ -65,7 +65,7 @@ class Recorder:
             first_forwarded=first_forwarded,
             gateways=GATEWAYS,
             rate=self.rate,
-            threads=1 + self.rate // MESSAGES_PER_SENDER_THREAD,
+            threads=3 + self.rate // MESSAGES_PER_SENDER_THREAD,
             retry_every=max(2, self.rate // RETRIES_PER_S),
         )
         await_start("the load", self.load)

@@ -16,10 +16,10 @@ Interval = dict[str, Any]
 
 
 def intervals(record: Record) -> list[Interval]:
-    """Adds `from`, `to` and `first_sequenced` in seconds since 1970, as the marks have them."""
+    """Adds each point in time in seconds since 1970, as the marks have them."""
     began = record.one("load")["began"]
     return [
-        {**one, **{name: began + one[f"{name}_ms"] / 1000 for name in ("from", "to", "first_sequenced")}}
+        {**one, **{name: began + one[f"{name}_ms"] / 1000 for name in ("from", "to", "first_sequenced", "all_served")}}
         for one in record.one("check")["intervals"]
     ]
 
@@ -123,16 +123,15 @@ def majority_serves_the_peak(record: Record) -> float:
 
 @rule(
     5,
-    "at the peak, when a majority is back, gateways are served within 10 s",
+    "at the peak, when a majority is back, every gateway is served within 10 s",
     "peak-outages",
-    in_every_interval("first_sequenced_ms", lambda _: 0),
+    in_every_interval("all_served_ms", lambda when: when + 10_000),
     figure="the slowest after {:.1f} s",
 )
 def peak_resumes(record: Record) -> float:
-    times = [one["first_sequenced"] for one in intervals(record)]
     delay_s = max(
-        min((when - outage.ended for when in times if when > outage.ended), default=float("inf"))
+        next(one["all_served"] for one in intervals(record) if one["from"] > outage.ended) - outage.ended
         for outage in record.outages
     )
-    demand(delay_s <= RESUME_S, f"they waited {delay_s:.1f} s")
+    demand(0 < delay_s <= RESUME_S, f"one waited {delay_s:.1f} s")
     return float(delay_s)

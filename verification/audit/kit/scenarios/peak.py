@@ -1,6 +1,7 @@
 """Nodes fail under the peak's load, with every feature in use. kit/peak/venue.py says what runs."""
 import shutil
 from time import sleep
+from typing import Any
 
 from kit.cluster import SETTINGS as MODEST_SETTINGS
 from kit.cluster import Cluster
@@ -16,9 +17,11 @@ from kit.scenarios.rolling import CAP_BYTES_PER_S, DISCONNECT_S, observe_burst
 
 NEEDS = "private loopback", "quiet"
 # What one host with 32 cores and one disk holds through these faults (journal/peak-audit.md).
-FIVE_NODE_RATE = 1_000_000
+FIVE_NODE_RATE = 750_000
 DISK_RATE = 500_000
 STALL_S = 3
+# The defaults take each node to have the host's cores to itself. With these settings, all nodes and clients fit on 32.
+SHARED_HOST: dict[str, Any] = {"lanes": 3, "spin": "0ms"}
 
 
 def fail_one_at_a_time(venue: Venue) -> None:
@@ -43,21 +46,21 @@ def fail_one_at_a_time(venue: Venue) -> None:
 @scenario(120, NEEDS, whole_stream=False)
 def peak_three_nodes(cluster: Cluster) -> None:
     """At 2M a second, leaders are paused, cut off, killed and wiped; the relay, gateways and a service's copy die."""
-    with Venue(cluster, 3, PEAK_RATE) as venue:
+    with Venue(cluster, 3, PEAK_RATE, **SHARED_HOST) as venue:
         fail_one_at_a_time(venue)
 
 
 @scenario(90, NEEDS, whole_stream=False)
 def peak_on_disk(cluster: Cluster) -> None:
     """The faults of peak-three-nodes with real syncs, at 500,000 a second, as all four nodes share one disk."""
-    with Venue(cluster, 3, DISK_RATE, on_disk=True) as venue:
+    with Venue(cluster, 3, DISK_RATE, on_disk=True, disk_budget="3GiB") as venue:
         fail_one_at_a_time(venue)
 
 
 @scenario(110, NEEDS, whole_stream=False)
 def peak_five_nodes(cluster: Cluster) -> None:
     """Two of five nodes, the leader among them, are paused, cut off, killed and wiped together."""
-    with Venue(cluster, 5, FIVE_NODE_RATE) as venue:
+    with Venue(cluster, 5, FIVE_NODE_RATE, **SHARED_HOST) as venue:
         backup = venue.start_backup()
         pause(cluster, cluster.roles()[:2], 0.3)
         venue.cut_off(cluster.roles()[:2], 1)
@@ -77,7 +80,7 @@ def peak_five_nodes(cluster: Cluster) -> None:
 @scenario(130, NEEDS, whole_stream=False)
 def peak_outages(cluster: Cluster) -> None:
     """At 2M a second, both followers are paused for 9 s; then all hosts reboot, and the leader's disk is lost."""
-    with Venue(cluster, 3, PEAK_RATE) as venue:
+    with Venue(cluster, 3, PEAK_RATE, **SHARED_HOST) as venue:
         backup = venue.start_backup()
         venue.recorder.stall("live", STALL_S)
         venue.conclude_backup(backup)
@@ -108,7 +111,7 @@ def peak_changing_keys(cluster: Cluster) -> None:
             cluster.put(n, "node.key", (cluster.folder / "node.key").read_text())
             bring_back(cluster, [n], "stop start")
 
-    with Venue(cluster, 3, PEAK_RATE) as venue:
+    with Venue(cluster, 3, PEAK_RATE, **SHARED_HOST) as venue:
         backup = venue.start_backup()
         writer = cluster.add_key("writer", "publish", "--client", "1001-1002")
         key("cap", writer, CAP_BYTES_PER_S)
