@@ -29,6 +29,7 @@ public final class UdpNetwork implements Network {
     private ReceiveBatch receiveBatch;
     private SendBatch sendBatch;
     private Epoll epoll;
+private ThreadMigrator migrator;
     private int sharedPort = -1;
     private long sleptNs;
     private boolean closed;
@@ -102,12 +103,13 @@ public final class UdpNetwork implements Network {
     }
 
     @Override
-    public void prepareForBursts() {
-        receiveBatch.touch();
-    }
+public void prepareForBursts() { receiveBatch.touch(); migrator = new ThreadMigrator(); }
 
-    @Override
-    public CloseGuard closeGuard(Runnable release) {
+@Override
+public void leaveSharedCore() { migrator.leaveSharedCore(); }
+
+@Override
+public CloseGuard closeGuard(Runnable release) {
         return new BiasedCloseGuard(release);
     }
 
