@@ -149,7 +149,6 @@ final class Rehearsal implements Publisher.Listener, AutoCloseable {
         Map<String, String> settings = Map.of(
                 "segment", "1MiB",
                 "lanes", "1",
-"spin", "0",
                 "disk_budget", "8MiB",
                 "expire_by_size", "true",
                 "election_timeout", "60ms",

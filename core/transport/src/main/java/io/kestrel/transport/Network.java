@@ -41,9 +41,6 @@ public interface Network extends AutoCloseable {
     /** For a thread that will meet a sudden backlog, once it has a socket: takes the page faults of a full receive now. That costs 2 MiB. */
     default void prepareForBursts() {}
 
-    /** After {@link #prepareForBursts}: moves the thread to another core if it shares this one. That takes a few system calls. */
-    default void leaveSharedCore() {}
-
     /** A guard for a client of this network. The default suits only a network with no other threads, such as a simulated one. */
     default CloseGuard closeGuard(Runnable release) {
         return release::run;

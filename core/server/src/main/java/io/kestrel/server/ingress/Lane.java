@@ -37,11 +37,6 @@ public final class Lane implements Worker, AutoCloseable {
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** A new leader's lanes all wake at once, often on the same cores. They spread out for as long as its first backlog lasts. */
-    private static final long SPREAD_NS = TimeUnit.MILLISECONDS.toNanos(20);
-
-    private static final long SPREAD_GAP_NS = TimeUnit.MICROSECONDS.toNanos(300);
-
     final Wire wire;
     final Socket socket;
     final SequencerPipe sequencerPipe;
@@ -67,9 +62,7 @@ public final class Lane implements Worker, AutoCloseable {
     private long nowNs;
     private long busyNs;
     private long sweepDueNs;
-    private long spreadUntilNs = Long.MIN_VALUE;
-private long spreadDueNs = Long.MIN_VALUE;
-private int tickets;
+    private int tickets;
     private boolean hasSendsLeft;
 
     public Lane(
@@ -87,7 +80,7 @@ private int tickets;
         this.wire = new Wire(node.settings().datagramBytes());
         long address = node.cluster().laneAddress(node.id(), index);
         this.socket = node.open(sequencerPipe.laneNetwork, address);
-sequencerPipe.laneNetwork.prepareForBursts();
+        sequencerPipe.laneNetwork.prepareForBursts();
         this.publisherSessions = new PublisherSessions(node, this, index, directory, replicatedState);
         this.acceptor = new Acceptor(
                 node.cluster().id(),
@@ -125,13 +118,7 @@ sequencerPipe.laneNetwork.prepareForBursts();
         nowNs = node.nowNs();
         if (sequencerPipe.leadership != leadership) {
             leadership = sequencerPipe.leadership;
-            spreadUntilNs = leadership != null && node.settings().spinNs() > 0 ? nowNs + SPREAD_NS : Long.MIN_VALUE;
             callEveryone();
-        }
-        if (nowNs < spreadUntilNs && nowNs >= spreadDueNs) {
-            network().leaveSharedCore();
-            nowNs = node.nowNs();
-            spreadDueNs = nowNs + SPREAD_GAP_NS;
         }
         int work = 0;
         int datagrams = 0;

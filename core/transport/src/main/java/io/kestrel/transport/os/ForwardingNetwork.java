@@ -39,13 +39,12 @@ public record ForwardingNetwork(Network network, LongFunction<Socket> opener) im
     }
 
     @Override
-public void prepareForBursts() { network.prepareForBursts(); }
+    public void prepareForBursts() {
+        network.prepareForBursts();
+    }
 
-@Override
-public void leaveSharedCore() { network.leaveSharedCore(); }
-
-@Override
-public void giveWay() {
+    @Override
+    public void giveWay() {
         network.giveWay();
     }
 

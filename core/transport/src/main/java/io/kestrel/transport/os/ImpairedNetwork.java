@@ -75,13 +75,12 @@ public final class ImpairedNetwork implements Network {
     }
 
     @Override
-public void prepareForBursts() { network.prepareForBursts(); }
+    public void prepareForBursts() {
+        network.prepareForBursts();
+    }
 
-@Override
-public void leaveSharedCore() { network.leaveSharedCore(); }
-
-@Override
-public void giveWay() {
+    @Override
+    public void giveWay() {
         network.giveWay();
     }
 

@@ -29,7 +29,6 @@ public final class UdpNetwork implements Network {
     private ReceiveBatch receiveBatch;
     private SendBatch sendBatch;
     private Epoll epoll;
-private ThreadMigrator migrator;
     private int sharedPort = -1;
     private long sleptNs;
     private boolean closed;
@@ -103,13 +102,12 @@ private ThreadMigrator migrator;
     }
 
     @Override
-public void prepareForBursts() { receiveBatch.touch(); migrator = new ThreadMigrator(); }
+    public void prepareForBursts() {
+        receiveBatch.touch();
+    }
 
-@Override
-public void leaveSharedCore() { migrator.leaveSharedCore(); }
-
-@Override
-public CloseGuard closeGuard(Runnable release) {
+    @Override
+    public CloseGuard closeGuard(Runnable release) {
         return new BiasedCloseGuard(release);
     }
 
