@@ -31,6 +31,6 @@ and `jcmd PID GC.run` forced a collection every 200 to 300 s. The cells count Ke
 
 **Cost.** A founder now rehearses for 3 to 5 s instead of 1.5. Hosts with fewer than 16 cores get neither the rehearsal nor the flags.
 
-**Left.** Subscribers sometimes still wait 80 to 105 ms after a change of leader, which is close to the 100 ms after which they give up a silent source; that is a guess.
+**Left.** Subscribers sometimes still wait 80 to 105 ms after a change of leader, which is close to the 100 ms after which they give up a silent source; that is a guess, [since traced](leaving-a-dead-source.md).
 Twice a new leader's first cycle of sequencing took 13 ms, and we did not find out why. The flags' effect on the steady peak was not measured alone.
 A node's restart, a copy after a wipe, and five nodes were not worked on.
