@@ -74,6 +74,7 @@ The limits never changed between them. The settings and the rate for five nodes 
 | 5 | 1M | 3 lanes, no spin | 3 cores | 63M | 5.2 s | waits |
 | 5 | 1M | 4 lanes, no spin, windows of 1 MiB | 1 to 7 cores | 49M | 5.5 s | waits |
 | 5 | 750,000 | 3 lanes, no spin | up to 12 cores | 38M | 1.4 s | none |
+| 3, on disk | 500,000 | defaults | 4 cores, rising to 24 | 38M | 0.2 s for 48 s, then 9.9 s | rate, waits, a wiped node's return in 30 s |
 
 **No run at 2M has kept the limit of 5 s.** The gateway that waits is the busiest, which sends 15% of all messages. With every feature on this one host, a commit took 6 to 11 ms on average, and the leader held that gateway to little more
 than its own rate. So the backlog from each fault lasted until the next. Its thread was idle for 80% of the time, and the lanes for half. We first blamed its window, but a wider one did not help, and overflowed the lanes' sockets.
