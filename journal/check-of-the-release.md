@@ -31,7 +31,7 @@ Of 100 cases of bugs up to 9013643, 92 held unchanged. Of 14 about hosts and sto
 | An unsorted bucket loses no young object. | Pieces of the unfinished segment were deleted. | Each went only after its segment's index was stored. |
 | A start past the end is refused. | The cluster file no longer lists `delay`. | The same, with the setting added. |
 | `verify` reads the first release's ballot. | The case makes that from a ballot of format 1. | `ReleasedClustersIT` verifies that release's real folders. |
-| A datagram from before a `format` delivers nothing. | Its set-up had overheard no datagram of the right epoch. | Nothing yet. It gave no verdict in two runs. |
+| A datagram from before a `format` delivers nothing. | It read the epoch at its old offset, and the header is now 8 bytes longer. | The same, at the new offset, after stepping down to an epoch that was overheard. |
 
 ### Does expiry keep up?
 
