@@ -160,12 +160,7 @@ class FixGatewayIT {
     void gatewayThatDiedBeforeCountingAnOrderOrNotingItsReportRepeatsNeither() throws IOException {
         alice.send(limit("a1", SELL, "100", "10")).expect("11=a1 150=0");
         killGateway();
-        SessionID id = new SessionID("FIX.4.4", "VENUE", "ALICE");
-        SessionSettings settings = new SessionSettings();
-        settings.setString(id, "FileStorePath", venue.resolve("fix-store").toString());
-        try (FileStore store = (FileStore) new FileStoreFactory(settings).create(id)) {
-            store.setNextTargetMsgSeqNum(2);
-        }
+        uncountAlicesOrders();
         Files.delete(venue.resolve("fix-store/client-5.position"));
 
         gateway = start(FixGateway.class, "fix.cfg");
@@ -173,6 +168,18 @@ class FixGatewayIT {
         alice.expect("11=a1 150=4");
         alice.send(limit("a2", SELL, "100", "1")).expect("11=a2 150=0");
         alice.send(limit("a1", SELL, "100", "1")).expect("11=a1 150=8 103=6");
+    }
+
+    @Test
+    void powerLossThatLeavesSeveralOrdersUncountedRepeatsNone() throws IOException {
+        alice.send(limit("a1", SELL, "100", "10")).expect("11=a1 150=0");
+        alice.send(limit("a1", SELL, "100", "1")).expect("11=a1 150=8 103=6");
+        killGateway();
+        uncountAlicesOrders();
+
+        gateway = start(FixGateway.class, "fix.cfg");
+
+        alice.send(limit("a2", SELL, "100", "1")).expect("11=a1 150=4", "11=a2 150=0");
     }
 
     @Test
@@ -424,6 +431,15 @@ class FixGatewayIT {
         Message order = limit("with" + tag, BUY, "1", "1");
         order.setString(tag, value);
         return order;
+    }
+
+    private void uncountAlicesOrders() throws IOException {
+        SessionID id = new SessionID("FIX.4.4", "VENUE", "ALICE");
+        SessionSettings settings = new SessionSettings();
+        settings.setString(id, "FileStorePath", venue.resolve("fix-store").toString());
+        try (FileStore store = (FileStore) new FileStoreFactory(settings).create(id)) {
+            store.setNextTargetMsgSeqNum(2);
+        }
     }
 
     private void killGateway() {

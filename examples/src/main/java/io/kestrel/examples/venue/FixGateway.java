@@ -17,7 +17,9 @@ import quickfix.ConfigError;
 import quickfix.DefaultSessionFactory;
 import quickfix.FieldConvertError;
 import quickfix.FieldNotFound;
-import quickfix.FileStoreFactory;
+import quickfix.mina.NetworkingOptions;
+import quickfix.mina.SessionConnector;
+import org.apache.mina.core.session.IoSession;
 import quickfix.IncorrectTagValue;
 import quickfix.Message;
 import quickfix.RuntimeError;
@@ -63,11 +65,13 @@ public final class FixGateway extends ApplicationAdapter {
                 throw new KestrelException("Another gateway is using " + store + "; stop that one first.");
             }
             SessionSettings settings = new SessionSettings(args[1]);
+            // A report's write is held until its group is committed, so its thread must not wait for it.
+            settings.setBool(NetworkingOptions.SETTING_SOCKET_SYNCHRONOUS_WRITES, false);
             FixGateway gateway = new FixGateway(venue, store);
             ThreadedSocketAcceptor acceptor = new ThreadedSocketAcceptor(gateway::open, settings);
             acceptor.setIoFilterChainBuilder(chain -> {
                 chain.addLast("passwords", gateway.passwords);
-                chain.addLast("writes", new SerialWriteFilter());
+                chain.addLast("writes", new CommittedWriteFilter(FixGateway::storeOf));
             });
             acceptor.start();
             System.out.println("accepts FIX sessions");
@@ -103,8 +107,6 @@ public final class FixGateway extends ApplicationAdapter {
     }
 
     private Session open(SessionID id, SessionSettings settings) throws ConfigError {
-        settings.setString(id, FileStoreFactory.SETTING_FILE_STORE_PATH, store.toString());
-        settings.setBool(id, FileStoreFactory.SETTING_FILE_STORE_SYNC, true);
         try {
             int client = settings.getInt(id, CLIENT_SETTING);
             if (!clients.add(client)) {
@@ -113,10 +115,11 @@ public final class FixGateway extends ApplicationAdapter {
             passwords.add(id, settings.getString(id, PASSWORD_SETTING));
             entries.put(id, new FixOrderEntry(orders, client, fileOf(client, "orders")));
             startThread("requests-" + client, entries.get(id)::followRequests);
+            GroupCommitStore messages = new GroupCommitStore(store, id);
             Session session = new DefaultSessionFactory(
-                            this, new FileStoreFactory(settings), new SLF4JLogFactory(settings))
+                            this, _ -> messages, new SLF4JLogFactory(settings))
                     .create(id, settings);
-            startReports(client, new FixOutbox(session, fileOf(client, "position")));
+            startReports(client, new FixOutbox(session, messages, fileOf(client, "position")));
             return session;
         } catch (IOException | FieldConvertError e) {
             throw new ConfigError(e);
@@ -130,11 +133,15 @@ public final class FixGateway extends ApplicationAdapter {
                 reports.onOutput(output);
             }
         });
-        startThread("reports-" + client, outputs::follow);
+        startThread("reports-" + client, () -> outputs.follow(outbox::flush));
     }
 
     private Path fileOf(int client, String kind) {
         return store.resolve("client-" + client + "." + kind);
+    }
+
+    private static GroupCommitStore storeOf(IoSession connection) {
+        return (GroupCommitStore) ((Session) connection.getAttribute(SessionConnector.QF_SESSION)).getStore();
     }
 
     private static void startThread(String name, Runnable task) {

@@ -12,6 +12,8 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
@@ -50,13 +52,14 @@ final class FixOrderEntry {
 
     private static final int BAD_AMOUNT = 0;
     private static final Duration PAUSE = Duration.ofMillis(50);
-    private static final Published NO_ORDER = new Published(-1, 0);
+    private static final long NO_ORDER = -1;
 
-    /** The position of the first request with some ClOrdID, and the MsgSeqNum of the latest. */
-    private record Published(long position, int msgSeqNum) {}
+    private record RequestId(String clOrdId, int msgSeqNum) {}
 
     private final Gateway gateway;
-    private final Map<String, Published> byClOrdId = new HashMap<>();
+    /** The position of the first request with each ClOrdID. */
+    private final Map<String, Long> byClOrdId = new HashMap<>();
+    private final Set<RequestId> published = new HashSet<>();
     private final StreamCopy requests;
     private boolean isLoggedOn;
     private boolean hasStarted;
@@ -71,7 +74,7 @@ final class FixOrderEntry {
 
     /** Keeps the copy of the requests up to date for the next start, and never returns. */
     void followRequests() {
-        requests.follow();
+        requests.follow(() -> {});
     }
 
     synchronized void onLogon() {
@@ -86,11 +89,9 @@ final class FixOrderEntry {
     /** Returns once the request is in the stream. QuickFIX/J turns each of the checked exceptions into a reject. */
     synchronized void onMessage(Message message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
         FixRequest request = read(message);
-        Published earlier = byClOrdId.get(request.clOrdId());
         FieldMap header = message.getHeader();
-        if (earlier != null
-                && (isSet(header, PossResend.FIELD)
-                        || (isSet(header, PossDupFlag.FIELD) && earlier.msgSeqNum == request.msgSeqNum()))) {
+        if ((isSet(header, PossResend.FIELD) && byClOrdId.containsKey(request.clOrdId()))
+                        || (isSet(header, PossDupFlag.FIELD) && published.contains(new RequestId(request.clOrdId(), request.msgSeqNum())))) {
             return;
         }
         Optional<Order> order =
@@ -130,7 +131,7 @@ final class FixOrderEntry {
 
     private Order order(FixRequest request, Message message) {
         return request.isCancel()
-                ? new Order.Cancel(byClOrdId.getOrDefault(request.origClOrdId(), NO_ORDER).position)
+                ? new Order.Cancel(byClOrdId.getOrDefault(request.origClOrdId(), NO_ORDER))
                 : new Order.Limit(
                         request.side() == quickfix.field.Side.BUY ? Side.BUY : Side.SELL,
                         cents(message),
@@ -138,10 +139,8 @@ final class FixOrderEntry {
     }
 
     private void remember(FixRequest request, long position) {
-        byClOrdId.merge(
-                request.clOrdId(),
-                new Published(position, request.msgSeqNum()),
-                (first, latest) -> new Published(first.position, latest.msgSeqNum));
+        byClOrdId.putIfAbsent(request.clOrdId(), position);
+        published.add(new RequestId(request.clOrdId(), request.msgSeqNum()));
     }
 
     /** Waits out any outage, because an order whose outcome is unknown can be neither confirmed nor rejected. Returns the position. */

@@ -1,5 +1,6 @@
 package io.kestrel.examples.venue;
 
+import io.kestrel.client.KestrelException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -21,23 +22,24 @@ import quickfix.fix44.ExecutionReport;
  * Hands each report to a FIX session once, however often the gateway restarts and replays.
  *
  * <p>QuickFIX/J stores a message before it sends it, and resends from that store. Each report carries its position, so the newest in the store says
- * where to go on. A logon that resets the sequence numbers empties the store, so the position is also copied to a file.
+ * where to go on. A logon that resets the sequence numbers empties the store, so the position is first copied to a file.
  */
 final class FixOutbox {
     private final Session session;
+    private final GroupCommitStore store;
     private final Path positionFile;
     private long storedPosition;
 
     /** Before the session accepts a logon. */
-    FixOutbox(Session session, Path positionFile) throws IOException {
+    FixOutbox(Session session, GroupCommitStore store, Path positionFile) throws IOException {
         this.session = session;
         this.positionFile = positionFile;
-        byte[] saved = Files.exists(positionFile) ? Files.readAllBytes(positionFile) : new byte[0];
-        advanceTo(Math.max(
-                saved.length == Long.BYTES ? ByteBuffer.wrap(saved).getLong() : -1, newestIn(session.getStore())));
+        this.store = store;
+        storedPosition = savePosition();
+        store.runBeforeEachReset(this::savePosition);
     }
 
-    /** While the counterparty is away the report is only stored, and its next logon fetches it. */
+    /** The report leaves by the next {@link #flush}. While the counterparty is away it is only stored, and its next logon fetches it. */
     void send(Message report, long position) {
         if (position <= storedPosition) {
             return;
@@ -45,13 +47,17 @@ final class FixOutbox {
         // An OrderCancelReject has no ExecID.
         report.setString(
                 report instanceof ExecutionReport ? ExecID.FIELD : SecondaryOrderID.FIELD, Long.toString(position));
+        store.groupThisThreadsMessages();
+        // The result is false both for a counterparty that is away and for a store that has failed.
+        if (!session.send(report) && !isStored(report)) {
+            throw new KestrelException("The store of " + session.getSessionID() + " did not take a report; check its disk.");
+        }
+        storedPosition = position;
+    }
+
+    void flush() {
         try {
-            // The result is false both for a counterparty that is away and for a store that has failed.
-            if (!session.send(report) && !isStored(report)) {
-                throw new IOException(
-                        "The store of " + session.getSessionID() + " did not take a report; check its disk.");
-            }
-            advanceTo(position);
+            store.commit();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -64,10 +70,17 @@ final class FixOutbox {
                 .isPresent();
     }
 
-    private void advanceTo(long position) throws IOException {
-        storedPosition = position;
+    /** Brings the file up to the store's newest report, and returns that position. */
+    private long savePosition() {
+        try {
+        byte[] saved = Files.exists(positionFile) ? Files.readAllBytes(positionFile) : new byte[0];
+        long position = Math.max(saved.length == Long.BYTES ? ByteBuffer.wrap(saved).getLong() : -1, newestIn(store));
         byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(position).array();
         Files.write(positionFile, bytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+        return position;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static long newestIn(MessageStore store) throws IOException {

@@ -59,17 +59,21 @@ final class StreamCopy {
 
     /** Reads the stream until it has passed the message with that number. */
     void readThrough(long number) {
-        read(number, CATCH_UP_POLL);
+        read(number, CATCH_UP_POLL, () -> {});
     }
 
-    /** Reads the stream, and never returns. */
-    void follow() {
-        read(Long.MAX_VALUE, IDLE_NOTE_GAP);
+    /** Reads the stream, and never returns. {@code beforeWaiting} is run whenever no further message is at hand. */
+    void follow(Runnable beforeWaiting) {
+        read(Long.MAX_VALUE, IDLE_NOTE_GAP, beforeWaiting);
     }
 
-    private void read(long endNumber, Duration patience) {
+    private void read(long endNumber, Duration patience, Runnable beforeWaiting) {
         while (lastNumber < endNumber) {
-            Delivery message = subscription.next(patience).orElse(null);
+            Delivery message = subscription.next(Duration.ZERO).orElse(null);
+            if (message == null) {
+                beforeWaiting.run();
+                message = subscription.next(patience).orElse(null);
+            }
             long number = message == null ? subscription.lastNumber() : message.number();
             if (number > lastNumber) {
                 lastNumber = number;

@@ -3,6 +3,10 @@ package io.kestrel.examples.venue;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import quickfix.SessionID;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -24,6 +28,13 @@ class SerialWriteFilterTest {
     @Test
     void bothOfTwoOverlappingWritesAreSent() throws InterruptedException {
         assertThat(overlapWrites(new SerialWriteFilter())).isEqualTo("resend" + "report");
+    }
+
+    @Test
+    void gatewaysFilterAlsoSendsBothOfTwoOverlappingWrites(@TempDir Path folder) throws IOException, InterruptedException {
+        GroupCommitStore store = new GroupCommitStore(folder, new SessionID("FIX.4.4", "VENUE", "ALICE"));
+
+        assertThat(overlapWrites(new CommittedWriteFilter(_ -> store))).isEqualTo("resend" + "report");
     }
 
     /** If this fails after an upgrade of MINA, the filter may no longer be needed. */
