@@ -287,6 +287,23 @@ class FixGatewayIT {
     }
 
     @Test
+    void ordersThatWaitForAMajorityWhenTheGatewayDiesAreEnteredOnceAfterItsRestart() {
+        orders.kill(orders.ids());
+        alice.send(limit("a1", SELL, "100", "10")).send(limit("a2", SELL, "100", "10"));
+        // This reject shows that the gateway has taken both orders, and has synced its store since.
+        alice.send(orderWith(44, "cheap")).expect("35=3");
+        killGateway();
+
+        orders.ids().forEach(orders::start);
+        orders.leader();
+        gateway = start(FixGateway.class, "fix.cfg");
+
+        alice.send(limit("a3", SELL, "100", "10"));
+        Run.until("three reports", () -> reports(alice).count() >= 3);
+        assertThat(reports(alice).map(report -> field(report, 11))).containsExactly("a1", "a2", "a3");
+    }
+
+    @Test
     void secondGatewayOnTheSameFolderStopsAndLeavesTheFirstAlone() {
         alice.send(limit("a1", SELL, "100", "10")).expect("150=0");
 
@@ -349,6 +366,7 @@ class FixGatewayIT {
         alice.send(limit("a1", SELL, "100", "10")).send(limit("a2", SELL, "100", "10"));
         assertThat(orders.pub("late\n", "--client=7", "--timeout=15s").exitCode())
                 .isOne();
+        assertThat(alice.trader.session().isLoggedOn()).isFalse();
 
         followers.forEach(orders::start);
 

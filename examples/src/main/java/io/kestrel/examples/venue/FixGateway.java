@@ -19,7 +19,9 @@ import quickfix.FieldConvertError;
 import quickfix.FieldNotFound;
 import quickfix.mina.NetworkingOptions;
 import quickfix.mina.SessionConnector;
-import org.apache.mina.core.session.IoSession;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import quickfix.field.HeartBtInt;
 import quickfix.IncorrectTagValue;
 import quickfix.Message;
 import quickfix.RuntimeError;
@@ -39,12 +41,15 @@ public final class FixGateway extends ApplicationAdapter {
 
     private static final String CLIENT_SETTING = "KestrelClient";
     private static final String PASSWORD_SETTING = "LogonPassword";
+    private static final int HEARTBEATS_UNTIL_LATE = 2;
+    private static final Duration LATENESS_CHECK_GAP = Duration.ofMillis(250);
 
     private final Kestrel orders;
     private final Kestrel results;
     private final Path store;
     private final Set<Integer> clients = new HashSet<>();
     private final Map<SessionID, FixOrderEntry> entries = new ConcurrentHashMap<>();
+    private final Map<SessionID, Duration> heartbeats = new ConcurrentHashMap<>();
     private final FixPasswordFilter passwords = new FixPasswordFilter();
 
     private FixGateway(Venue venue, Path store) {
@@ -71,12 +76,14 @@ public final class FixGateway extends ApplicationAdapter {
             ThreadedSocketAcceptor acceptor = new ThreadedSocketAcceptor(gateway::open, settings);
             acceptor.setIoFilterChainBuilder(chain -> {
                 chain.addLast("passwords", gateway.passwords);
-                chain.addLast("writes", new CommittedWriteFilter(FixGateway::storeOf));
+                chain.addLast("writes", new CommittedWriteFilter(connection -> storeOf((Session) connection.getAttribute(SessionConnector.QF_SESSION))));
             });
             acceptor.start();
+            startThread("lateness", gateway::disconnectLateSessions);
             System.out.println("accepts FIX sessions");
             var _ = IO.readln();
             acceptor.stop();
+            gateway.entries.values().forEach(entry -> entry.pipeline.latest().join());
             System.exit(0);
         } catch (IOException | ConfigError | RuntimeError | KestrelException e) {
             stop(e);
@@ -90,18 +97,42 @@ public final class FixGateway extends ApplicationAdapter {
 
     @Override
     public void onLogout(SessionID id) {
-        try {
-            entries.get(id).onLogout();
-        } catch (KestrelException e) {
-            stop(e);
+        entries.get(id).onLogout();
+    }
+
+    /** The answer to a test request or a logout implies that all earlier orders have been entered. */
+    @Override
+    public void fromAdmin(Message message, SessionID id) throws FieldNotFound {
+        entries.get(id).pipeline.latest().join();
+        if (message.isSetField(HeartBtInt.FIELD)) {
+            heartbeats.put(id, Duration.ofSeconds(message.getInt(HeartBtInt.FIELD)));
         }
     }
 
     @Override
     public void fromApp(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+        storeOf(Session.lookupSession(id)).countOnlyAfter(entries.get(id).onMessage(message));
+    }
+
+    /** Never returns. A disconnection cancels the session's orders, so those that have grown stale in an outage do not stay in the book. */
+    private void disconnectLateSessions() {
+        while (true) {
+            LockSupport.parkNanos(LATENESS_CHECK_GAP.toNanos());
+            heartbeats.forEach((id, heartbeat) -> {
+                Session session = Session.lookupSession(id);
+                if (session != null && session.hasResponder() && heartbeat.isPositive()
+                        && storeOf(session).longestWait().dividedBy(heartbeat) >= HEARTBEATS_UNTIL_LATE) {
+                    // This can block until the outage ends, and other sessions must not wait for that.
+                    startThread("disconnect", () -> disconnect(session));
+                }
+            });
+        }
+    }
+
+    private static void disconnect(Session session) {
         try {
-            entries.get(id).onMessage(message);
-        } catch (KestrelException e) {
+            session.disconnect("An order has waited too long for the cluster", true);
+        } catch (IOException e) {
             stop(e);
         }
     }
@@ -114,6 +145,7 @@ public final class FixGateway extends ApplicationAdapter {
             }
             passwords.add(id, settings.getString(id, PASSWORD_SETTING));
             entries.put(id, new FixOrderEntry(orders, client, fileOf(client, "orders")));
+            startThread("publisher-" + client, entries.get(id).pipeline::run);
             startThread("requests-" + client, entries.get(id)::followRequests);
             GroupCommitStore messages = new GroupCommitStore(store, id);
             Session session = new DefaultSessionFactory(
@@ -140,8 +172,8 @@ public final class FixGateway extends ApplicationAdapter {
         return store.resolve("client-" + client + "." + kind);
     }
 
-    private static GroupCommitStore storeOf(IoSession connection) {
-        return (GroupCommitStore) ((Session) connection.getAttribute(SessionConnector.QF_SESSION)).getStore();
+    private static GroupCommitStore storeOf(Session session) {
+        return (GroupCommitStore) session.getStore();
     }
 
     private static void startThread(String name, Runnable task) {

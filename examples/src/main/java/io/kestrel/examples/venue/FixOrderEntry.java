@@ -3,20 +3,17 @@ package io.kestrel.examples.venue;
 import io.kestrel.client.Delivery;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
-import io.kestrel.client.KestrelException;
-import io.kestrel.client.Outcome;
 import io.kestrel.examples.venue.FixRequest.Problem;
 import io.kestrel.log.Filter;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import quickfix.FieldMap;
 import quickfix.FieldNotFound;
@@ -41,7 +38,7 @@ import quickfix.field.TimeInForce;
 /**
  * Publishes one FIX session's orders and cancels, each once.
  *
- * <p>QuickFIX/J counts a message as received only after it has been sequenced here. If the gateway dies in between, the counterparty sends the message
+ * <p>The store on disk counts a message as received only after it has been sequenced here. If the gateway dies in between, the counterparty sends the message
  * again, and the next gateway recognises it, having read its own requests back from the stream. A rejected request is published too, without an
  * order, so that its answer has a fixed place among the others.
  */
@@ -51,14 +48,13 @@ final class FixOrderEntry {
     private static final int MAX_AMOUNT = 1_000_000;
 
     private static final int BAD_AMOUNT = 0;
-    private static final Duration PAUSE = Duration.ofMillis(50);
-    private static final long NO_ORDER = -1;
+    private static final CompletableFuture<Long> NO_ORDER = CompletableFuture.completedFuture(-1L);
 
     private record RequestId(String clOrdId, int msgSeqNum) {}
 
-    private final Gateway gateway;
+    final RequestPipeline pipeline;
     /** The position of the first request with each ClOrdID. */
-    private final Map<String, Long> byClOrdId = new HashMap<>();
+    private final Map<String, CompletableFuture<Long>> byClOrdId = new HashMap<>();
     private final Set<RequestId> published = new HashSet<>();
     private final StreamCopy requests;
     private boolean isLoggedOn;
@@ -66,7 +62,8 @@ final class FixOrderEntry {
 
     /** Takes the client ID over, at which the engine cancels what an earlier gateway left in the book. */
     FixOrderEntry(Kestrel orders, int client, Path copyFile) throws IOException {
-        gateway = orders.gateway(client);
+        Gateway gateway = orders.gateway(client);
+        pipeline = new RequestPipeline(gateway);
         requests = new StreamCopy(orders, Filter.client(client), copyFile, this::recall);
         requests.readThrough(gateway.lastSequenced() == 0 ? 0 : orders.messageCount());
         hasStarted = true;
@@ -83,24 +80,25 @@ final class FixOrderEntry {
 
     synchronized void onLogout() {
         isLoggedOn = false;
-        publish(new Order.CancelAll().bytes());
+        var _ = pipeline.add(new Order.CancelAll().bytes());
     }
 
-    /** Returns once the request is in the stream. QuickFIX/J turns each of the checked exceptions into a reject. */
-    synchronized void onMessage(Message message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+    /** The result completes once the request is in the stream. QuickFIX/J turns each of the checked exceptions into a reject. */
+    synchronized CompletableFuture<?> onMessage(Message message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
         FixRequest request = read(message);
         FieldMap header = message.getHeader();
         if ((isSet(header, PossResend.FIELD) && byClOrdId.containsKey(request.clOrdId()))
                         || (isSet(header, PossDupFlag.FIELD) && published.contains(new RequestId(request.clOrdId(), request.msgSeqNum())))) {
-            return;
+            return pipeline.latest();
         }
         Optional<Order> order =
                 request.problem() == Problem.NONE ? Optional.of(order(request, message)) : Optional.empty();
-        remember(request, publish(new Receipt(order, request.note()).request()));
+        remember(request, pipeline.add(new Receipt(order, request.note()).request()));
         if (!isLoggedOn) {
             // Another thread noticed the disconnection while this message was on its way here.
             onLogout();
         }
+        return pipeline.latest();
     }
 
     /** Once the entry has started, it remembers each request as it publishes it. */
@@ -108,7 +106,7 @@ final class FixOrderEntry {
         if (!hasStarted) {
             Receipt.ofRequest(message.bytes())
                     .flatMap(receipt -> FixRequest.parse(receipt.note()))
-                    .ifPresent(request -> remember(request, message.position()));
+                    .ifPresent(request -> remember(request, CompletableFuture.completedFuture(message.position())));
         }
     }
 
@@ -129,33 +127,19 @@ final class FixOrderEntry {
                 byClOrdId.containsKey(clOrdId) ? Problem.DUPLICATE : problem);
     }
 
+    /** A cancel names its order by position, so it waits until that order is in the stream. */
     private Order order(FixRequest request, Message message) {
         return request.isCancel()
-                ? new Order.Cancel(byClOrdId.getOrDefault(request.origClOrdId(), NO_ORDER))
+                ? new Order.Cancel(byClOrdId.getOrDefault(request.origClOrdId(), NO_ORDER).join())
                 : new Order.Limit(
                         request.side() == quickfix.field.Side.BUY ? Side.BUY : Side.SELL,
                         cents(message),
                         quantity(message));
     }
 
-    private void remember(FixRequest request, long position) {
+    private void remember(FixRequest request, CompletableFuture<Long> position) {
         byClOrdId.putIfAbsent(request.clOrdId(), position);
         published.add(new RequestId(request.clOrdId(), request.msgSeqNum()));
-    }
-
-    /** Waits out any outage, because an order whose outcome is unknown can be neither confirmed nor rejected. Returns the position. */
-    private long publish(byte[] request) {
-        for (Outcome outcome = gateway.publish(gateway.lastSequenced() + 1, request);
-                ;
-                outcome = gateway.publish(outcome.seq(), request)) {
-            if (outcome instanceof Outcome.Sequenced done) {
-                return done.position();
-            }
-            if (gateway.hasEnded()) {
-                throw new KestrelException("Client " + gateway.client() + " cannot go on after " + outcome + ".");
-            }
-            LockSupport.parkNanos(PAUSE.toNanos());
-        }
     }
 
     private static Problem problemOf(Message order) throws FieldNotFound {

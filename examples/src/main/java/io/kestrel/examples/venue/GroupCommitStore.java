@@ -8,6 +8,9 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Date;
 import java.util.Queue;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import quickfix.FileStoreFactory;
 import quickfix.FileUtil;
 import quickfix.MessageStore;
@@ -18,14 +21,19 @@ import quickfix.SessionSettings;
  * QuickFIX/J's file store with group commit: a run of reports shares its syncs, where the store alone makes three for each message.
  *
  * <p>No message is sent before it is on disk. The messages are synced before their count is written, so a crash leaves only unsent messages
- * uncounted. The count of received messages is synced along with them. If a power loss sets that back, {@link FixOrderEntry} recognises the resends.
+ * uncounted. The count of received messages leaves out orders that are not yet in the stream, and is synced along with them. If a power loss sets that back, {@link FixOrderEntry} recognises the resends.
  */
 final class GroupCommitStore implements MessageStore {
     private static final int MAX_GROUP_MESSAGES = 1000;
+    private static final int MAX_UNSEQUENCED_ORDERS = 1000;
+
+    private record Unsequenced(int number, long sinceNs, CompletableFuture<?> sequenced) {}
 
     private final MessageStore files;
     private final Path filesWithoutSuffix;
     private final Queue<Runnable> heldSends = new ArrayDeque<>();
+    private final Queue<Unsequenced> unsequenced = new LinkedBlockingQueue<>();
+    private volatile int nextTargetNumber;
     private volatile int nextSenderNumber;
     private int committedSenderNumber;
     /** A sync that fails may have dropped its writes, so a later one that succeeds proves nothing. */
@@ -42,8 +50,24 @@ final class GroupCommitStore implements MessageStore {
         settings.setLong(id, FileStoreFactory.SETTING_FILE_STORE_MAX_CACHED_MSGS, Integer.MAX_VALUE);
         files = new FileStoreFactory(settings).create(id);
         filesWithoutSuffix = folder.resolve(FileUtil.sessionIdFileName(id));
-        nextSenderNumber = files.getNextSenderMsgSeqNum();
-        committedSenderNumber = nextSenderNumber;
+        readCounts();
+    }
+
+    /** Keeps the message that is being received out of the count on disk until it has been sequenced. Waits if too many have not. */
+    void countOnlyAfter(CompletableFuture<?> sequenced) {
+        unsequenced.add(new Unsequenced(nextTargetNumber, System.nanoTime(), sequenced));
+        if (unsequenced.size() >= MAX_UNSEQUENCED_ORDERS) {
+            unsequenced.element().sequenced.join();
+        }
+    }
+
+    /** How long the oldest order has waited that is not yet in the stream. */
+    Duration longestWait() {
+        return unsequenced.stream()
+                .filter(order -> !order.sequenced.isDone())
+                .findFirst()
+                .map(order -> Duration.ofNanos(System.nanoTime() - order.sinceNs))
+                .orElse(Duration.ZERO);
     }
 
     /** From now on, what this thread stores waits for a {@link #commit}. */
@@ -110,18 +134,22 @@ final class GroupCommitStore implements MessageStore {
     }
 
     @Override
-    public int getNextTargetMsgSeqNum() throws IOException {
-        return files.getNextTargetMsgSeqNum();
+    public int getNextTargetMsgSeqNum() {
+        return nextTargetNumber;
     }
 
     @Override
     public void setNextTargetMsgSeqNum(int next) throws IOException {
-        files.setNextTargetMsgSeqNum(next);
+        nextTargetNumber = next;
+        while (!unsequenced.isEmpty() && unsequenced.element().sequenced.isDone()) {
+            unsequenced.remove();
+        }
+        files.setNextTargetMsgSeqNum(unsequenced.isEmpty() ? next : unsequenced.element().number);
     }
 
     @Override
     public void incrNextTargetMsgSeqNum() throws IOException {
-        files.incrNextTargetMsgSeqNum();
+        setNextTargetMsgSeqNum(nextTargetNumber + 1);
     }
 
     @Override
@@ -134,13 +162,19 @@ final class GroupCommitStore implements MessageStore {
         commit();
         beforeReset.run();
         files.reset();
-        nextSenderNumber = files.getNextSenderMsgSeqNum();
-        committedSenderNumber = nextSenderNumber;
+        unsequenced.clear();
+        readCounts();
     }
 
     /** There is nothing to read again, as the gateway locks its folder. */
     @Override
     public void refresh() {}
+
+    private void readCounts() throws IOException {
+        nextTargetNumber = files.getNextTargetMsgSeqNum();
+        nextSenderNumber = files.getNextSenderMsgSeqNum();
+        committedSenderNumber = nextSenderNumber;
+    }
 
     private int uncommittedMessages() {
         return nextSenderNumber - committedSenderNumber;
