@@ -147,10 +147,22 @@ public final class Forwarder implements Worker, AutoCloseable {
         int open = 0;
         for (LaneLink link : links) {
             link.beat(nowNs);
+            link.setOtherNodeLeads(isOnlyOtherNodeInUse(link.session.node));
             open += link.tunnels();
         }
         tunnels = open;
         warnOnce(inbox.trouble());
+    }
+
+    private boolean isOnlyOtherNodeInUse(int node) {
+        boolean isAnyInUse = false;
+        for (LaneLink link : links) {
+            if (link.isInUse(nowNs) && link.session.node == node) {
+                return false;
+            }
+            isAnyInUse |= link.isInUse(nowNs);
+        }
+        return isAnyInUse;
     }
 
     private boolean closeIfFailed(LaneLink link) {

@@ -21,6 +21,9 @@ final class LaneLink implements AutoCloseable {
 
     static final long IDLE_SWEEP_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** The gap for an idle link while another node's is busy. Should this node come to lead, its announcement ends the gap. */
+    private static final long FOLLOWER_SWEEP_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private static final int TURN_BYTES = 16 << 10;
 
     final NodeSession session;
@@ -40,6 +43,8 @@ final class LaneLink implements AutoCloseable {
     private int nextTurn;
     private long movedNs;
     private long sweepDueNs;
+    private long inUseUntilNs = Long.MIN_VALUE;
+    private long idleSweepGapNs = IDLE_SWEEP_GAP_NS;
 
     LaneLink(NodeSession session, long nowNs) {
         this.session = session;
@@ -82,7 +87,10 @@ final class LaneLink implements AutoCloseable {
         }
         isBroken |= pipe != session.pipe();
         boolean hasMoved = pipe != null && !isBroken && move(nowNs);
-        movedNs = hasMoved ? nowNs : movedNs;
+        if (hasMoved) {
+            sweepDueNs = nowNs - movedNs > IDLE_AFTER_NS ? nowNs : sweepDueNs;
+            movedNs = nowNs;
+        }
         // The relay cannot tell whether answers are awaited, so it probes after any silence, with exponential backoff.
         long gapNs = Math.clamp((nowNs - movedNs) / 2, MIN_PROBE_GAP_NS, MAX_PROBE_GAP_NS);
         if (nowNs - inTouchNs() >= gapNs) {
@@ -90,6 +98,15 @@ final class LaneLink implements AutoCloseable {
         }
         long _ = session.poll(nowNs);
         return hasMoved;
+    }
+
+    /** Whether it has carried requests lately, which gateways send only to a leader. */
+    boolean isInUse(long nowNs) {
+        return nowNs < inUseUntilNs;
+    }
+
+    void setOtherNodeLeads(boolean doesLead) {
+        idleSweepGapNs = doesLead ? FOLLOWER_SWEEP_GAP_NS : IDLE_SWEEP_GAP_NS;
     }
 
     /** Shows each gateway that the relay is running. */
@@ -115,10 +132,6 @@ final class LaneLink implements AutoCloseable {
             tunnels.add(new GatewayTunnel(awaitingSession.removeLast(), trunk, ++lastNumber));
         }
         isBroken = !trunk.receive();
-        if (nowNs - movedNs > IDLE_AFTER_NS && pipe.consumed() + pipe.written() != before) {
-            movedNs = nowNs;
-            sweepDueNs = nowNs;
-        }
         if (nowNs >= sweepDueNs) {
             sweep(nowNs);
         }
@@ -146,9 +159,10 @@ final class LaneLink implements AutoCloseable {
         limit.onSweep(isFull, pipe.written() - unacknowledgedBytes(), pipe.leastRoundTripNs(), nowNs);
         if (hasSent) {
             sweepDueNs = nowNs + (isFull ? 0 : pipe.paceNs());
+            inUseUntilNs = nowNs + IDLE_AFTER_NS;
             pipe.skipPace();
         } else if (nowNs - movedNs > IDLE_AFTER_NS) {
-            sweepDueNs = nowNs + IDLE_SWEEP_GAP_NS;
+            sweepDueNs = nowNs + idleSweepGapNs;
         }
     }
 
