@@ -26,6 +26,12 @@ final class LaneLink implements AutoCloseable {
 
     private static final int TURN_BYTES = 16 << 10;
 
+    /** A lane's pace is meant to fill datagrams. Here it must merge each light gateway's own requests, which takes longer. */
+    private static final int PACES_PER_SWEEP = 4;
+
+    /** Looking at a tunnel costs about a twentieth of this. A relay with many gateways thus does not spend its core on looking. */
+    private static final long SWEEP_GAP_NS_PER_TUNNEL = 2000;
+
     final NodeSession session;
 
     private final List<TunnelRegion> awaitingSession = new ArrayList<>();
@@ -144,26 +150,33 @@ final class LaneLink implements AutoCloseable {
      * so that each gateway's requests gather into one record, which the leader handles at the cost of one.
      */
     private void sweep(long nowNs) {
-        boolean hasSent = false;
+        int mostBytes = 0;
         boolean isFull = roomBytes() <= 0;
         for (int left = tunnels.size(); left > 0 && !isFull; left--) {
             nextTurn = nextTurn < tunnels.size() ? nextTurn : 0;
             int bytes = tunnels.get(nextTurn++).forward(TURN_BYTES, nowNs);
             if (bytes > 0) {
-                hasSent = true;
+                mostBytes = Math.max(mostBytes, bytes);
                 isFull = roomBytes() <= 0;
                 left = bytes == TURN_BYTES ? tunnels.size() + 1 : left;
             }
         }
         starvation.onSweep(isFull, nowNs);
         limit.onSweep(isFull, pipe.written() - unacknowledgedBytes(), pipe.leastRoundTripNs(), nowNs);
-        if (hasSent) {
-            sweepDueNs = nowNs + (isFull ? 0 : pipe.paceNs());
+        if (mostBytes > 0) {
+            sweepDueNs = nowNs + (isFull ? 0 : sweepGapNs(mostBytes == TURN_BYTES));
             inUseUntilNs = nowNs + IDLE_AFTER_NS;
             pipe.skipPace();
         } else if (nowNs - movedNs > IDLE_AFTER_NS) {
             sweepDueNs = nowNs + idleSweepGapNs;
         }
+    }
+
+    /** A gateway that has used a whole turn would fill its ring during the longer gap. */
+    private long sweepGapNs(boolean hasBusyGateway) {
+        return hasBusyGateway
+                ? pipe.paceNs()
+                : Math.max(PACES_PER_SWEEP * pipe.paceNs(), Math.min(IDLE_SWEEP_GAP_NS, SWEEP_GAP_NS_PER_TUNNEL * tunnels.size()));
     }
 
     private int roomBytes() {
