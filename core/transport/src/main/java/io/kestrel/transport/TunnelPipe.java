@@ -4,9 +4,6 @@ import io.kestrel.log.Ring;
 
 /** A lane's end of a pipe that runs through a relay's {@link Trunk}. The trunk is reliable, so this only buffers. */
 public final class TunnelPipe extends Pipe {
-    /** Requests start this far before their ring's end, which the ring of answers follows. A light gateway then keeps to one page. */
-    private static final int USUAL_REQUEST_BYTES = 1 << 10;
-
     private final Trunk.Tunnel tunnel;
     private long received;
     private long sent;
@@ -19,7 +16,7 @@ public final class TunnelPipe extends Pipe {
     /** Takes bytes from the tunnel. */
     public void accept(Ring from, long position, int bytes) {
         if (readable() == 0) {
-            in().rewindTo(received + USUAL_REQUEST_BYTES);
+            in().rewindTo(received);
         }
         in().put(received, from, position, bytes);
         received += bytes;

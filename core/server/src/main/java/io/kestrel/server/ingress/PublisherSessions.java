@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import org.agrona.BitUtil;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -37,8 +36,6 @@ final class PublisherSessions implements Acceptor.Sessions {
     private static final Logger LOG = LoggerFactory.getLogger(PublisherSessions.class);
     /** Four missed keep-alives. Gateways that crash and come back must not be locked out by their own remains. */
     private static final long CROWDED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
-
-    private static final int PAGE_BYTES = 4096;
 
     /** By slot; null where a slot is free. */
     final List<PublisherSession> slots = new ArrayList<>();
@@ -310,13 +307,10 @@ final class PublisherSessions implements Acceptor.Sessions {
     }
 
     private UnsafeBuffer takeRings() {
-        if (!spareRings.isEmpty()) {
-            return spareRings.remove();
-        }
-        // Page colouring: if all rings began at a page's start, thousands of sessions would compete for a few sets of the cache.
-        int offset = byId.size() * BitUtil.CACHE_LINE_LENGTH % PAGE_BYTES;
-        int bytes = windowBytes + Answer.ringBytes(windowBytes);
-        return new UnsafeBuffer(node.host().memory().allocateForSession(offset + bytes), offset, bytes);
+        UnsafeBuffer rings = spareRings.poll();
+        return rings != null
+                ? rings
+                : node.host().memory().allocateForSession(windowBytes + Answer.ringBytes(windowBytes));
     }
 
     private Memory.Region takeRegion(Session session) {
