@@ -47,3 +47,42 @@ A move takes about five polls, and maps memory on the gateway's thread, so a sta
 
 Eight gateways sent messages of 1 byte to 64 KiB through 50 random faults in a row, on five seeds: the relay paused or killed for up to 700 ms, pauses around the heartbeat's limit, paused nodes and single lanes, and 15% loss.
 No message failed, and each was delivered once, in order and unaltered. Every gateway returned to its relay.
+
+## The peak
+
+Before these mends no relayed run had held 2M, and the guesses were the busiest gateway's ring or its credit. This time we read each thread's time on a core, and its wait for one.
+Each row is one run of 4,000 gateways and 8 relays on a quiet machine with 32 cores, on tmpfs, with 9 s of warm-up and 4 s measured. The leader has 6 cores and 2 lanes unless a row says "defaults".
+All rows have the mends above. The two halves of the table ran on different machines, and only the second had its memory touched beforehand.
+
+| offered | variant | answered a second | p50 / p99 | forwarders' cores |
+|---|---|---|---|---|
+| 2M | direct, defaults; two runs | 2.0M, 2.0M | 9 / 41 ms, 4 / 21 ms | |
+| 2M | defaults | 0.9M to 1.6M | 1.1 / 5.6 s | 6.9 |
+| 4M | | 2.9M to 3.1M | 79 ms / 5.4 s | 5.0 |
+| 4M | W | 3.0M to 3.4M | 78 ms / 5.4 s | 7.5 |
+| 4M | W, and the forwarder sleeps 250 µs between cycles | 3.1M to 3.3M | 65 ms / 6.0 s | 4.1 |
+| 4M | the same, with the nine busiest gateways direct | 3.2M to 3.7M | 50 ms / 4.7 s | 4.2 |
+| 4M | W, and relays do not take in the stream | 3.9M to 4.0M | 11 ms / 4.1 s | 7.8 |
+| 2M | F, G, C, defaults | 2.0M | 5 / 533 ms | 5.7 |
+| 2M | F, G, C | 2.0M | 2 / 11 ms | 5.8 |
+| 4M | F, G, C | 3.0M to 3.2M | 41 ms / 5.2 s | 4.1 |
+| 4M | F, G | 3.0M to 3.4M | 25 ms / 4.7 s | 3.8 |
+| 4M | F, C | 3.4M to 3.9M | 30 ms / 4.5 s | 6.6 |
+| 4M | F, G, C, and relays do not take in the stream | 4.0M | 5 / 84 ms | 7.4 |
+
+In every row with a p99 over 100 ms whose relays took in the stream, a subscriber also fell out of the archive of 512 MiB.
+
+**At 4M the machine is out of cores.** Feeding eight relays and verifying their copies takes 7 to 8, and the loaders take 9. Fair sharing then puts the whole shortfall on the busiest gateways, which had looked like a limit of theirs.
+Sending them direct does not mend it. Their ring does bind if the relay waits long: in the simulator, one gateway got 13 to 15 MB/s through a relay that waits 10 ms.
+
+| change | what it gains by itself | kept |
+|---|---|---|
+| W: trunks of 2 MiB, acknowledged every 16 KiB | Nothing clear, and the lanes' sockets dropped datagrams. | no |
+| F: tunnels to followers are swept every 20 ms, not every 1 ms, while the leader's are busy | A million fewer looks a second for a relay with 500 gateways, by arithmetic. It was not timed alone. | yes |
+| G: the relay gathers for four times the lane's pace, or 2 µs for each tunnel | The forwarders use 2.5 fewer cores. On the full machine the rate **fell** by 14%, as the relays' copies took those cores. | yes |
+| C: page colouring of the sessions' rings | Nothing. It is the commit "Spread the rings of sessions over the cache", and its revert. | no |
+
+G is the least certain. It stays because it was in every run that held, and because a relay on a host of its own has no seven others to give its cores to. The runs that held also had C, and were not repeated without it.
+
+Two lanes at 4M spend 0.5 µs on a message. A profile on a busy machine was flat: about half of a lane's time went on cache misses in each session's dozen objects, a sixth on system calls and a tenth on tags.
+Without those misses a lane would need about 0.25 µs. To try next: keeping a relayed session's state in one array, and a relay that only forwards.

@@ -77,7 +77,7 @@ The median is short while the tail waits to be offered, so a few gateways fall b
 The first version never called `onClosed` when a lane closed a session. The session's tunnel stayed open, and could write into rings that the next session owned.
 600 random simulations, 16 scripted ones, chaos and the audit all passed. An independent check found it.
 
-To try next: finding out whether the ring or the credit holds the busiest gateways back; relays that forward without reading the stream; and relays on separate machines.
+[A later entry](crowded-relays.md) traces the shortfall. The plan then was: finding out whether the ring or the credit holds the busiest gateways back; relays that forward without reading the stream; and relays on separate machines.
 
 A first test of how many datagrams the relay saves failed, and was replaced by one that bounds a single burst. That was weaker, so an independent check added `ForwardingSavingTest`.
 With 100 gateways at 2,000 messages a second each, the simulated leader got 1.0 messages in a datagram from direct gateways, and 2.9 through a relay. With lanes that could barely keep up, it got 1.3 and 6.6.

@@ -8,20 +8,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.DefaultSessionFactory;
 import quickfix.FieldConvertError;
 import quickfix.FieldNotFound;
-import quickfix.mina.NetworkingOptions;
-import quickfix.mina.SessionConnector;
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
-import quickfix.field.HeartBtInt;
 import quickfix.IncorrectTagValue;
 import quickfix.Message;
 import quickfix.RuntimeError;
@@ -31,6 +28,9 @@ import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.ThreadedSocketAcceptor;
 import quickfix.UnsupportedMessageType;
+import quickfix.field.HeartBtInt;
+import quickfix.mina.NetworkingOptions;
+import quickfix.mina.SessionConnector;
 
 /**
  * The venue's FIX 4.4 gateway. QuickFIX/J runs the sessions, and each session is one client ID. {@link FixOrderEntry} publishes what comes in, and
@@ -76,7 +76,10 @@ public final class FixGateway extends ApplicationAdapter {
             ThreadedSocketAcceptor acceptor = new ThreadedSocketAcceptor(gateway::open, settings);
             acceptor.setIoFilterChainBuilder(chain -> {
                 chain.addLast("passwords", gateway.passwords);
-                chain.addLast("writes", new CommittedWriteFilter(connection -> storeOf((Session) connection.getAttribute(SessionConnector.QF_SESSION))));
+                chain.addLast(
+                        "writes",
+                        new CommittedWriteFilter(
+                                connection -> storeOf((Session) connection.getAttribute(SessionConnector.QF_SESSION))));
             });
             acceptor.start();
             startThread("lateness", gateway::disconnectLateSessions);
@@ -120,7 +123,9 @@ public final class FixGateway extends ApplicationAdapter {
             LockSupport.parkNanos(LATENESS_CHECK_GAP.toNanos());
             heartbeats.forEach((id, heartbeat) -> {
                 Session session = Session.lookupSession(id);
-                if (session != null && session.hasResponder() && heartbeat.isPositive()
+                if (session != null
+                        && session.hasResponder()
+                        && heartbeat.isPositive()
                         && storeOf(session).longestWait().dividedBy(heartbeat) >= HEARTBEATS_UNTIL_LATE) {
                     // This can block until the outage ends, and other sessions must not wait for that.
                     startThread("disconnect", () -> disconnect(session));
@@ -148,9 +153,8 @@ public final class FixGateway extends ApplicationAdapter {
             startThread("publisher-" + client, entries.get(id).pipeline::run);
             startThread("requests-" + client, entries.get(id)::followRequests);
             GroupCommitStore messages = new GroupCommitStore(store, id);
-            Session session = new DefaultSessionFactory(
-                            this, _ -> messages, new SLF4JLogFactory(settings))
-                    .create(id, settings);
+            Session session =
+                    new DefaultSessionFactory(this, _ -> messages, new SLF4JLogFactory(settings)).create(id, settings);
             startReports(client, new FixOutbox(session, messages, fileOf(client, "position")));
             return session;
         } catch (IOException | FieldConvertError e) {

@@ -10,9 +10,9 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import quickfix.FieldMap;
@@ -55,6 +55,7 @@ final class FixOrderEntry {
     final RequestPipeline pipeline;
     /** The position of the first request with each ClOrdID. */
     private final Map<String, CompletableFuture<Long>> byClOrdId = new HashMap<>();
+
     private final Set<RequestId> published = new HashSet<>();
     private final StreamCopy requests;
     private boolean isLoggedOn;
@@ -84,11 +85,13 @@ final class FixOrderEntry {
     }
 
     /** The result completes once the request is in the stream. QuickFIX/J turns each of the checked exceptions into a reject. */
-    synchronized CompletableFuture<?> onMessage(Message message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+    synchronized CompletableFuture<?> onMessage(Message message)
+            throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
         FixRequest request = read(message);
         FieldMap header = message.getHeader();
         if ((isSet(header, PossResend.FIELD) && byClOrdId.containsKey(request.clOrdId()))
-                        || (isSet(header, PossDupFlag.FIELD) && published.contains(new RequestId(request.clOrdId(), request.msgSeqNum())))) {
+                || (isSet(header, PossDupFlag.FIELD)
+                        && published.contains(new RequestId(request.clOrdId(), request.msgSeqNum())))) {
             return pipeline.latest();
         }
         Optional<Order> order =
@@ -130,7 +133,8 @@ final class FixOrderEntry {
     /** A cancel names its order by position, so it waits until that order is in the stream. */
     private Order order(FixRequest request, Message message) {
         return request.isCancel()
-                ? new Order.Cancel(byClOrdId.getOrDefault(request.origClOrdId(), NO_ORDER).join())
+                ? new Order.Cancel(
+                        byClOrdId.getOrDefault(request.origClOrdId(), NO_ORDER).join())
                 : new Order.Limit(
                         request.side() == quickfix.field.Side.BUY ? Side.BUY : Side.SELL,
                         cents(message),

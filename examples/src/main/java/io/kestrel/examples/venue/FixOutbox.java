@@ -50,7 +50,8 @@ final class FixOutbox {
         store.groupThisThreadsMessages();
         // The result is false both for a counterparty that is away and for a store that has failed.
         if (!session.send(report) && !isStored(report)) {
-            throw new KestrelException("The store of " + session.getSessionID() + " did not take a report; check its disk.");
+            throw new KestrelException(
+                    "The store of " + session.getSessionID() + " did not take a report; check its disk.");
         }
         storedPosition = position;
     }
@@ -73,11 +74,13 @@ final class FixOutbox {
     /** Brings the file up to the store's newest report, and returns that position. */
     private long savePosition() {
         try {
-        byte[] saved = Files.exists(positionFile) ? Files.readAllBytes(positionFile) : new byte[0];
-        long position = Math.max(saved.length == Long.BYTES ? ByteBuffer.wrap(saved).getLong() : -1, newestIn(store));
-        byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(position).array();
-        Files.write(positionFile, bytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
-        return position;
+            byte[] saved = Files.exists(positionFile) ? Files.readAllBytes(positionFile) : new byte[0];
+            long position =
+                    Math.max(saved.length == Long.BYTES ? ByteBuffer.wrap(saved).getLong() : -1, newestIn(store));
+            byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(position).array();
+            Files.write(
+                    positionFile, bytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+            return position;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

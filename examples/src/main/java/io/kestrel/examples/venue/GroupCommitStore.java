@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Date;
 import java.util.Queue;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import quickfix.FileStoreFactory;
@@ -46,7 +46,8 @@ final class GroupCommitStore implements MessageStore {
     GroupCommitStore(Path folder, SessionID id) throws IOException {
         SessionSettings settings = new SessionSettings();
         settings.setString(id, FileStoreFactory.SETTING_FILE_STORE_PATH, folder.toString());
-        // Beyond its index, the store would resend the first message stored under a number, even one that a crash left uncounted.
+        // Beyond its index, the store would resend the first message stored under a number, even one that a crash left
+        // uncounted.
         settings.setLong(id, FileStoreFactory.SETTING_FILE_STORE_MAX_CACHED_MSGS, Integer.MAX_VALUE);
         files = new FileStoreFactory(settings).create(id);
         filesWithoutSuffix = folder.resolve(FileUtil.sessionIdFileName(id));
@@ -182,7 +183,8 @@ final class GroupCommitStore implements MessageStore {
 
     private void sync(String... suffixes) throws IOException {
         for (String suffix : suffixes) {
-            try (FileChannel file = FileChannel.open(Path.of(filesWithoutSuffix + "." + suffix), StandardOpenOption.WRITE)) {
+            try (FileChannel file =
+                    FileChannel.open(Path.of(filesWithoutSuffix + "." + suffix), StandardOpenOption.WRITE)) {
                 file.force(false);
             }
         }

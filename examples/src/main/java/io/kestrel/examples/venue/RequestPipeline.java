@@ -62,7 +62,9 @@ final class RequestPipeline {
     }
 
     private long positionOf(Attempt attempt) {
-        for (Outcome outcome = attempt.outcome.join(); ; outcome = gateway.publish(attempt.seq, attempt.request.bytes)) {
+        for (Outcome outcome = attempt.outcome.join();
+                ;
+                outcome = gateway.publish(attempt.seq, attempt.request.bytes)) {
             if (outcome instanceof Outcome.Sequenced done) {
                 return done.position();
             }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import quickfix.SessionID;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -22,6 +20,8 @@ import org.apache.mina.filter.codec.ProtocolCodecFilter;
 import org.apache.mina.filter.codec.ProtocolEncoderOutput;
 import org.apache.mina.filter.codec.demux.DemuxingProtocolCodecFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quickfix.SessionID;
 import quickfix.mina.message.FIXMessageEncoder;
 
 class SerialWriteFilterTest {
@@ -31,7 +31,8 @@ class SerialWriteFilterTest {
     }
 
     @Test
-    void gatewaysFilterAlsoSendsBothOfTwoOverlappingWrites(@TempDir Path folder) throws IOException, InterruptedException {
+    void gatewaysFilterAlsoSendsBothOfTwoOverlappingWrites(@TempDir Path folder)
+            throws IOException, InterruptedException {
         GroupCommitStore store = new GroupCommitStore(folder, new SessionID("FIX.4.4", "VENUE", "ALICE"));
 
         assertThat(overlapWrites(new CommittedWriteFilter(_ -> store))).isEqualTo("resend" + "report");

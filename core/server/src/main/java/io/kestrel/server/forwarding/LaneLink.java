@@ -176,7 +176,9 @@ final class LaneLink implements AutoCloseable {
     private long sweepGapNs(boolean hasBusyGateway) {
         return hasBusyGateway
                 ? pipe.paceNs()
-                : Math.max(PACES_PER_SWEEP * pipe.paceNs(), Math.min(IDLE_SWEEP_GAP_NS, SWEEP_GAP_NS_PER_TUNNEL * tunnels.size()));
+                : Math.max(
+                        PACES_PER_SWEEP * pipe.paceNs(),
+                        Math.min(IDLE_SWEEP_GAP_NS, SWEEP_GAP_NS_PER_TUNNEL * tunnels.size()));
     }
 
     private int roomBytes() {
