@@ -34,11 +34,6 @@ final class SubscriberSessions implements Acceptor.Sessions {
     /** Several times what a short turn costs here and at the reader, so that both have time for the bytes. */
     private static final int SPREAD_US_PER_READER = 20;
 
-    /** A relay's thread has only a few of its crowd, so at a high rate their spread alone would wake each reader for a fraction of a turn. */
-    private static final int BUSY_RELAY_GATHER_US = 500;
-
-    private static final long BUSY_RELAY_BYTES_PER_SECOND = 200_000_000;
-
     /** What a crowd may have on its way, in all. A repair waits behind that, so any backlog is better kept here. */
     private static final int CROWD_WINDOW_BYTES = 8 << 20;
 
@@ -220,8 +215,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
         readersBehind = behind;
         // A relay's readers are spread over all its feeds from the first one on, so they count together.
         long crowd = feed.isRelay() ? feed.counters.get(Counter.SUBSCRIBERS) : readers;
-        int leastUs = feed.isRelay() && feed.bytesPerSecond > BUSY_RELAY_BYTES_PER_SECOND ? BUSY_RELAY_GATHER_US : 0;
-        gatherNs = crowd > PROMPT_READERS ? TimeUnit.MICROSECONDS.toNanos(Math.max(leastUs, spreadUs())) : 0;
+        gatherNs = crowd > PROMPT_READERS ? TimeUnit.MICROSECONDS.toNanos(spreadUs()) : 0;
         onChanged();
     }
 
