@@ -118,6 +118,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [What one delivery from shared memory costs](cost-of-a-delivery.md)
 - [A relay's threads, its turns, and one digest for all its readers](sharing-a-datagrams-digest.md)
 - [Fan-out at scale: why the benchmark missed by a hundred times](fan-out-at-scale.md)
+- [The tail of deliveries to a crowd](tail-of-deliveries.md)
 - [Multicast from a follower to relays](multicast.md)
 - [Gateways publish through their host's relay](forwarding-relays.md)
 - [Forwarding on a crowded host](crowded-relays.md)
