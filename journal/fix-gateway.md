@@ -3,7 +3,7 @@
 ## The problem
 
 FIX has its own sequence numbers and store, and so has Kestrel. A gateway can die between writing one and writing the other, in either direction.
-Nothing may then be lost or doubled. The gateway is an example and on no critical path, so it was not timed.
+Nothing may then be lost or doubled. The gateway is an example and on no critical path, so at first it was not timed.
 
 ## Choices
 
@@ -31,3 +31,24 @@ The stall showed in two runs of three before that, and in none of six after.
 
 An independent check confirmed the inference. A thread that has queued its write goes on draining the encoder's queue, finds the other thread's message there, and puts it into its own, still queued, write.
 The first message is never sent. `SerialWriteFilterTest` scripts that overlap, with and without the filter.
+
+## From 135 orders a second to thousands
+
+Each order waited for a commit and a sync of the received count, and each report for four more syncs. One session sent a burst of orders, which the engine rejected, so that each had one report, and the order of the reports was checked.
+Both clusters and the store shared one busy disk. The three builds alternated three times, each with a freshly started gateway.
+
+| build | orders in a burst | orders a second |
+|---|---|---|
+| before | 600 | 141, 150, 178 |
+| reports share their syncs, and the received count is synced with them (`GroupCommitStore`) | 600 | 165, 219, 231 |
+| and orders share their commits (`RequestPipeline`) | 10,000 | 2,945, 5,107, 10,195 |
+
+We had expected the syncs to be nearly all of it, but the commit for each order then limited the rate. The second change was not timed without the first.
+
+- A report's write is held until its group is synced. The count of sent messages is written only after the messages are synced, so QuickFIX/J's files keep their format and need no recovery.
+- The first table above says that publishing without waiting would lose orders. So the count on disk now stays at the oldest order that is not yet in the stream, and the counterparty resends from there.
+- Several requests can thus be resent, so the gateway remembers each MsgSeqNum of a ClOrdID, and not only the last.
+- A session no longer stands still in an outage, which is what used to disconnect it. A thread now does that after two heartbeat intervals.
+- Beyond its newest 10,000 messages, QuickFIX/J's store takes the first message that was stored under a number, which may be one that a crash left unsent. The gateway now has it index them all.
+
+A cancel still waits for its order's position, so a session that cancels each order at once makes a commit for each pair.
