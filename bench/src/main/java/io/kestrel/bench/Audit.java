@@ -21,6 +21,8 @@ final class Audit {
 
     private final Findings violations;
 
+    private long startPosition = -1;
+    private long firstPosition = Long.MAX_VALUE;
     private long lastPosition = -1;
     private long count;
     private long runningHash;
@@ -38,7 +40,17 @@ final class Audit {
         return Integer.compareUnsigned(client - firstClient, clients) < 0;
     }
 
+    /** Notes where the subscriber joined the stream. Only the first position that is not negative counts. */
+    void onLocated(long position) {
+        if (startPosition < 0) {
+            startPosition = position;
+        }
+    }
+
     void onDelivered(int client, long seq, long position, long digest) {
+        if (count == 0) {
+            firstPosition = position;
+        }
         if (isItemized()) {
             itemize(client, seq, position, Payloads.fingerprint(seq, position, digest));
         }
@@ -68,6 +80,15 @@ final class Audit {
 
     boolean wasInOrder() {
         return inOrder;
+    }
+
+    long startPosition() {
+        return startPosition;
+    }
+
+    /** The position of the first message that was delivered, or {@link Long#MAX_VALUE}. */
+    long firstPosition() {
+        return firstPosition;
     }
 
     long lastPosition() {

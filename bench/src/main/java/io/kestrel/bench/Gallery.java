@@ -40,6 +40,7 @@ public final class Gallery {
                 scorecard.complain("the time was up before the publishers had come and gone; raise --seconds");
             }
         }
+        requireNoneJoinedLate(subscribers.audits());
         judge(rig, subscribers, scorecard);
         return scorecard;
     }
@@ -58,6 +59,15 @@ public final class Gallery {
             movedNs = messages == earlier ? movedNs : rig.clock().nowNs();
         }
         return true;
+    }
+
+    /** Subscribers that join a run under way start at different messages, and their hashes would pass for a broken promise. */
+    private static void requireNoneJoinedLate(List<Audit> audits) {
+        long firstMessage = audits.stream().mapToLong(Audit::firstPosition).min().orElseThrow();
+        if (audits.stream().anyMatch(audit -> audit.startPosition() > firstMessage)) {
+            throw new KestrelException("The publishers began before these subscribers were ready;"
+                    + " run this again, and start the publishers once it has printed `ready`.");
+        }
     }
 
     /** With no ledgers here, the subscribers can only be held against the one that got furthest. */

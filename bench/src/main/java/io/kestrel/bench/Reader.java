@@ -80,7 +80,9 @@ final class Reader implements Worker {
             delivered += seat.audit.count();
             if (!seat.ended) {
                 work += seat.poll();
-                slowest = Math.min(slowest, seat.subscriber.isLocated() ? seat.subscriber.position() : -1);
+                long position = seat.subscriber.isLocated() ? seat.subscriber.position() : -1;
+                seat.audit.onLocated(position);
+                slowest = Math.min(slowest, position);
             }
         }
         slowestPosition.setRelease(slowest);
