@@ -58,6 +58,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 
 - [One write in flight, from a copy](writes-in-flight.md)
 - [Long writes stop at a block's end](whole-blocks.md)
+- [Power cuts on the new disk path](power-cuts.md)
 - [Polling for the log's writes](polled-writes.md)
 - [Which file the next write goes into](spare-segments.md)
 - [One scheduler for a node's disk](disk-scheduler.md)
@@ -170,6 +171,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Performance, build by build](performance-history.md)
 - [Timing a sample of messages at each stage](stage-timing.md)
 - [Capacity of the read side, build by build](capacity-history.md)
+- [2,000 subscribers on many hosts](many-hosts.md)
 - [The baseline: ca1a275](baseline.md)
 - [A load generator that does not flatter, and does not get in the way](load-generator.md)
 
