@@ -63,7 +63,8 @@ public final class Gallery {
 
     /** Subscribers that join a run under way start at different messages, and their hashes would pass for a broken promise. */
     private static void requireNoneJoinedLate(List<Audit> audits) {
-        long firstMessage = audits.stream().mapToLong(Audit::firstPosition).min().orElseThrow();
+        long firstMessage =
+                audits.stream().mapToLong(Audit::firstPosition).min().orElseThrow();
         if (audits.stream().anyMatch(audit -> audit.startPosition() > firstMessage)) {
             throw new KestrelException("The publishers began before these subscribers were ready;"
                     + " run this again, and start the publishers once it has printed `ready`.");

@@ -145,7 +145,9 @@ class FanOutIT {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             String load = "--rate=5000 --gateways=10 --warmup=0s --seconds=120";
             Run publishers = cluster.run("bench", "--cluster", cluster.file, load.split(" "));
-            Run.until("the publishers are being answered", () -> publishers.stderr().contains("answered"));
+            Run.until(
+                    "the publishers are being answered",
+                    () -> publishers.stderr().contains("answered"));
 
             String late = "--subscribers-only --subscribers=200 --gateways=10 --seconds=2";
             Run gallery = cluster.run("bench", "--cluster", cluster.file, late.split(" "));
