@@ -1,7 +1,7 @@
 # The disk's tail, fresh files, and 5M for a minute
 
 [The last check](measuring-headroom.md) left two questions. Why is the p99 on disk three times the floor's, and why did a minute at 5M msg/s have a p99 of 4 s?
-There were two sittings on virtual machines of 32 cores (AMD EPYC) that ran nothing else. The first was quiet. In the second the host withheld 7 to 34 core-seconds
+There were three sittings on virtual machines of 32 cores (AMD EPYC) that ran nothing else. The first was quiet. In the second the host withheld 7 to 34 core-seconds
 from most runs, so its figures compare only with each other. **Nearly every figure is from one run.** Times are in µs.
 
 ## The stages against the roofline
@@ -58,7 +58,7 @@ Rows with three figures [alternated within one run](closing-on-the-floor.md#meth
 | Half of a lane's round is kept for the oldest answers | tmpfs | the same | 401 / 804 / 1,344 | no gain |
 
 **Lingering.** About a tenth of the writes at the peak were short, and each of those needs [a copy](whole-blocks.md) with a flush of its own. The other four variants of that run had a p99 of 4,034 to 4,192,
-so the gain of a sixth stands out, but it was not confirmed on a quiet host. The writer lingers only while it may also poll. The last message of a burst can wait 100 µs longer.
+so we took the gain of a sixth for real. **A third sitting did not confirm it** (below). The writer lingers only while it may also poll. The last message of a burst can wait 100 µs longer.
 
 **The pool.** Each file that a busy log takes unfilled adds one to the files that the node fills in quiet times. In the burst, the disk's stages of the median fell from 861 to 570. The p99 did not improve.
 The pool does nothing for a node's first burst, nor for a peak that never pauses: there a fresh file costs its inode, or else every byte is written twice.
@@ -69,8 +69,28 @@ The pool does nothing for a node's first burst, nor for a peak that never pauses
 
 **Forbidding fragments** gained 7%, which is at the edge of the noise. A datagram that is too long for its path would then be lost instead of cut up, so it is worth trying only for short ones.
 
-**The hasher** looked guilty in the trace, most of all on fresh files, but there the comparison was void. That run of 15 s held only 1.3M msg/s under every variant, as a tenth of the sampled writes took 13 ms or more.
-A run on fresh files in the first sitting also had a p99 of 54 ms. We suspect the host's own storage, and did not run the floor for as long. The hasher deserves another trial.
+### A third sitting
+
+It ended too late to change this release. Each row alternated within one run, and the floor on written files was 631 / 1,240.
+
+| p50 / p90 / p99 of a usual slice | no lingering | lingering, as released | the hasher also yields | the whole run | steal, s |
+|---|--:|--:|--:|--:|--:|
+| recycled | 1,081 / 1,966 / 3,271 | 1,117 / 2,027 / 3,472 | 1,062 / 1,837 / 3,204 | 1,106 / 4,407 | 3.4 |
+| fresh | 1,688 / 2,928 / 4,640 | 1,617 / 2,769 / 4,433 | 1,549 / 2,532 / 3,914 | 1,671 / 483,394 | 2.0 |
+
+So lingering changed the p99 by −17%, +6% and −4% in three runs, and the hasher's yielding on disk by +3%, −8% and −12%. Neither is clear of the noise.
+We decided each on one disturbed run, and may have kept the wrong one: the trace also speaks for the hasher.
+
+### Fresh files on disk did not always hold the peak
+
+| build | sitting | seconds | held | p99, ms |
+|---|--:|--:|--:|--:|
+| before the changes | 1 | 6 and 7 | 2.00M and 1.98M | 5.8 and 54 |
+| with them | 2 | 15 | **1.29M** | 11,736 |
+| with them | 3 | 7 and 7 | **1.88M and 1.40M** | 483 and 4,094 |
+
+The slowest messages' writes took 5 to 26 ms. In the second sitting they were spread evenly over a segment, so making the next file was not what held them up. We suspect that the host's storage is slow to
+take gigabytes of new blocks. **That is not shown:** the floor never ran for as long, and the two builds never ran in one sitting, so a regression is not ruled out.
 
 ## 5M for a minute: the first touch of memory
 
@@ -89,7 +109,10 @@ As soon as files were recycled, the second run went at 6.0 to 6.9M. So the warm-
 We did not see the host's side, so that it is slow to supply pages is an inference. Making the pages early was taken out again ("Do not make a file's pages ahead in memory").
 
 On memory that an earlier run had used, 5M had no such start. A pause of the leader for 60 ms then gave a longest wait of 103 ms, and had drained within a second.
-So to measure the product on a new virtual machine, first write and delete a file on tmpfs that is larger than all the nodes' budgets. **A whole minute was not run that way.**
+So to measure the product on a new virtual machine, first write and delete a file on tmpfs that is larger than all the nodes' budgets.
+
+The third sitting did so with 16 GB, which eight threads wrote at only 360 MB/s each. **It then held 5.00M for 60 s, with a p50 of 1.0 ms, a p99 of 2.9 and a longest wait of 17.** Delivery had a p99 of 2.5 ms,
+and no subscriber's messages expired. That is one run, with 0.9 s of steal.
 
 ## Can the code cache fill?
 
