@@ -43,8 +43,8 @@ Rows with three figures [alternated within one run](closing-on-the-floor.md#meth
 
 | change | case | without | with | verdict |
 |---|---|--:|--:|---|
-| After a long write, the writer waits up to 100 µs for six blocks | recycled | 1,096 / 2,430 / 4,147 | 1,073 / 2,115 / 3,450 | kept |
-| A pool of filled files | a burst of 2.5 s, 9 s after another | 1,326 / 8,487 | 1,031 / 9,953 | kept |
+| After a long write, the writer waits up to 100 µs for six blocks | recycled | 1,096 / 2,430 / 4,147 | 1,073 / 2,115 / 3,450 | taken out |
+| A pool of filled files | a burst of 2.5 s, 9 s after another | 1,326 / 8,487 | 1,031 / 9,953 | taken out |
 | Filling files with zeros even at the peak | fresh | 1,435 / 5,771, in the quiet sitting | 2,673 / 10,928 | lost |
 | The log's hasher yields every 32 KiB ("Have the log's hasher give way on its core") | recycled | 1,088 / 2,326 / 4,034 | 1,096 / 2,430 / 4,147 | reverted |
 | | tmpfs | 384 / 789 / 1,415 | 385 / 797 / 1,346 | |
@@ -71,9 +71,9 @@ The pool does nothing for a node's first burst, nor for a peak that never pauses
 
 ### A third sitting
 
-It ended too late to change this release. Each row alternated within one run, and the floor on written files was 631 / 1,240.
+Each row alternated within one run, and the floor on written files was 631 / 1,240.
 
-| p50 / p90 / p99 of a usual slice | no lingering | lingering, as released | the hasher also yields | the whole run | steal, s |
+| p50 / p90 / p99 of a usual slice | no lingering | lingering | the hasher also yields | the whole run | steal, s |
 |---|--:|--:|--:|--:|--:|
 | recycled | 1,081 / 1,966 / 3,271 | 1,117 / 2,027 / 3,472 | 1,062 / 1,837 / 3,204 | 1,106 / 4,407 | 3.4 |
 | fresh | 1,688 / 2,928 / 4,640 | 1,617 / 2,769 / 4,433 | 1,549 / 2,532 / 3,914 | 1,671 / 483,394 | 2.0 |
@@ -91,6 +91,11 @@ We decided each on one disturbed run, and may have kept the wrong one: the trace
 
 The slowest messages' writes took 5 to 26 ms. In the second sitting they were spread evenly over a segment, so making the next file was not what held them up. We suspect that the host's storage is slow to
 take gigabytes of new blocks. **That is not shown:** the floor never ran for as long, and the two builds never ran in one sitting, so a regression is not ruled out.
+
+### Why neither is in the release
+
+Lingering, the pool and the early reservation were all taken out again, in "Take out the writer's wait and the pool of spare files". None had a repeatable gain in the p99, and a regression on fresh files was not ruled out.
+All three also came after [the power cuts](power-cuts.md), so without them the released way of writing is the one that was cut.
 
 ## 5M for a minute: the first touch of memory
 

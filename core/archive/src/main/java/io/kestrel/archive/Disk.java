@@ -55,11 +55,6 @@ public interface Disk {
     /** Creates or replaces a file that reads as zeros, with its space reserved but not written. */
     File create(String name, long bytes);
 
-    /** Whether the log's writer may keep a core busy at present, to finish sooner. */
-    default boolean allowsSpinning() {
-        return false;
-    }
-
     /** Replaces {@code to} atomically. Open files follow the rename. */
     void rename(String from, String to);
 

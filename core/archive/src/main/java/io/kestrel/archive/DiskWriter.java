@@ -48,11 +48,6 @@ public final class DiskWriter implements AutoCloseable {
     /** About what it takes to wake a thread. If a synced write takes less, a copy on the writer's own thread is done sooner. */
     private static final long QUICK_WRITE_NS = TimeUnit.MICROSECONDS.toNanos(40);
 
-    /** With this many blocks waiting, a write is nearly always long, and leaves little enough for the next. */
-    private static final int LINGER_BLOCKS = 6;
-
-    private static final long MAX_LINGER_NS = TimeUnit.MICROSECONDS.toNanos(100);
-
     /** Whoever shares out the rest of the disk. It is called on the writer's thread, and must not block. */
     public interface Listener {
         Listener NONE = new Listener() {};
@@ -110,7 +105,6 @@ public final class DiskWriter implements AutoCloseable {
     private boolean owesCopy;
 
     private long startedNs;
-    private long lingerEndNs;
     private long lookedNs = Long.MIN_VALUE;
 
     public DiskWriter(
@@ -250,9 +244,6 @@ public final class DiskWriter implements AutoCloseable {
         if (!open(geometry.segmentStart(from))) {
             return 0;
         }
-        if (lingers(to)) {
-            return 1;
-        }
         if (syncedBlocksEnd == NOTHING && copied != from && from % blockBytes != 0) {
             // After a start or a truncation.
             copyTail(from);
@@ -263,18 +254,6 @@ public final class DiskWriter implements AutoCloseable {
             }
         }
         return 1;
-    }
-
-    /**
-     * After a long write, the next waits a moment for enough bytes to be long too, as in group commit. A short one would need a copy,
-     * whose write and flush hold up the log's next write for longer than this wait. journal/the-disks-tail.md has the measurements.
-     */
-    private boolean lingers(long end) {
-        return syncedBlocksEnd != NOTHING
-                && !wasLastWriteQuick
-                && end - syncedBlocksEnd < (long) LINGER_BLOCKS * blockBytes
-                && segments.disk().allowsSpinning()
-                && clock.nanoTime() < lingerEndNs;
     }
 
     /** Each copy notices if its file is gone, but too late for the write beside it. So the writer also looks while the log is quiet. */
@@ -440,7 +419,6 @@ public final class DiskWriter implements AutoCloseable {
         counters.increment(Counter.SYNCS);
         long latencyNs = clock.nanoTime() - startedNs;
         hasJustSynced = true;
-        lingerEndNs = startedNs + latencyNs + Math.min(MAX_LINGER_NS, latencyNs / 2);
         counters.add(Counter.SYNC_NS, latencyNs);
         if (backlogStrides > 0) {
             counters.add(Counter.DISK_LIMITED_NS, latencyNs);

@@ -18,8 +18,6 @@ final class SegmentFiles {
     /** The first position of each file, expired ones and spares included. */
     final NavigableSet<Long> listed = new TreeSet<>();
 
-    final SparePool pool;
-
     private final Segments segments;
     private final Disk disk;
     private final Geometry geometry;
@@ -34,7 +32,6 @@ final class SegmentFiles {
     SegmentFiles(Segments segments, Memory memory, Counters counters) {
         this.segments = segments;
         this.disk = segments.disk();
-        this.pool = new SparePool(disk);
         this.geometry = segments.geometry();
         this.counters = counters;
         this.blankTail = memory.allocate(TailCopy.SLOTS * disk.blockBytes());
@@ -94,13 +91,12 @@ final class SegmentFiles {
         }
     }
 
-    /** Turns an expired file into that segment's, or else one of the pool, if there is any. */
+    /** Turns an expired file into that segment's, if there is one. */
     boolean recycleAs(long segment) {
         synchronized (segments) {
-            if (!hasExpiredFile() || isKeptForSeals(listed.first())) {
-                return pool.take(spare -> install(spare, segment));
-            }
-            if (!install(Segments.name(listed.first()), segment)) {
+            if (!hasExpiredFile()
+                    || isKeptForSeals(listed.first())
+                    || !install(Segments.name(listed.first()), segment)) {
                 return false;
             }
             counters.increment(Counter.SEGMENTS_RECYCLED);
@@ -163,27 +159,6 @@ final class SegmentFiles {
         }
     }
 
-    int pooledFiles() {
-        synchronized (segments) {
-            return pool.size();
-        }
-    }
-
-    void addToPool(String file) {
-        synchronized (segments) {
-            pool.add(file);
-        }
-    }
-
-    boolean dropFromPool() {
-        synchronized (segments) {
-            return pool.take(spare -> {
-                disk.delete(spare);
-                return true;
-            });
-        }
-    }
-
     boolean has(long segment) {
         synchronized (segments) {
             return listed.contains(segment);
@@ -192,7 +167,7 @@ final class SegmentFiles {
 
     long totalBytes() {
         synchronized (segments) {
-            return (long) (listed.size() + pool.size()) * geometry.segmentBytes();
+            return (long) listed.size() * geometry.segmentBytes();
         }
     }
 

@@ -72,7 +72,6 @@ public final class Segments implements StrideSource {
         List<String> names = disk.list();
         for (String name : names) {
             aside.onListed(name);
-            files.pool.onListed(name);
             strideHashes.onListed(name);
             long position = positionOf(name);
             if (position >= 0 && position == geometry.segmentStart(position)) {

@@ -1,7 +1,6 @@
 package io.kestrel.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.log.Geometry;
 import java.io.IOException;
@@ -88,62 +87,6 @@ class TornWriteTest {
                     archive.truncateTo(batches.getLast());
                     archive.sync();
                     writes.clear();
-                }
-            }
-        }
-    }
-
-    @Test
-    void noTornWriteTakesDurableBytesWhenTheLogGoesOnIntoAFileOfThePool(@TempDir Path afterPowerLoss)
-            throws IOException {
-        SplittableRandom random = new SplittableRandom(4);
-        byte[] tornZeros = new byte[GEOMETRY.segmentBytes()];
-        random.nextBytes(tornZeros);
-        Path pooled = folder.resolve("0000000000000000.spare");
-        Files.write(pooled, tornZeros);
-        Files.write(folder.resolve("0000000000000001.spare"), tornZeros);
-        try (Archive archive = open(true)) {
-            while (archive.end() < 5L * GEOMETRY.segmentBytes() / 4) {
-                append(archive, random.nextInt(1, 16));
-                writeOnceAndTear(archive, afterPowerLoss, random);
-            }
-        }
-        assertThat(pooled).doesNotExist();
-    }
-
-    @Test
-    void afterALongWriteASpinningWriterWaitsBrieflyForAnotherRatherThanMakeACopy() {
-        try (Archive archive = open(true)) {
-            archive.tickNs = 30_000;
-            append(archive, 10);
-            archive.writer.doWork();
-            archive.tickNs = 300_000;
-            archive.writer.doWork();
-            assumeTrue(archive.disk.allowsSpinning());
-            archive.tickNs = 1_000;
-
-            append(archive, 1);
-            archive.writer.doWork();
-            archive.writer.doWork();
-            assertThat(writes).hasSize(1);
-            append(archive, 9);
-            archive.writer.doWork();
-            assertThat(writes).extracting(Write::file).containsExactly(Segments.name(0), Segments.name(0));
-        }
-    }
-
-    @Test
-    void noTornWriteTakesDurableBytesWhileTheWriterLingers(@TempDir Path afterPowerLoss) throws IOException {
-        SplittableRandom random = new SplittableRandom(5);
-        try (Archive archive = open(true)) {
-            for (int round = 0; round < 12; round++) {
-                archive.tickNs = 300_000;
-                append(archive, 10);
-                writeOnceAndTear(archive, afterPowerLoss, random);
-                archive.tickNs = 30_000;
-                append(archive, random.nextInt(0, 5));
-                while (archive.writer.durable() < archive.end()) {
-                    writeOnceAndTear(archive, afterPowerLoss, random);
                 }
             }
         }

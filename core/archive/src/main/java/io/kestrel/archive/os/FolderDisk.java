@@ -88,11 +88,6 @@ public final class FolderDisk implements Disk, AutoCloseable {
     }
 
     @Override
-    public boolean allowsSpinning() {
-        return polledWriter != null && polledWriter.mayPoll();
-    }
-
-    @Override
     public int blockBytes() {
         return BLOCK_BYTES;
     }

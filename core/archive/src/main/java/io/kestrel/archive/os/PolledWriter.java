@@ -77,16 +77,12 @@ final class PolledWriter implements AutoCloseable {
         context = structs.getLong(NEW_CONTEXT);
     }
 
-    boolean mayPoll() {
-        return isUsable && hasCoreToSpare.getAsBoolean();
-    }
-
     /**
      * Returns how many bytes were written and synced, or the negated errno of either step. It returns 0 if polling is not
      * possible, or not worth it now. The kernel no longer uses the memory once this returns.
      */
     int write(int descriptor, long address, int length, long offset) {
-        if (!mayPoll()) {
+        if (!isUsable || !hasCoreToSpare.getAsBoolean()) {
             return 0;
         }
         structs.putInt(DESCRIPTOR, descriptor);
