@@ -27,6 +27,17 @@ With the two calls of the checks taken out, the five tests that expect a refusal
 
 **A wrong guess.** We expected the head from the last `seal` to be a store's very end. But a few bytes of the leader's own records may follow it, even on an idle stream. So that way is sure only for a backup.
 
+**A forger who writes during the restore.** An independent check restored two forgeries by changing the source after it had been checked. Both are now refused.
+
+| the forger's move | why it worked | the fix |
+|---|---|---|
+| It replaces the signed pieces with a whole, unsigned segment. | A reader that misses a piece takes the segment, which a running cluster may just have finished. | That segment must be signed too. |
+| It shows the true piece beside a forged manifest until a kept head has been confirmed. | The copy was verified against the manifest's head, which nothing compared with the kept one. | The two heads must be equal. |
+
+Without such timing, a forged segment could not be made to pass for the unfinished one.
+
+**A revoked key's manifest is still taken.** An honest backup must outlive the key that took it, and any key that reads the whole stream can sign a manifest, revoked or not. So refusing would stop few forgers, and the manual says to keep a head.
+
 **What remains** is the assumption about the only copy: unsigned segments before a missing index have no chain to the signed end. The gap itself is reported.
 
 ## `seal` believed the survey of a node that was behind

@@ -24,6 +24,11 @@ import io.kestrel.sim.world.ObjectDamage;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Secret;
+import io.kestrel.server.backup.Restore;
+import io.kestrel.server.backup.RestoreSource;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -67,6 +72,18 @@ class UnsignedRestoreTest {
     }
 
     @Test
+    void restoreRefusesAnUnsignedSegmentThatReplacesThePiecesOnceTheyHaveBeenChecked() {
+        assertThatThrownBy(() -> restoreWhileTheFirstSegmentIsFinished(
+                        position -> cluster.bucket.damage(ObjectDamage.FORGED_AND_RECHAINED, position, SEGMENT_BYTES)))
+                .isInstanceOf(Finding.class);
+    }
+
+    @Test
+    void restoreTakesASignedSegmentThatReplacesThePiecesOnceTheyHaveBeenChecked() {
+        assertThat(restoreWhileTheFirstSegmentIsFinished(_ -> {}).messages()).isEqualTo(2);
+    }
+
+    @Test
     void backupWhoseManifestWasMadeToMatchAForgedPieceIsRefused() {
         publishPadded(1);
         Bucket vault = new Bucket(cluster.world, 0);
@@ -74,6 +91,7 @@ class UnsignedRestoreTest {
                 .manifest()
                 .head();
         cluster.sites.forEach(Site::wipe);
+        Map<String, byte[]> genuine = new HashMap<>(vault.objects());
         UnsafeBuffer stride = forgeLastPiece(vault, "unfinished/");
         assertThatThrownBy(() -> restore(vault, null)).isInstanceOf(Finding.class);
 
@@ -90,6 +108,13 @@ class UnsignedRestoreTest {
         new Checksum().append(manifest, 0, manifest.capacity() - Checksum.BYTES);
 
         assertThatThrownBy(() -> restore(vault, null)).isInstanceOf(UnsignedException.class);
+
+        // The forger shows the true piece while the kept head is confirmed, and the forged one once copying has begun.
+        Map<String, byte[]> forgery = Map.copyOf(vault.objects());
+        genuine.remove("manifest");
+        vault.objects().putAll(genuine);
+        assertThatThrownBy(() -> operator.restore(first, vault, head, (_, _, _) -> vault.objects().putAll(forgery)))
+                .isInstanceOf(Finding.class);
     }
 
     @Test
@@ -157,6 +182,28 @@ class UnsignedRestoreTest {
         stride.putLong(at, stride.getLong(at) ^ ObjectDamage.POLYNOMIAL);
         tail.write(end, stride);
         return stride;
+    }
+
+    /** The store has two messages while its signatures are checked. It then gets whole segments in place of its pieces, and that change. */
+    private Restore.Result restoreWhileTheFirstSegmentIsFinished(LongConsumer change) {
+        writer.publish(1).send(1, 300);
+        writer.publish(0);
+        long inSecondMessage = writer.acknowledged.lastKey() + 100;
+        operator.seal();
+        Map<String, byte[]> objects = cluster.bucket.objects();
+        Map<String, byte[]> early = Map.copyOf(objects);
+        sealAndLoseEveryDisk(300);
+        Map<String, byte[]> late = Map.copyOf(objects);
+        objects.clear();
+        objects.putAll(early);
+
+        Program tool = first.host.start("restore");
+        RestoreSource source = RestoreSource.open(tool.host(), cluster.cluster, cluster.bucket.connect(tool), false, cluster::nodeKey);
+        source.requireProof(null);
+        objects.clear();
+        objects.putAll(late);
+        change.accept(inSecondMessage);
+        return new Restore(cluster.cluster, source, first.smallFiles(tool)).run(0, null, Audit.Progress.NONE, Audit.Progress.NONE);
     }
 
     private void restore(Bucket from, Head kept) {

@@ -67,7 +67,7 @@ public final class StoredEnd {
         for (long stride = unfinished; stride < end; stride += geometry.strideBytes()) {
             int _ = read(stride, buffer);
         }
-        tail.requireSignatures(signers);
+        tail.requireSignatures(signers, cold);
         for (long stride = unfinished; stride < end; stride += geometry.strideBytes()) {
             if (!tryRead(stride, buffer)) {
                 throw new UnsignedException("The cold tier's " + firstPieceFrom(stride));

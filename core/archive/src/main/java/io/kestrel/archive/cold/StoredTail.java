@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -60,6 +61,8 @@ public final class StoredTail {
     /** Empty until {@link #requireSignatures} is called. */
     private List<IndexSigner> requiredSigners = List.of();
 
+    private LongPredicate mayReplacePieces = _ -> true;
+
     /**
      * It knows of no piece until {@link #list} is called.
      *
@@ -94,8 +97,12 @@ public final class StoredTail {
         return this;
     }
 
-    /** From now on a piece is read only if one of those has signed it. A restore needs that, as it has no other copy to compare with. */
-    void requireSignatures(List<IndexSigner> signers) {
+    /**
+     * From now on a piece is read only if one of those has signed it, and so is a whole segment that has taken its place. A restore needs
+     * that, as it has no other copy to compare with.
+     */
+    void requireSignatures(List<IndexSigner> signers, ColdReader segments) {
+        mayReplacePieces = segment -> segments.proveSeal(segment, signers);
         requiredSigners = signers;
     }
 
@@ -129,7 +136,7 @@ public final class StoredTail {
         int bytes = (int) Math.min(end - stride, geometry.strideBytes());
         boolean isRead = readListed(stride, bytes, into)
                 || list(streamId, history).readListed(stride, bytes, into)
-                || segments.read(stride, into);
+                || (mayReplacePieces.test(geometry.segmentStart(stride)) && segments.read(stride, into));
         zeroFrom(bytes, into);
         return isRead;
     }

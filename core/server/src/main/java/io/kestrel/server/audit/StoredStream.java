@@ -52,6 +52,13 @@ public record StoredStream(
         Audit.Result _ = verify(memory, end - 1, head, Audit.Progress.NONE);
     }
 
+    /** Throws a {@link Finding} if the kept head is of this stream's very end, and differs from the head that was found there. */
+    public void requireAgreement(Head kept, Head found) {
+        if (Audit.offsetOf(kept.position(), history) == end && !kept.hash().equals(found.hash())) {
+            throw new Finding(kept.position(), name + " has another head there than the one that you kept");
+        }
+    }
+
     private Finding lack(long position) {
         return new Finding(position, name + " cannot supply it: it is damaged or missing");
     }

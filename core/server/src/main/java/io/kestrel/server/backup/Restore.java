@@ -75,6 +75,10 @@ public final class Restore {
             stream.confirm(files.memory(), kept);
         }
         Head head = source.head() != null ? source.head() : computeHead();
+        if (kept != null) {
+            // The copy is verified against this head, and the source may have changed since the kept one was confirmed.
+            stream.requireAgreement(kept, head);
+        }
         Chain last = lastBatch();
         int epoch = last.batch().epoch();
         boolean isUsed = !disk.has(RestoreMark.TYPE.name()) && !disk.isEmpty();
