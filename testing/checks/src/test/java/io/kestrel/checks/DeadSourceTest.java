@@ -2,6 +2,7 @@ package io.kestrel.checks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long live readers wait when the node that they read from stops. A message is published each virtual millisecond. */
@@ -142,6 +144,68 @@ class DeadSourceTest {
 
         assertThat(rig.nodes[source].counters().get(Counter.FEED_BYTES_SENT) - sentBefore)
                 .isGreaterThan(49L * Sender.PAYLOAD_BYTES);
+    }
+
+    /** A lost datagram looks like a dead node at first. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.01, 0.05, 0.2})
+    void crowdOnALossyLinkLeavesTheLeaderAlone(double loss) {
+        Machine host = rig.fabric.addMachine();
+        for (int i = 0; i < 20; i++) {
+            rig.subscribe(host.start("subscriber"), From.LIVE, Subscriber.Options.DEFAULTS, _ -> {});
+        }
+        subscribe(host, Subscriber.Options.DEFAULTS);
+        rig.hosts.forEach(node -> rig.fabric.makeLossy(node, host, loss));
+        long byLeaderBefore = feedBytes(rig.leader());
+        long byAllBefore = IntStream.range(0, Rig.NODES).mapToLong(this::feedBytes).sum();
+
+        for (int burst = 0; burst < 300; burst++) {
+            publishFor(2);
+            rig.world.runFor(15 * World.MS);
+        }
+        rig.world.runFor(World.SECOND);
+
+        long byAll = IntStream.range(0, Rig.NODES).mapToLong(this::feedBytes).sum() - byAllBefore;
+        assertThat(delivered).isEqualTo(List.copyOf(sender.positions.values()));
+        assertThat(feedBytes(rig.leader()) - byLeaderBefore).isLessThan(byAll / 10);
+    }
+
+    /** The subscriber stops before, while and after it leaves its node. */
+    @ParameterizedTest
+    @CsvSource({"true,0", "true,6", "true,9", "true,12", "true,15", "false,0", "false,4", "false,7", "false,8", "false,12"})
+    void subscriberThatStopsWhileItLeavesADeadNodeIsToldBeforeItsFirstOldMessage(boolean isLocal, int afterMs) {
+        Program program = (isLocal ? rig.hosts.get(source) : rig.outside).start("subscriber");
+        List<Long> untold = new ArrayList<>();
+        List<Long> notices = new ArrayList<>();
+        rig.subscribe(program, From.LIVE, new Subscriber.Options(Via.AUTO, feeds), new Subscriber.Handler() {
+            @Override
+            public void onMessage(Message message) {
+                (notices.isEmpty() ? untold : delivered).add(message.position());
+            }
+
+            @Override
+            public void onFellBehind(long position) {
+                notices.add(position);
+            }
+        });
+        publishFor(1500);
+        rig.programs[source].kill();
+        publishFor(afterMs);
+
+        program.pause();
+        untold.clear();
+        publishFor(50);
+        rig.world.runFor(3 * World.SECOND);
+        program.resume();
+        rig.world.runFor(World.SECOND);
+
+        assertThat(untold).isEmpty();
+        assertThat(notices).hasSize(1);
+        assertThat(delivered).hasSizeGreaterThanOrEqualTo(50);
+    }
+
+    private long feedBytes(int node) {
+        return rig.nodes[node].counters().get(Counter.FEED_BYTES_SENT);
     }
 
     private Subscriber subscribe(Machine host, Subscriber.Options options) {

@@ -9,6 +9,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.server.forwarding.Forwarder;
+import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
@@ -26,12 +27,14 @@ class ForwardingSavingTest {
     private static final long BUSY_LANE_WORK_NS = 16 * US;
 
     @Test
+    @OnManySeeds
     void relayHalvesTheDatagramsOfALeaderThatHasTimeToSpare() {
         assertThat(messagesPerDatagram(true, 0)).isGreaterThan(2 * messagesPerDatagram(false, 0));
     }
 
     /** Messages gather in the relay while a busy lane holds it back. Nine fit in a datagram. */
     @Test
+    @OnManySeeds
     void relaySparesBusyLanesThreeDatagramsInFour() {
         assertThat(messagesPerDatagram(true, BUSY_LANE_WORK_NS))
                 .isGreaterThan(4 * messagesPerDatagram(false, BUSY_LANE_WORK_NS));
