@@ -80,6 +80,10 @@ The limits never changed between them. The settings and the rate for five nodes 
 than its own rate. So the backlog from each fault lasted until the next. Its thread was idle for 80% of the time, and the lanes for half. We first blamed its window, but a wider one did not help, and overflowed the lanes' sockets.
 Why commits are so slow while some cores are idle is not traced. The rule stays as it is.
 
+**An independent check put the rate for five nodes back to 1M.** The host took that rate, so the failure was no fault of the test, and the one run that passed, at 750,000, proves less. The failure is the known issue slow-14.
+The check kept the three lanes without spinning, as the defaults are for a node that has its host to itself. So no scenario now has the defaults at 2M, and their one run failed.
+The nodes' budget on tmpfs had also grown from 3 to 10 GiB, and `verify` had been cut to the last 5 s. The replays read only one copy, so `peak-on-disk` again verifies all of every copy.
+
 **A service whose reader falls behind emits nothing.** In the run at 2M with the defaults, both copies fell about 50 s behind, and 3.4M outputs were missing when the scenario stopped them.
 The likely cause is that a copy publishes only while it has under 1 MiB of the stream unread, which is 4 ms of the peak. The scenario had taken 4 s without an output for the end. It now waits for a snapshot beyond the last input, for up to 60 s.
 No rule limits a service's delay, as no document promises one.

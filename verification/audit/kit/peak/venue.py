@@ -31,7 +31,7 @@ SETTINGS: dict[str, Any] = {
 FORWARDED_CLIENTS = range(GATEWAYS // 2 + 1, GATEWAYS + 1)
 # TallyModel.java repeats these. They send a thirtieth of the messages.
 SERVICE_CLIENT, SERVICE_INPUTS = 900, (40, 49)
-# The replays have read every message, so `verify` reads only the last 5 s, and follows the seals before that.
+# On tmpfs, where each node keeps 10 GiB, `verify` reads only the last 5 s, and follows the seals before that.
 VERIFIED_INTERVALS = 50
 
 
@@ -41,7 +41,7 @@ class Venue:
     def __init__(self, cluster: Cluster, size: int, rate: int, on_disk: bool = False, **settings: Any) -> None:
         rate = min(rate, int(os.environ.get("KESTREL_PEAK_RATE", rate)))
         require_capacity(rate)
-        self.cluster, self.standby = cluster, size
+        self.cluster, self.standby, self.on_disk = cluster, size, on_disk
         self.memory = Path(cluster.memory_folder("files"))
         (self.memory / "cold").mkdir(parents=True)
         if not on_disk:
@@ -154,7 +154,7 @@ class Venue:
     def verify(self, start: int) -> None:
         cluster = self.cluster
         backup = cluster.clients.kestrel("verify", "--backup", self.memory / "backup", "--head", self.backup_head)
-        flags = "--from", start, "--head", seal(cluster)
+        flags = ["--head", seal(cluster), *(() if self.on_disk else ("--from", start))]
         cluster.observe("closing verify", cluster.clients.run("verify", *flags, seconds=CLOSING_S))
         cluster.observe("verified backup", backup.result(CLOSING_S))
 

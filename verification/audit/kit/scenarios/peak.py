@@ -16,8 +16,8 @@ from kit.scenarios.failures import OUTAGE_S, bring_back, end_outage, kill_all, p
 from kit.scenarios.rolling import CAP_BYTES_PER_S, DISCONNECT_S, observe_burst
 
 NEEDS = "private loopback", "quiet"
-# What one host with 32 cores and one disk holds through these faults (journal/peak-audit.md).
-FIVE_NODE_RATE = 750_000
+# What one host with 32 cores and one disk takes through these faults. Some waits are too long (known issue slow-14).
+FIVE_NODE_RATE = 1_000_000
 DISK_RATE = 500_000
 STALL_S = 3
 # The defaults take each node to have the host's cores to itself. With these settings, all nodes and clients fit on 32.

@@ -157,7 +157,8 @@ class DeadSourceTest {
         subscribe(host, Subscriber.Options.DEFAULTS);
         rig.hosts.forEach(node -> rig.fabric.makeLossy(node, host, loss));
         long byLeaderBefore = feedBytes(rig.leader());
-        long byAllBefore = IntStream.range(0, Rig.NODES).mapToLong(this::feedBytes).sum();
+        long byAllBefore =
+                IntStream.range(0, Rig.NODES).mapToLong(this::feedBytes).sum();
 
         for (int burst = 0; burst < 300; burst++) {
             publishFor(2);
@@ -172,7 +173,18 @@ class DeadSourceTest {
 
     /** The subscriber stops before, while and after it leaves its node. */
     @ParameterizedTest
-    @CsvSource({"true,0", "true,6", "true,9", "true,12", "true,15", "false,0", "false,4", "false,7", "false,8", "false,12"})
+    @CsvSource({
+        "true,0",
+        "true,6",
+        "true,9",
+        "true,12",
+        "true,15",
+        "false,0",
+        "false,4",
+        "false,7",
+        "false,8",
+        "false,12"
+    })
     void subscriberThatStopsWhileItLeavesADeadNodeIsToldBeforeItsFirstOldMessage(boolean isLocal, int afterMs) {
         Program program = (isLocal ? rig.hosts.get(source) : rig.outside).start("subscriber");
         List<Long> untold = new ArrayList<>();

@@ -17,6 +17,8 @@ import io.kestrel.log.History;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.Finding;
 import io.kestrel.server.audit.Head;
+import io.kestrel.server.backup.Restore;
+import io.kestrel.server.backup.RestoreSource;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.tiering.ColdAccess;
 import io.kestrel.sim.world.Bucket;
@@ -24,8 +26,6 @@ import io.kestrel.sim.world.ObjectDamage;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Secret;
-import io.kestrel.server.backup.Restore;
-import io.kestrel.server.backup.RestoreSource;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -113,7 +113,8 @@ class UnsignedRestoreTest {
         Map<String, byte[]> forgery = Map.copyOf(vault.objects());
         genuine.remove("manifest");
         vault.objects().putAll(genuine);
-        assertThatThrownBy(() -> operator.restore(first, vault, head, (_, _, _) -> vault.objects().putAll(forgery)))
+        assertThatThrownBy(() -> operator.restore(
+                        first, vault, head, (_, _, _) -> vault.objects().putAll(forgery)))
                 .isInstanceOf(Finding.class);
     }
 
@@ -198,12 +199,14 @@ class UnsignedRestoreTest {
         objects.putAll(early);
 
         Program tool = first.host.start("restore");
-        RestoreSource source = RestoreSource.open(tool.host(), cluster.cluster, cluster.bucket.connect(tool), false, cluster::nodeKey);
+        RestoreSource source =
+                RestoreSource.open(tool.host(), cluster.cluster, cluster.bucket.connect(tool), false, cluster::nodeKey);
         source.requireProof(null);
         objects.clear();
         objects.putAll(late);
         change.accept(inSecondMessage);
-        return new Restore(cluster.cluster, source, first.smallFiles(tool)).run(0, null, Audit.Progress.NONE, Audit.Progress.NONE);
+        return new Restore(cluster.cluster, source, first.smallFiles(tool))
+                .run(0, null, Audit.Progress.NONE, Audit.Progress.NONE);
     }
 
     private void restore(Bucket from, Head kept) {
