@@ -46,7 +46,7 @@ At 2M a host's 80 subscribers took 4.7 cores, which is 29 ns for a delivery of 8
 ## What we found
 
 1. **A follower can pace its relays below the stream's rate.** In the two runs that were 12 to 14 s late, `kestrel_link_bytes_per_second` stood at 15 MB/s on both followers in one, and at 2.8 MB/s on one follower in the other. One copy is 28 MB/s,
-   and the probe later got 50 MB/s or more from each node to each top relay at once. In the first of those runs the nodes' tunnels took 80 to 90% of a core, so their queues were real. We sampled the metric only once in a run.
+   and the probe later got 50 MB/s or more from each node to each top relay at once. In the first of those runs the nodes' tunnels took 80 to 90% of a core, so their queues were real. We sampled the metric only once in a run, and [two simulated links](#slow-17) do the like.
 2. **A host that loses its only relay recovers slowly on a narrow link.** The relay was back within 2 s, but it began beyond its subscribers' position. Each then needed its own copy of the gap, and only 4 of 80 had finished 27 s later.
    The manual says to run two relays on each host. In the run with two, the second named the first as its upstream, so the link carried one copy. That host finished with the others.
 3. **Healthy relays were called greedy.** Every run that we searched logged "asks for too many repairs", 3 to 28 times. The tunnels seem to lose bursts.
@@ -54,3 +54,15 @@ At 2M a host's 80 subscribers took 4.7 cores, which is 29 ns for a delivery of 8
    It never said so once the hosts were in step. It now says that the publishers began too early (`FanOutIT`). A first attempt looked for deliveries during one second, and failed its test; the check now compares positions.
 
 Seven other runs were spoiled or abandoned by our own mistakes. In three of them the hosts' cluster files listed no relay, so all 2,000 subscribers read from the nodes over UDP and starved. Publishers still got 244k of their 250k a second, with a p99 of 1.2 s.
+
+## slow-17
+
+In the simulator, two subscribers read a stream of 5 MB/s from a follower whose link carries 25. They keep up while that link is steady. Two disturbances leave them seconds behind (`IdleLinkTest`), and we traced both in `LinkRate`, round by round.
+
+| disturbance | slow seeds | cause |
+|---|--:|---|
+| The link stalls for 30 ms in every 200. | 12 of 16 | Readers are waiting after each stall, so the next one counts as a probe that found the capacity. It records the rate of that moment, which has not yet recovered. In one step the capacity fell from 24 MB/s to 16. |
+| The path gets 1 ms longer, and stays so. | 16 of 16 | The tolerated queue shrinks as the rate grows. A constant delay therefore exceeds it at the same rate each time, which looks like a confirmed capacity. The rate stayed at 4.1 MB/s for 18 s. A step of 3 ms did no harm. |
+
+We cannot tell which of these, if either, the real runs met. Neither is mended: these rules also protect publishers on full links, and there was no time before the release to measure a change on real ones.
+One thing to try is to run the trial for foreign delay whenever a rest holds live readers below the stream's rate.

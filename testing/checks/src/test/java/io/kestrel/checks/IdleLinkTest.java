@@ -20,7 +20,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -167,6 +169,47 @@ class IdleLinkTest implements Subscriber.Handler {
                 () -> rig.world.nowNs() % (periodMs * MS) < 50 * MS ? 20 * MS : 0);
 
         requireAllKeepUp(20);
+    }
+
+    @OnManySeeds(expectsSlow = true)
+    @KnownIssue("slow-17")
+    @Test
+    void subscribersKeepUpThoughTheirFollowersLinkStallsSeveralTimesASecond() {
+        requireTwoFastSubscribersKeepUp(nowNs -> nowNs + Math.max(0, 30 * MS - nowNs % (200 * MS)), 50_000);
+    }
+
+    @OnManySeeds(expectsSlow = true)
+    @KnownIssue("slow-17")
+    @Test
+    void subscribersKeepUpThoughTheirFollowersPathGetsAMillisecondLonger() {
+        requireTwoFastSubscribersKeepUp(nowNs -> nowNs, MS);
+    }
+
+    @Test
+    void subscribersKeepUpOnASteadyLinkThatTheyHalfFill() {
+        requireTwoFastSubscribersKeepUp(nowNs -> nowNs, 50_000);
+    }
+
+    /** The stream is 5 MB/s, and the follower's link carries 25. {@code openAtNs} says when that link next works. */
+    private void requireTwoFastSubscribersKeepUp(LongUnaryOperator openAtNs, long delayNs) {
+        socket.steady(2, 4000, MS);
+        Machine host = rig.hosts.get(follower);
+        long nsPerByte = 40;
+        AtomicLong freeNs = new AtomicLong();
+        for (Machine to : List.of(audience, rig.hosts.get(leader), rig.hosts.get(3 - leader - follower))) {
+            rig.fabric.cut(host, to);
+            rig.tap(datagram -> {
+                if (isOn(host, datagram.from()) && isOn(to, datagram.to())) {
+                    long nowNs = rig.world.nowNs();
+                    freeNs.set(
+                            openAtNs.applyAsLong(Math.max(nowNs, freeNs.get())) + datagram.bytes().length * nsPerByte);
+                    rig.fabric.deliver(datagram, freeNs.get() - nowNs + delayNs);
+                }
+            });
+        }
+        subscribe(follower, 2);
+
+        requireAllKeepUp(4);
     }
 
     @Test
