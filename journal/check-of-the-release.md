@@ -56,3 +56,4 @@ A third case let 170 segments come of age at 4.5 a second. Deletions were up to 
 | The rule of one kind of buffer | No. Under Maven it saw neither `cli` nor the adapters. It is now `OneKindOfBufferTest`, in `cli`. |
 
 The first version of `ForwardingSavingTest` counted a window in mid-run, and failed on one seed because a backlog drained into that window. It now counts the whole run.
+A later check took the relay's wait between sweeps out, and the test still passed: the saving fell from 6.9 to 2.8 times with lanes that have time, and from 6.3 to 4.8 with busy ones, against limits of 2 and 4. Both limits are now 5.

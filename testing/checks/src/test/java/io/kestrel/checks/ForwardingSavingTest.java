@@ -28,16 +28,16 @@ class ForwardingSavingTest {
 
     @Test
     @OnManySeeds
-    void relayHalvesTheDatagramsOfALeaderThatHasTimeToSpare() {
-        assertThat(messagesPerDatagram(true, 0)).isGreaterThan(2 * messagesPerDatagram(false, 0));
+    void relaySparesLanesThatHaveTimeFourDatagramsInFive() {
+        assertThat(messagesPerDatagram(true, 0)).isGreaterThan(5 * messagesPerDatagram(false, 0));
     }
 
     /** Messages gather in the relay while a busy lane holds it back. Nine fit in a datagram. */
     @Test
     @OnManySeeds
-    void relaySparesBusyLanesThreeDatagramsInFour() {
+    void relaySparesBusyLanesFourDatagramsInFive() {
         assertThat(messagesPerDatagram(true, BUSY_LANE_WORK_NS))
-                .isGreaterThan(4 * messagesPerDatagram(false, BUSY_LANE_WORK_NS));
+                .isGreaterThan(5 * messagesPerDatagram(false, BUSY_LANE_WORK_NS));
     }
 
     /** Counts every datagram that the leader's lanes receive, also those that carry no message. */
