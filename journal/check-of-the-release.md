@@ -57,3 +57,15 @@ A third case let 170 segments come of age at 4.5 a second. Deletions were up to 
 
 The first version of `ForwardingSavingTest` counted a window in mid-run, and failed on one seed because a backlog drained into that window. It now counts the whole run.
 A later check took the relay's wait between sweeps out, and the test still passed: the saving fell from 6.9 to 2.8 times with lanes that have time, and from 6.3 to 4.8 with busy ones, against limits of 2 and 4. Both limits are now 5.
+
+## A second check, of the last changes
+
+Another independent check read what had changed since, and tried it in the simulator only. It found [two ways to forge a restore](unsigned-restores.md), and [an audit that had been eased](peak-audit.md#runs-at-the-peak). These attempts found nothing:
+
+| attempt | result |
+|---|---|
+| A crowd of 21 readers loses up to a fifth of its datagrams, which could pass for a dead node. | The leader served at most 1% of their bytes. It is now in `DeadSourceTest`. |
+| A subscriber stops for 3 s while it leaves a dead node. | It was told before its first old message at each of ten moments. It is now in `DeadSourceTest`. |
+| The simulator was changed to use the pool of spare files and the writer's wait, before both were taken out. | 600 seeds broke no promise, with 1,908 files put into pools. |
+
+Two changes to the simulator are as strict as before. One ends a reader whose only node has been removed, and the other restarts a node whose disk failed in the last 50 ms of the faults.
