@@ -29,6 +29,22 @@ All of these runs were `bench --rate 1000000 --service-copies 2` on tmpfs, on a 
   With `Publisher.confirmThrough`, a twin now drops such offers if it has itself seen them in the stream. `ServiceTest` holds the leader's archive for 10 s: without the call the survivor
   does not answer within 20 ms, and with it, it does. The look-ups were not counted in the real run, so that they caused its 214 ms is inferred.
 
+## Copies that stay behind
+
+In a run at the peak on a crowded host, both copies published nothing for 50 s. A copy offered outputs, and asked for the time, only with less than 1 MiB of the stream unread, which is 4 ms of the peak.
+That rule spared the leader the look-ups described above, but its goal moved with the stream. `ServiceTest.copiesThatStayBehindStillPublishAndFireTimers` holds one or two copies 3 MiB behind, over shared memory and UDP. All four cases failed.
+
+| option | verdict |
+|---|---|
+| A larger limit, or a limit in time | Not built. It only moves the lag at which a service falls silent. |
+| No limit | Tried. A copy that caught up after a pause sent 49 duplicates (33 over UDP), and at the peak each could be a look-up. |
+| Offer freely for as long as the leader says that the offers are new | Sketched only. It adds no delay, but a copy that is paused in that state wakes up offering the past. Old offers fail as `NOT_COMPARED`, which the sketch did not count as duplicates. |
+| Fix the goal where the stream ended when the wait began (`CatchUpGate`) | Chosen. What another copy published earlier lies before that goal, so the paused copy sends no duplicate. A level copy behaves as before. |
+
+Each half is needed: with the new rule for outputs alone, all four cases still fail, on the timer. No test fails if timers are not held back at all.
+
+The price is a delay of up to twice the lag, only while every copy is behind. The real run was not repeated, so that this rule caused all of its 50 s is inferred. A copy that reads more slowly than the stream grows still falls ever further behind.
+
 ## A trial from the guide
 
 Someone who had not seen the library wrote a sealed-bid auction from the guides and from `Quotes.java`, which they link. It has a standby, a timer and cancel-on-disconnect in 32 lines.

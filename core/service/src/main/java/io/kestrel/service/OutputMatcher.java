@@ -61,15 +61,15 @@ final class OutputMatcher implements Subscriber.Handler {
         }
     }
 
-    /** Returns how many outputs the twin accepted. */
-    int offer(Publisher twin) {
+    /** Offers the computed outputs before that address, and returns how many the twin accepted. */
+    int offer(Publisher twin, long end) {
         twin.confirmThrough(matched);
         if (nextOfferSeq <= matched) {
             nextOfferSeq = matched + 1;
             nextOffer = computed.head();
         }
         int count = 0;
-        while (nextOffer < computed.tail()
+        while (nextOffer < end
                 && nextOfferSeq > twin.lastSequenced()
                 && twin.offer(
                                 nextOfferSeq,

@@ -30,8 +30,6 @@ import org.agrona.IoUtil;
 public final class ServiceCopy implements Worker, AutoCloseable {
     /** A subscriber is not polled while its queue of outputs is this long. */
     private static final long MAX_QUEUE_BYTES = 4 << 20;
-    /** With more of the output stream unread, this copy's outputs are probably in it already. */
-    private static final long MAX_UNREAD_BYTES = 1 << 20;
 
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -56,6 +54,10 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     private final Network network;
     private final Subscriber inputs;
     private final Subscriber outputs;
+    /** Admits addresses in the queue of computed outputs. */
+    private final CatchUpGate outputGate = new CatchUpGate(0);
+
+    private final CatchUpGate timerGate = new CatchUpGate(Timers.NONE);
 
     private volatile boolean isPromoted;
     private final AtomicLong matchedOutputs = new AtomicLong();
@@ -212,10 +214,13 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         }
         long timerNs = dispatcher.timers.firstNs();
         // A copy that replays the past would otherwise ask for times that the stream has long had.
-        boolean wantsTime = timerNs != Timers.NONE && inputs.isLocated() && inputs.lagBytes() < MAX_UNREAD_BYTES;
+        boolean wantsTime = timerNs != Timers.NONE && inputs.isLocated() && timerGate.admit(timerNs, inputs.position(), inputs.lagBytes()) == timerNs;
         timeRequester.publisher.requestTime(wantsTime ? timerNs : Publisher.NO_TIME);
-        int work =
-                outputs.isLocated() && outputs.lagBytes() < MAX_UNREAD_BYTES ? matcher.offer(publisher.publisher) : 0;
+        int work = 0;
+        if (outputs.isLocated()) {
+            long end = outputGate.admit(matcher.computed.tail(), outputs.position(), outputs.lagBytes());
+            work = matcher.offer(publisher.publisher, end);
+        }
         return work + publisher.poll() + (timeRequester == publisher ? 0 : timeRequester.poll());
     }
 

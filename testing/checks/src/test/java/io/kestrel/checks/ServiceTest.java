@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Event;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
+import io.kestrel.log.Counters;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.log.Topic;
@@ -31,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +47,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ServiceTest {
     private static final int SERVICE = 900;
     private static final int PUBLIC = 1000;
+    /** A busy client whose messages are no inputs of the service. */
+    private static final int BYSTANDER = 50;
+
     private static final long TIMER_NS = 150 * MS;
 
     @TempDir
@@ -57,6 +64,7 @@ class ServiceTest {
     private final List<Throwable> deaths = new ArrayList<>();
     private final List<Long> inputs = new ArrayList<>();
     private long timerNs = Long.MAX_VALUE;
+    private long bystanderPosition;
 
     private record Copy(Program program, ServiceCopy copy) {}
 
@@ -98,6 +106,13 @@ class ServiceTest {
         public void load(DataInputStream in, int version) throws IOException {
             count = in.readLong();
             hasTimer = in.readBoolean();
+        }
+    }
+
+    private static final class CountingOneClient extends Counting {
+        @Override
+        public Filter inputs() {
+            return Filter.client(1);
         }
     }
 
@@ -331,6 +346,62 @@ class ServiceTest {
         assertThat(timerNs).as("the last timer has fired").isEqualTo(Long.MAX_VALUE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, SHM", "2, SHM", "1, UDP", "2, UDP"})
+    void copiesThatStayBehindStillPublishAndFireTimers(int copies, Via via) {
+        startBusyCluster();
+        List<Copy> crowded =
+                IntStream.range(0, copies).mapToObj(_ -> startBehind(via)).toList();
+        rig.world.runFor(SECOND / 2);
+        Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen();
+
+        for (Copy victim : crowded) {
+            gateway.publish(5);
+            rig.world.runFor(2 * SECOND);
+
+            assertThat(found).isEqualTo(expected);
+            assertThat(timerNs).as("the last timer has fired").isEqualTo(Long.MAX_VALUE);
+            victim.program.kill();
+        }
+        assertThat(deaths).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SHM", "UDP"})
+    void copyThatCatchesUpOffersNothingThatAnotherHasPublished(Via via) {
+        startBusyCluster();
+        Copy paused = startBehind(via);
+        Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen().publish(5);
+        rig.world.runFor(2 * SECOND);
+        assertThat(found).isEqualTo(expected);
+        paused.program.pause();
+        start(rig.outside, new CountingOneClient(), true);
+        for (int i = 0; i < 5; i++) {
+            gateway.publish(5);
+            rig.await("the timer has fired", () -> timerNs == Long.MAX_VALUE && found.equals(expected));
+            rig.world.runFor(2 * TIMER_NS);
+        }
+        Counters counters = rig.nodes[rig.leader()].counters();
+
+        paused.program.resume();
+        rig.await("it agrees with the stream", () -> paused.copy.matchedOutputs() == found.size());
+
+        assertThat(counters.get(Counter.DUPLICATES)).isZero();
+        assertThat(counters.get(Counter.ARCHIVE_LOOKUPS)).isZero();
+    }
+
+    /** As on a crowded host, the copy gets the processor only while it is more than 3 MiB behind. */
+    private Copy startBehind(Via via) {
+        long lagBytes = 3 << 20;
+        Copy behind = create(via == Via.SHM ? rig.hosts.get(rig.follower()) : rig.outside, new CountingOneClient(), true);
+        Rig.run(behind.program, behind.program.host().networks().get(), () -> {
+            if (bystanderPosition - behind.copy.position() > lagBytes) {
+                behind.copy.doWork();
+            }
+        });
+        return behind;
+    }
+
     private Copy startSaver(Service service) {
         Copy saver = start(service, false);
         saver.copy.snapshotEvery(Duration.ofMillis(300));
@@ -343,6 +414,12 @@ class ServiceTest {
     }
 
     private Copy start(Machine machine, Service service, boolean isPromoted) {
+        Copy created = create(machine, service, isPromoted);
+        created.program.run(created.copy);
+        return created;
+    }
+
+    private Copy create(Machine machine, Service service, boolean isPromoted) {
         Program program = machine.start("service");
         ServiceCopy.Access access =
                 new ServiceCopy.Access(program.host(), rig.cluster, rig.key(Grant.Role.PUBLISH_SUBSCRIBE, SERVICE));
@@ -352,16 +429,29 @@ class ServiceTest {
             copy.promote();
         }
         program.mayDieOf(deaths::add);
-        program.run(copy);
         return new Copy(program, copy);
     }
 
     private void startCluster() {
-        rig = new Rig(Long.MAX_VALUE, 128);
+        startCluster(new Rig(Long.MAX_VALUE, 128));
+    }
+
+    /** Its stream grows by 20 MB a second. */
+    private void startBusyCluster() {
+        startCluster(new Rig(Rig.realisticSettings(Map.of())));
+        new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, BYSTANDER)).steady(BYSTANDER, 1000, MS / 20);
+    }
+
+    private void startCluster(Rig newRig) {
+        rig = newRig;
         Subscriber.Options options = Subscriber.Options.DEFAULTS.with(Filter.ALL.withEvents());
         rig.subscribe(rig.outside.start("checker"), From.START, options, new Subscriber.Handler() {
             @Override
             public void onMessage(Message message) {
+                if (message.client() == BYSTANDER) {
+                    bystanderPosition = message.position();
+                    return;
+                }
                 if (message.client() == SERVICE) {
                     Output output = Output.of(message.bytes());
                     found.add(line(
