@@ -174,7 +174,17 @@ public final class UploadLease {
             highestNumber = (highestNumber / nodes + 1) * nodes + node.slot();
             hold(highestNumber);
         }
-        mayUpload = number > 0 ? !passesOn : isNext && node.isVoter() && storedEnd >= 0 && (mayUpload || !isFit);
+        boolean triesAnyway = isNext && node.isVoter() && storedEnd >= 0 && (mayUpload || !isFit);
+        mayUpload = number > 0 ? !passesOn : triesAnyway || (rival <= 0 && standsIn(isFirst));
+    }
+
+    /**
+     * Whether this node uploads while the lease is vacant. Publishers who are short of room must not wait for a claim, which starts over each time that
+     * another node becomes first in line. So that node does not wait for it, and nor does the last holder.
+     */
+    private boolean standsIn(boolean isFirst) {
+        boolean wasLastHolder = highestNumber > 0 && highestNumber % Membership.SLOTS == node.slot();
+        return (isFirst || wasLastHolder) && isFit && roomIsShort.getAsBoolean() && peers.majorityAnswers();
     }
 
     /** A node whose readings take longer than this is passed over. The quickest of the fit nodes never is. */

@@ -121,6 +121,39 @@ class UploadLeaseTest {
     }
 
     @Test
+    void leaderThatPassedTheLeaseOnUploadsAgainIfRoomRunsShortBeforeItIsClaimed() {
+        leader = 1;
+        roomIsShort = false;
+        isUploading = false;
+        // The successor is first in line, and only later turns out to lack the stream.
+        members.get(0).agreedEnd -= SEGMENT;
+        pass(2);
+        assertThat(uploaders()).isEmpty();
+
+        roomIsShort = true;
+        for (int tick = 0; tick < 8; tick++) {
+            pass(1);
+            assertThat(uploaders()).contains(1);
+        }
+        pass(10);
+        assertThat(uploaders()).containsExactly(2);
+    }
+
+    @Test
+    void nextHolderUploadsBeforeItHasClaimedTheLeaseWhileRoomIsShort() {
+        members = IntStream.range(0, 3).mapToObj(Member::new).toList();
+        members.forEach(member -> member.storedEnd = -1);
+        pass(30);
+        assertThat(uploaders()).as("during the roll call").isEmpty();
+
+        members.forEach(member -> member.storedEnd = 0);
+        pass(2);
+
+        assertThat(uploaders()).containsExactly(1);
+        assertThat(members).allMatch(member -> member.lease.number() == 0);
+    }
+
+    @Test
     void leaderKeepsTheLeaseUntilAFollowerReadsQuicklyAndThenPassesItToThatOne() {
         members.get(0).objectReadNs = TimeUnit.SECONDS.toNanos(10);
         members.get(2).objectReadNs = TimeUnit.SECONDS.toNanos(10);
