@@ -182,7 +182,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Faults that 100,000 seeds had lacked](simulator-faults.md)
 - [A random stream for each part of the simulator](random-streams.md)
 - [Timing tests on many seeds](timing-tests-on-many-seeds.md)
-- [Four seeds that made no progress](seeds-without-progress.md)
+- [Seeds that made no progress](seeds-without-progress.md)
 - [Checking the protocol with Spin](model.md)
 - [Fuzzing behind the seal, and showing that the instruments bite](hostile-input.md)
 - [Do the instruments bite?](planted-bugs.md)

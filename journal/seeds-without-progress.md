@@ -1,4 +1,4 @@
-# Four seeds that made no progress
+# Seeds that made no progress
 
 All were traced at 6fb37ca6, before [the seeds changed](random-streams.md).
 
@@ -38,3 +38,33 @@ and lets the first hear only the leader from before its roll call ends.
 `Homecoming` gives late readers more time only while their node replays all that `replay_per_second` allows. It demanded 95% in every half second, and three of seventeen had 94.6%, both as sent and as received.
 Now the running total must reach 95% (`ReplayEffort`), so the latest time at which readers may finish is as before. A bare total would let a burst or a good start hide a stall. So no half second earns more than the setting allows, and none may fall below 90%.
 With that rule alone, the seed passes at 6fb37ca6.
+
+## 810049653: nobody uploaded while the lease was vacant
+
+At c2dc8d94, every host lost power at 1.70 s with nearly full disks. The faults ended at 2.44 s, and publishers had not finished 5 s later. A trace of `UploadLease` showed three waits:
+
+| from, to (s) | what uploads waited for |
+|---|---|
+| 1.71, 4.77 | The roll call. It guards against [clones](store-ownership.md), and stays as it is. |
+| 4.77, 5.50 | The 6 ticks before a claim, which let a node that has just started hear of a holder. |
+| 6.02, 7.26 | The holder came to lead, and gave the lease up 87 ms before its room ran short. Node 1 was first in line, but its sealing was behind, so it was unfit for 140 ms. The claim's wait started over three times. |
+
+The lease is no lock, so those waits only save duplicate work. Now, while the lease is vacant and room is short, two nodes upload without it. Each half was switched on only once the seed had reached the roll call:
+
+| who stands in | first upload (s) | publishers finish, after the faults (s) |
+|---|---|---|
+| nobody | 5.52 | over 5 |
+| the last holder | 5.52 | 4.97 |
+| the first in line | 4.87 | 2.94, before any hand-over |
+| both | 4.87 | 2.94 |
+
+The last holder does not take the lease back. If it did, a leader whose room runs short in every pause could never pass it on. Just after a roll call each node may think itself first, until the next round of accounts.
+`UploadLeaseTest` has a test for each half.
+
+**The `SKIPS_AHEAD` at 6.2 s did no harm.** A twin's numbers 22 to 59 had timed out, and waited in its `ResendQueue`, which was in its pause of 100 ms. In that pause a twin may send a new number to be compared only.
+Number 60 went while the stream ended at 21, so the leader answered `GAP`. The outcome is *unknown*, not a refusal, and the client keeps the message and sends it in its turn. The wording is unhelpful, as the caller had used `nextSeq()`.
+
+## 810061129: the checker again
+
+At 0761128c, a sync of the tail's copy failed as the faults ended, and the node rightly stopped 0.8 ms later. `Aftermath` had seen it running, and never started it again.
+A node whose disk failed a call in the last 50 ms is now looked at once more, and is not chosen for a bare majority. One that stops later still fails the run. `AftermathTest` scripts both.

@@ -42,7 +42,7 @@ final class Aftermath {
     void requireServiceFromBareMajority() {
         List<Member> sound = new ArrayList<>(venue.members);
         sound.removeIf(member -> !member.hasStanding() || !member.hasWitness() || member.holder.isFaulty());
-        sound.removeIf(member -> member.standing.mayHaveToRecover());
+        sound.removeIf(member -> member.standing.mayHaveToRecover() || mayBeStopping(member));
         sound.removeIf(member -> !venue.lists.committed().isVoter(member.id));
         if (sound.size() < venue.majority() || venue.lists.committedOrAskedFor().size() > 1) {
             return;
@@ -121,10 +121,16 @@ final class Aftermath {
 
     /** Damage to a node's memory may come to light only now. The node is then started again, as by systemd. */
     private void keepRunning(Member member) {
+        boolean mayBeStopping = mayBeStopping(member);
         member.start();
-        if (member.holder.isFaulty()) {
+        if (member.holder.isFaulty() || mayBeStopping) {
             venue.world.after(RESTART_NS, () -> keepRunning(member));
         }
+    }
+
+    /** A call that has just failed on one of a node's threads may rightly stop that node once another thread hears of it. */
+    private boolean mayBeStopping(Member member) {
+        return member.isRunning() && member.drive.hasFailedSince(venue.world.nowNs() - RESTART_NS);
     }
 
     /** The node runs, but some of its links to its peers stay cut, which also strands publishers on their hosts. */

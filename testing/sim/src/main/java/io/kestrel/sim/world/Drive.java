@@ -38,6 +38,7 @@ public final class Drive {
     boolean lacksInodes;
     boolean isOverQuota;
     boolean isFolderFull;
+    long failedNs = Long.MIN_VALUE;
 
     private final List<Watcher> watchers = new ArrayList<>();
     private Drive device = this;
@@ -82,6 +83,11 @@ public final class Drive {
 
     public static boolean caused(Throwable failure) {
         return failure != null && (failure instanceof Failure || caused(failure.getCause()));
+    }
+
+    /** Whether any call has failed at that time or later. */
+    public boolean hasFailedSince(long timeNs) {
+        return failedNs >= timeNs;
     }
 
     public Disk mount(Program program) {

@@ -149,6 +149,7 @@ final class SimDisk implements Disk {
     }
 
     private UncheckedIOException failure(String message) {
+        drive.failedNs = world.nowNs();
         world.mark(Mark.DISK_CALL_FAILED);
         world.note("%s", message);
         return new UncheckedIOException(message, new Drive.Failure(message));
