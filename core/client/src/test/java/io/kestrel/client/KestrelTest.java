@@ -162,6 +162,7 @@ class KestrelTest {
         return ClusterFile.read(file);
     }
 
+    /** This counts the heap too. With transparent huge pages, 24 MB of objects made 330 MB of it resident, so such a JVM needs {@code -XX:+AlwaysPreTouch}. */
     private static long residentKib() throws IOException {
         return Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(line -> line.startsWith("RssAnon:"))

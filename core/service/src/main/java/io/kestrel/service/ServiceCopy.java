@@ -214,7 +214,9 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         }
         long timerNs = dispatcher.timers.firstNs();
         // A copy that replays the past would otherwise ask for times that the stream has long had.
-        boolean wantsTime = timerNs != Timers.NONE && inputs.isLocated() && timerGate.admit(timerNs, inputs.position(), inputs.lagBytes()) == timerNs;
+        boolean wantsTime = timerNs != Timers.NONE
+                && inputs.isLocated()
+                && timerGate.admit(timerNs, inputs.position(), inputs.lagBytes()) == timerNs;
         timeRequester.publisher.requestTime(wantsTime ? timerNs : Publisher.NO_TIME);
         int work = 0;
         if (outputs.isLocated()) {

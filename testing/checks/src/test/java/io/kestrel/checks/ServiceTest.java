@@ -393,7 +393,8 @@ class ServiceTest {
     /** As on a crowded host, the copy gets the processor only while it is more than 3 MiB behind. */
     private Copy startBehind(Via via) {
         long lagBytes = 3 << 20;
-        Copy behind = create(via == Via.SHM ? rig.hosts.get(rig.follower()) : rig.outside, new CountingOneClient(), true);
+        Copy behind =
+                create(via == Via.SHM ? rig.hosts.get(rig.follower()) : rig.outside, new CountingOneClient(), true);
         Rig.run(behind.program, behind.program.host().networks().get(), () -> {
             if (bystanderPosition - behind.copy.position() > lagBytes) {
                 behind.copy.doWork();

@@ -38,7 +38,9 @@ class AftermathTest {
             boolean isTail = write.file().equals(TailCopy.FILE);
             if (isTail) {
                 stage.faults.failDisk(victim, 1, 0, SECOND);
-                victim.program().tasks().stream().filter(task -> task.name().equals("disk-writer")).forEach(task -> task.hold(3 * MS));
+                victim.program().tasks().stream()
+                        .filter(task -> task.name().equals("disk-writer"))
+                        .forEach(task -> task.hold(3 * MS));
             }
             return !isTail;
         });
