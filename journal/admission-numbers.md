@@ -1,6 +1,6 @@
 # Telling a replaced host from the present one
 
-**Problem.** A witness in shared memory shows that a disk is as its host left it. It does not show that no other host has been that node since. An outside
+**Problem.** A witness in shared memory shows that a disk is as its host left it. It does not show that no other host has been that node since. An independent
 review moved a node to a new host, let it acknowledge messages, and rolled the move back. The old host had its old disk and its old witness, was trusted at once, and helped elect a leader at
 position 29,640 when 53,304 had been acknowledged.
 

@@ -47,7 +47,7 @@ Each cell is the gap and then the longest wait, in ms. Each row is one run. **Th
 | For 20 ms, a new leader's threads leave a core that they share, through `sched_setaffinity`. | After a kill, 17 and 19 ms against 47. Nothing at a `step-down`, and perhaps a loss after a freeze. | Not kept, but **the most promising.** |
 
 An earlier build had 17, 26 and 17 ms after a kill with no such help, so two runs prove little. A version for the lanes alone is in the commit "Have a new leader's lanes leave the cores that they share", which is reverted.
-The sitting that was to compare it lost 1,080 core-seconds to the hypervisor, ran out of time and gave no figures. It was also to measure the death notices and `compile_early` alone, so **those still have no gain of their own at peak.**
+The sitting that was to compare it lost 1,080 core-seconds to the hypervisor, timed out and gave no figures. It was also to measure the death notices and `compile_early` alone, so **those still have no gain of their own at peak.**
 
 ## Other faults
 

@@ -9,7 +9,7 @@ Is there a behaviour that is safe in both runs and keeps the promises? What stoo
 The argument was that no clock spans a restart, so a restarted leader cannot know how old the last timestamp is. That stopped being true when the log got its own clock.
 A marker has both a timestamp and a reading, and the clock survives a restart. A new leader now carries that timestamp forward by the readings since.
 
-By itself, this takes the error in the issue's own test from 20.0 s to within its limit of 3 s. It costs a subtraction for each marker that a follower reads.
+By itself, this takes the error in the known issue's own test from 20.0 s to within its limit of 3 s. It costs a subtraction for each marker that a follower reads.
 
 - The pair must come from one marker. The log's last timestamp can be much later than its last reading, as a leader gives no reading just after a sleep.
 - It must be the last marker. An older one may date from when most clocks were fast. That undid [an earlier attempt](bugs/wrong-29-one-wrong-clock-in-a-bare-majority.md), and now has a test.

@@ -5,7 +5,7 @@ The recorders and checkers are not in the repository.
 
 ## The check of a87bf1b
 
-An independent check of the round's final code (2027-01-05), from the documents and public interfaces alone. It repeated all 35 runs of 2d894bc with their rules, workloads and timing unchanged, each run once.
+An independent check of that build (2027-01-05), from the documents and public interfaces alone. It repeated all 35 runs of 2d894bc with their rules, workloads and timing unchanged, each run once.
 **No sequenced message was lost, moved, doubled or altered in 35 runs. Thirty-four held every rule. One rule broke, in one run: finding 1.** The three that broke on 2d894bc held.
 Three records were doctored in 109 ways, and each broke the rule that it should.
 
@@ -87,7 +87,7 @@ Apart, nodes had 4 cores of varying speed, and their links were tunnels that use
 
 No rule was changed, and there were no trials. Only recording was added: apart, each reader's progress, and each machine's link and processor counters. No run needed the earlier easing by which a gateway that is still opening may fence a newer one.
 
-**These runs were not all new to the code.** Its developer ran copies of the slow-store `Gateway` run, the turns run and the expiring `verify` many times on earlier commits ([queues](queues-bounded-in-time.md)),
+**These runs were not all new to the code.** We had run copies of the slow-store `Gateway` run, the turns run and the expiring `verify` many times on earlier commits ([queues](queues-bounded-in-time.md)),
 runaways on separate machines ([a crowded follower](a-crowded-follower.md)), and the revoked key's run once on the commit before this one. The changes since 2d894bc were made in answer to that check's findings.
 
 **Not checked:** figures for latency, fail-over, copying and capacity; 4M msg/s and bursts; 2,000 subscribers; 5 nodes at peak, or peak on separate machines; 30 days; a failed sync or a full device; a real S3 service, or a store slower than 1 MB/s;
@@ -126,12 +126,12 @@ One run needed the earlier easing by which a gateway that is still opening may f
 Five trials on an earlier build do not count. They found two bugs, which were fixed in the code and not seen again: `verify` called a batch damaged after it had been paused on an expiring stream,
 and gateways took turns by messages and threads, so that their bytes differed 91-fold. A third broke the rule for crowded followers, which that build did not yet promise.
 
-**These runs were not all new to the code.** Its developer ran copies of the slow-store `Gateway` run, the turns run and the expiring `verify` many times on earlier commits ([queues](queues-bounded-in-time.md)),
+**These runs were not all new to the code.** We had run copies of the slow-store `Gateway` run, the turns run and the expiring `verify` many times on earlier commits ([queues](queues-bounded-in-time.md)),
 and runaways on separate machines ([a crowded follower](a-crowded-follower.md)).
 
 ## The check of 8dfa85b
 
-An independent check of the round's final code (2027-01-05), from the documents and public interfaces alone. It repeated both checks of e3c8d47 with their rules, workloads and timing unchanged, each run once.
+An independent check of that build (2027-01-05), from the documents and public interfaces alone. It repeated both checks of e3c8d47 with their rules, workloads and timing unchanged, each run once.
 **No sequenced message was lost, moved, doubled or altered in 31 runs. Twenty-nine held every rule. Three rules broke, in two runs: findings 1 to 3.**
 Three records were doctored in 103 ways, and each broke the rule that it should.
 
@@ -144,7 +144,7 @@ Three records were doctored in 103 ways, and each broke the rule that it should.
    The reader did not move to any of three followers that kept up, and gained only once its own became leader. In all four runs, the links' counters suggest that the relay and the direct reader chose the same follower.
 2. **With a slow store, six IDs with the default timeout had no acknowledgment for 21 to 25 s.** The rule allows under 20, and e3c8d47 had 4.2. The store took 1 MB/s, and they shared a `Kestrel` with a runaway thread.
    There was no election. The first upload took 9 s, and the stream ran at 0.3 to 0.7 MB/s for 16 s, too slowly to drain a full outbox within a timeout. An ID with a connection of its own went 7.7 s at most.
-   *Judgement: within the limit of promise 7.* That limit was written this round, after a trial. For gateways that share a connection it narrows the design's "a runaway gateway cannot starve the others", and the default timeout is no protection.
+   *Judgement: within the limit of promise 7.* That limit was written for this build, after a trial. For gateways that share a connection it narrows the design's "a runaway gateway cannot starve the others", and the default timeout is no protection.
 3. **Two messages lie behind ones that were published later.** With no room left, each was told "unknown", and its number. It was not resent, and the gateway gave lower numbers to later calls. The caller's retry then got in, behind those.
    One number was told to three different messages; one got in, and another's retry got a conflict. *Judgement: no promise of the design is broken,* as the copy that got in was the retry, and the rule blames the first call.
    *But the documents are wrong here.* `Gateway` and promise 5 say that an unknown message is still being resent, so that later ones can follow it. One that is unknown for want of room can be overtaken, or lose its number. (We have since corrected both texts, and not the client.)
@@ -205,7 +205,7 @@ Also seen: `verify --cluster` once took 100 s instead of 2, on a stream that was
 `verify` passed, and no process stopped by itself. The peak runs had a machine of 32 cores to themselves. The other local runs shared it, at load averages of up to 40.
 Apart, nodes had 4 cores of varying speed, and their links were tunnels that use those cores. Below peak, segments had 2 MiB. The store was a folder or a stand-in for S3.
 
-### The round on e3c8d47, and the trials before it
+### The check of e3c8d47, and the trials before it
 
 The same 31 runs, at load averages of up to 170, lost nothing either. Four broke one rule each.
 
@@ -217,12 +217,12 @@ The same 31 runs, at load averages of up to 170, lost nothing either. Four broke
 | A follower that was paused during a revocation let that key read 1,000 earlier messages | Within the limit of promise 8, which was written after the trials | held, though not fixed |
 
 **What node 0's link had to carry** in the first. The stream was 47 MB/s. That follower fed two readers, uploaded every segment and read it back, and probably fed the relay too. So it owed about 175 MB/s out (1.4 Gbit/s; 125 without the relay), and took 80 in.
-This is worked out, not measured. In this round's same run, node 0 was measured: 155 MB/s out and 70 in for a stream of 42, which is three copies and the uploads. The same two readers fell behind in the runaway's last 0.2 s.
+This is worked out, not measured. In the same run of this check, node 0 was measured: 155 MB/s out and 70 in for a stream of 42, which is three copies and the uploads. The same two readers fell behind in the runaway's last 0.2 s.
 So that link was probably at its limit. But once behind, the two readers got only 7 MB/s each, which left it at about 95. The shared rate for those who trail seems to yield more than it must.
 
 **Bugs found.** Trials on 5dab708 found three, which were fixed before e3c8d47 and not seen again. Each broke a promise.
 `Kestrel.close()` could hang for good, and a caller could wait 9.8 s of 5 (promise 5). A node that was away during a revocation gave that key up to 48,855 later messages (promise 8).
-The round on e3c8d47 found a fourth, which broke no rule: with a slow store, a new leader uploaded newer segments before the oldest, and silences were 10.3 and 12.4 s. 8dfa85b fixes that order, but see finding 4.
+The check of e3c8d47 found a fourth, which broke no rule: with a slow store, a new leader uploaded newer segments before the oldest, and silences were 10.3 and 12.4 s. 8dfa85b fixes that order, but see finding 4.
 
 There were 31 trials, which do not count. Besides those bugs, one had answers 0.43 s late at a load average of 94, for an unknown cause; one was spoiled by a jump of the wall clock; and four gave no verdict.
 In one, apart, a leader lost the lead with no fault and stopped answering. Its log went with its machine, so that cause is unknown too. (We read its states afterwards: it went on answering, and its durable position stood still for 2.5 s, which suggests a stall of its disk.)
@@ -231,8 +231,8 @@ In one, apart, a leader lost the lead with no fault and stopped answering. Its l
 
 | easing | justified? |
 |---|---|
-| With a slow store and a runaway, only IDs with the default timeout must be served every 20 s | **No.** A trial had broken the rule, and the new one is less strict. The documents excused a timeout, not a minute of them. As first written it breaks for 18 of 31 IDs in each round, with silences of up to 56 s then and 25 s now |
-| A gateway that is still opening may fence a newer one | Yes, though it too followed a broken rule. Nothing orders two that open at once, and a confirmed one is held to the rule as before. Promise 3 now says so. Neither round needed it |
+| With a slow store and a runaway, only IDs with the default timeout must be served every 20 s | **No.** A trial had broken the rule, and the new one is less strict. The documents excused a timeout, not a minute of them. As first written it breaks for 18 of 31 IDs in each check, with silences of up to 56 s then and 25 s now |
+| A gateway that is still opening may fence a newer one | Yes, though it too followed a broken rule. Nothing orders two that open at once, and a confirmed one is held to the rule as before. Promise 3 now says so. Neither check needed it |
 | Service after a restart within 20 s, not 10 | **No,** but harmless. It allowed for a busy host, and mended no fault of the test. Both rounds meet 10 s, with 3.9 and 3.3 |
 | The store hangs for 90 s, not 65 | Yes. The documented wait for a refusal had grown to 60 s, and it came after 60.4 |
 
@@ -293,7 +293,7 @@ an answer moved, late or missing; service without a majority; a starved client; 
 
 Each came after a failure; someone else judged it.
 
-- **Later service when the majority needs a node that is far behind: withdrawn.** Three reviewers rejected three forms of it as less strict.
+- **Later service when the majority needs a node that is far behind: withdrawn.** Three independent checks rejected three forms of it as less strict.
 - **Standing when only the process died and older segments are damaged: accepted.** Such a node must instead come back with all that it had
   reported, in no lower epoch, and be level in 30 s, and a reader replays from it at once. That cannot see a forgotten vote, so two runs with a damaged ballot were added.
 - **The second peak run alone, and not at once behind the first: rejected as a replacement, and kept as an addition.** The disk does fall at times, [with no Kestrel on it too](returning-at-peak.md).

@@ -1,6 +1,6 @@
 # A subscriber that was 10 s behind was not told
 
-**Problem.** On separate machines, at 4 MB/s, a reviewer stopped a subscriber for 10 s, twice. It missed nothing, but was not told that it had
+**Problem.** On separate machines, at 4 MB/s, an independent check stopped a subscriber for 10 s, twice. It missed nothing, but was not told that it had
 fallen behind. After 70 s it was. "Behind" meant only that the next bytes had left the 256 MiB of memory. That is about a second at peak, a
 minute at 4 MB/s, and days on a quiet stream, so a matching engine could act on stale orders with no signal.
 

@@ -13,7 +13,7 @@ The runbook's four commands took 11 s, and named all three rightly. The first at
 | `top` showed a slow reader "over UDP" at node 2, while `readers` showed it on node 0's shared memory. | Both were right, as it replayed node 2's archive. The legend says so. |
 | `ops/check-monitoring` crashed, because a release injects no loss. | It asks for loss only in a checkout. |
 
-Neither Debian nor conda-forge offered Grafana here, so nobody has yet seen the dashboard drawn.
+Grafana was not available for this check, so nobody has yet seen the dashboard drawn.
 
 The jars of zstd-jni and QuickFIX/J, and their source jars, hold no licence file. The notices were therefore compared with older versions of the projects' own files. Their conditions and disclaimers agree, apart from years, names and a contact address.
 Twenty of QuickFIX/J's sources name quickfixj.org as their holder, which the notice now does too.

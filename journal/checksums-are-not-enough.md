@@ -3,7 +3,7 @@
 ## A stride that holds a truncated tail
 
 **Problem.** Truncation only moves the log's end, and new bytes overwrite the tail. If the disk loses that write, or one file is an older copy, the tail is back.
-It has the right positions and checksums, and even joins the true chain at the fork. An outside review had it served to a subscriber, 91 and 217 messages
+It has the right positions and checksums, and even joins the true chain at the fork. An independent review had it served to a subscriber, 91 and 217 messages
 that were never committed, and copied by a healthy node.
 
 **Why we had missed it.** We had reasoned about stale bytes *after* the end of the log, which the chain of checksums rules out. But a replay starts a new chain at each stride. The

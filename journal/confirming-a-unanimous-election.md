@@ -1,7 +1,7 @@
 # Confirming a unanimous election
 
 **Problem.** After a total power loss no node can show that its disk is current, so a leader needs every node's vote. We argued that no
-log could then be ahead of the winner's, and no node in a later epoch. That holds for each voter only at the moment of its vote. An outside
+log could then be ahead of the winner's, and no node in a later epoch. That holds for each voter only at the moment of its vote. An independent
 review held a candidate still between two votes. The early voter went on, with the late one, to acknowledge messages in a later epoch; the
 late one was wiped, and then voted. The old candidate won "unanimously", and 20 acknowledged messages were lost, with one faulty disk.
 

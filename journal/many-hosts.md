@@ -1,6 +1,6 @@
 # 2,000 subscribers on many hosts
 
-**Question, written before any machine was borrowed.** Do 2,000 subscribers, each with its own cursor and hash, get 2M messages a second through relays,
+**Question, written before the runs.** Do 2,000 subscribers, each with its own cursor and hash, get 2M messages a second through relays,
 and keep getting them when the leader and a relay die? That is 4 billion deliveries a second, which take at least 46 cores at 11.5 ns each, so one machine of 32 cores cannot tell.
 With hashing it is nearer 100 cores. So the test needs 25 hosts of 8 cores for subscribers, 8 small hosts for inner relays, 3 for nodes and 1 for gateways.
 
@@ -64,5 +64,5 @@ In the simulator, two subscribers read a stream of 5 MB/s from a follower whose 
 | The link stalls for 30 ms in every 200. | 12 of 16 | Readers are waiting after each stall, so the next one counts as a probe that found the capacity. It records the rate of that moment, which has not yet recovered. In one step the capacity fell from 24 MB/s to 16. |
 | The path gets 1 ms longer, and stays so. | 16 of 16 | The tolerated queue shrinks as the rate grows. A constant delay therefore exceeds it at the same rate each time, which looks like a confirmed capacity. The rate stayed at 4.1 MB/s for 18 s. A step of 3 ms did no harm. |
 
-We cannot tell which of these, if either, the real runs met. Neither is mended: these rules also protect publishers on full links, and there was no time before the release to measure a change on real ones.
+We cannot tell which of these, if either, the real runs met. Neither is mended: these rules also protect publishers on full links, and no change has been measured on real ones.
 One thing to try is to run the trial for foreign delay whenever a rest holds live readers below the stream's rate.

@@ -9,10 +9,10 @@ soon after. The process tests and the benchmark found none of them.
 
 | bug | found by | fix |
 |---|---|---|
-| A "unanimous" election counted votes that never held at one moment, and a node that dropped its log could vote twice | an outside review | [confirming-a-unanimous-election.md](../confirming-a-unanimous-election.md) |
+| A "unanimous" election counted votes that never held at one moment, and a node that dropped its log could vote twice | an independent review | [confirming-a-unanimous-election.md](../confirming-a-unanimous-election.md) |
 | The first fix for that still let a stale winner lead an epoch that had had a leader | the model | the same |
-| A replaced host was trusted when it came back with its old disk and witness | an outside review | [admission-numbers.md](../admission-numbers.md) |
-| A stride that held a truncated tail was served and copied; a flipped bit in the leader stopped all its followers | an outside review | [checksums-are-not-enough.md](../checksums-are-not-enough.md) |
+| A replaced host was trusted when it came back with its old disk and witness | an independent review | [admission-numbers.md](../admission-numbers.md) |
+| A stride that held a truncated tail was served and copied; a flipped bit in the leader stopped all its followers | an independent review | [checksums-are-not-enough.md](../checksums-are-not-enough.md) |
 | One wrong clock froze all later timestamps | an independent check | [majority-clock.md](../majority-clock.md) |
 | Different lists of members, a majority of empty disks, or disks behind the cold tier silently lost or forked the stream | two independent checks | [accepting-a-loss.md](../accepting-a-loss.md) |
 | Accepting a loss could deliver other bytes at an acknowledged position, or erase an acknowledged log | two independent readings, before its release | the same |

@@ -1,6 +1,6 @@
 # One host name that did not resolve stopped everything from starting
 
-**Problem.** A reviewer removed one of three names from the resolver. `status`, `pub` and the restart of a healthy node all failed with
+**Problem.** An independent check removed one of three names from the resolver. `status`, `pub` and the restart of a healthy node all failed with
 "'kc' has no IPv4 address", though the other two nodes were a majority. When the name came back at another address, that node was still a
 candidate 40 s later, since its peers sent to the old one. Under Kubernetes both are routine: a dead pod's name goes, and returns at a new address.
 
