@@ -40,6 +40,9 @@ Without such timing, a forged segment could not be made to pass for the unfinish
 
 **What remains** is the assumption about the only copy: unsigned segments before a missing index have no chain to the signed end. The gap itself is reported.
 
+A second independent reader then found that a head from before the source's end was still held only against the source, and restored a forged message that lay before it.
+One rule now covers every kept head: the finished copy is held to it. If the head precedes the copy, the last seal that was chained from it stands in.
+
 ## `seal` believed the survey of a node that was behind
 
 **Problem.** After `claim-store --empty`, `seal` waits until some node has listed the store and found nothing to copy. A reader doubted that this holds if the node's stored end jumps afterwards. It does not.

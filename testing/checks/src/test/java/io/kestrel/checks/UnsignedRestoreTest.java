@@ -26,7 +26,9 @@ import io.kestrel.sim.world.ObjectDamage;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Secret;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -116,6 +118,62 @@ class UnsignedRestoreTest {
         assertThatThrownBy(() -> operator.restore(
                         first, vault, head, (_, _, _) -> vault.objects().putAll(forgery)))
                 .isInstanceOf(Finding.class);
+    }
+
+    @Test
+    void restoreHoldsItsCopyToAnEarlierHeadThoughTheSourceChangesMeanwhile() {
+        publishPadded(1);
+        Head earlier = operator.seal();
+        cluster.writer(2).publish(1).program.kill();
+        Bucket vault = new Bucket(cluster.world, 0);
+        Head head = operator.backUp(vault, cluster.key(Grant.Role.SUBSCRIBE, 0), Audit.Progress.NONE)
+                .manifest()
+                .head();
+        assertThat(earlier.position())
+                .isGreaterThan(writer.acknowledged.lastKey() + 200)
+                .isLessThan(head.position());
+        cluster.sites.forEach(Site::wipe);
+        Map<String, byte[]> genuine = new HashMap<>(vault.objects());
+        UnsafeBuffer stride = forgeLastPiece(vault, "unfinished/");
+        Hash forged = Head.hashAt(head.position(), Hash.ORIGIN, geometry, stride, (_, _) -> (int) head.position());
+        UnsafeBuffer manifest = new UnsafeBuffer(vault.objects().get("manifest"));
+        int at = IntStream.range(0, manifest.capacity())
+                .filter(i -> manifest.getLong(i) == head.hash().first())
+                .findFirst()
+                .orElseThrow();
+        for (long word : new long[] {forged.first(), forged.second(), forged.third(), forged.fourth()}) {
+            manifest.putLong(at, word);
+            at += Long.BYTES;
+        }
+        new Checksum().append(manifest, 0, manifest.capacity() - Checksum.BYTES);
+        Map<String, byte[]> forgery = Map.copyOf(vault.objects());
+        genuine.remove("manifest");
+        vault.objects().putAll(genuine);
+
+        // No proof is asked for, as with --trust-unsigned.
+        Program tool = first.host.start("restore");
+        RestoreSource source =
+                RestoreSource.open(tool.host(), cluster.cluster, vault.connect(tool), false, cluster::nodeKey);
+        assertThatThrownBy(() -> new Restore(cluster.cluster, source, first.smallFiles(tool))
+                        .run(0, earlier, (_, _, _) -> vault.objects().putAll(forgery), Audit.Progress.NONE))
+                .isInstanceOf(Finding.class);
+    }
+
+    @Test
+    void honestSourceIsRestoredWithAHeadFromBeforeOrWithinTheCopy() {
+        List<Head> heads = new ArrayList<>();
+        for (int client = 1; client <= 12; client++) {
+            cluster.writer(client).publish(40).program.kill();
+            heads.add(operator.seal());
+        }
+        cluster.sites.forEach(Site::wipe);
+
+        for (Head kept : heads) {
+            Restore.Result result = operator.restore(first, cluster.bucket, kept, Audit.Progress.NONE);
+            assertThat(result.start())
+                    .isBetween(heads.getFirst().position() + 1, heads.get(10).position());
+            first.wipe();
+        }
     }
 
     @Test

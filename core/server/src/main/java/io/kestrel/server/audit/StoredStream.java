@@ -47,16 +47,13 @@ public record StoredStream(
         return new Audit(geometry, memory, List.of(copy()), kept).run(Math.max(from, start), history, start, progress);
     }
 
-    /** Throws a {@link Finding} unless the seals lead from that head to the last segment. It reads the bytes of at most two segments. */
-    public void confirm(Memory memory, Head head) {
-        Audit.Result _ = verify(memory, end - 1, head, Audit.Progress.NONE);
-    }
-
-    /** Throws a {@link Finding} if the kept head is of this stream's very end, and differs from the head that was found there. */
-    public void requireAgreement(Head kept, Head found) {
-        if (Audit.offsetOf(kept.position(), history) == end && !kept.hash().equals(found.hash())) {
-            throw new Finding(kept.position(), name + " has another head there than the one that you kept");
-        }
+    /**
+     * Throws a {@link Finding} unless the seals lead from that head to the last segment. It reads the bytes of at most two segments.
+     *
+     * @return the head of the last full segment; null if there is none
+     */
+    public Head confirm(Memory memory, Head head) {
+        return verify(memory, end - 1, head, Audit.Progress.NONE).head();
     }
 
     private Finding lack(long position) {

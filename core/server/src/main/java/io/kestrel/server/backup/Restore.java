@@ -71,23 +71,19 @@ public final class Restore {
         long latestStart = Math.max(stream.start(), Retention.expirableEnd(geometry, stream.end()));
         long start =
                 Math.clamp(geometry.segmentStart(Audit.offsetOf(from, stream.history())), stream.start(), latestStart);
-        if (kept != null) {
-            stream.confirm(files.memory(), kept);
-        }
+        Head trusted = kept == null ? null : trustedHeadFrom(start, kept);
         Head head = source.head() != null ? source.head() : computeHead();
-        if (kept != null) {
-            // The copy is verified against this head, and the source may have changed since the kept one was confirmed.
-            stream.requireAgreement(kept, head);
-        }
         Chain last = lastBatch();
         int epoch = last.batch().epoch();
         boolean isUsed = !disk.has(RestoreMark.TYPE.name()) && !disk.isEmpty();
         if (isUsed) {
             requireSameRestore(head, verifying);
+            requireFolderToMatch(trusted);
         } else {
             copy(start, copying);
             describe(start, epoch);
             Audit.Result _ = FolderCopy.verify(disk, files.memory(), 0, head, verifying);
+            requireFolderToMatch(trusted);
             disk.delete(RestoreMark.TYPE.name());
             disk.syncFolder();
         }
@@ -97,6 +93,19 @@ public final class Restore {
                 last.messages(),
                 Instant.EPOCH.plusNanos(last.timeNs()),
                 isUsed);
+    }
+
+    /** The kept head; or, if that lies before the restored part, a later head to which the source's seals lead from it. */
+    private Head trustedHeadFrom(long start, Head kept) {
+        Head lastSealed = stream.confirm(files.memory(), kept);
+        return lastSealed != null && Audit.offsetOf(kept.position(), stream.history()) < start ? lastSealed : kept;
+    }
+
+    /** The source may have changed since it was held to the kept head, so the copy is held to it too. */
+    private void requireFolderToMatch(Head trusted) {
+        if (trusted != null) {
+            Audit.Result _ = FolderCopy.verify(disk, files.memory(), stream.end() - 1, trusted, Audit.Progress.NONE);
+        }
     }
 
     /** A node that has gone on from a restore has changed its ballot or its log, and its folder must never be replaced. */
