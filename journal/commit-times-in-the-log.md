@@ -138,3 +138,10 @@ In seed 810028272, at 044e3155, a subscriber got a message that was 801 ms old a
 The marker's reading then looked 25 ms old. It lived on in two places in `LoggedCommits`: in a sample that reached beyond what the remaining markers had dated, and in the time of the last commit, which proves later commits recent.
 
 Our first guess was the sample alone. With only that mended, the age was 0 in place of 25 ms. With both mended, the seed passes, and `LoggedCommitsTest` has a test for each.
+
+## A reading that is cut off
+
+In seed 844003963, at bbdac2af, a subscriber was told that it was behind at a message that was 76 ms old. A follower had dropped a marker with the reading 514 ms, and its next leader took the clock up at 285 ms, with a gap.
+`LoggedTime` kept 514 as the last reading. When that follower came to lead, at 327, it marked a gap of up to 187 ms, though no time had been lost. A node that was catching up added that bound to its ages.
+
+We first suspected a loose upper bound from an old vote. The gap's own reading, 514, showed otherwise. A gap's marker now sets the last reading, as it does on the leader that wrote it. `LoggedTimeTest` scripts that.

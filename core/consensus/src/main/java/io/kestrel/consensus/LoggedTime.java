@@ -67,6 +67,8 @@ public final class LoggedTime implements LogState {
         stampOffsetNs = LogClock.UNKNOWN;
         lastMarkerPosition = position;
         if (followsGap) {
+            // Nothing earlier in the log has a higher reading. One that was cut off may, and would cost a needless gap.
+            lastNs = readingNs;
             uncommittedGaps.add(new Gap(timeline, readingNs, position));
         }
     }
