@@ -178,8 +178,6 @@ class IdleLinkTest implements Subscriber.Handler {
         requireTwoFastSubscribersKeepUp(nowNs -> nowNs + Math.max(0, 30 * MS - nowNs % (200 * MS)), 50_000);
     }
 
-    @OnManySeeds(expectsSlow = true)
-    @KnownIssue("slow-17")
     @Test
     void subscribersKeepUpThoughTheirFollowersPathGetsAMillisecondLonger() {
         requireTwoFastSubscribersKeepUp(nowNs -> nowNs, MS);

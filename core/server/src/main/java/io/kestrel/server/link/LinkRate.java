@@ -104,6 +104,11 @@ final class LinkRate {
         return Math.max(bytesPerNs, FIRST_BYTES_PER_NS);
     }
 
+    /** Whether the rate has been cut for a queue that has yet to drain. */
+    boolean isQueued() {
+        return isQueued;
+    }
+
     void onStreamRate(double streamBytesPerNs) {
         firstBytesPerNs = Math.max(FIRST_BYTES_PER_NS, streamBytesPerNs);
     }

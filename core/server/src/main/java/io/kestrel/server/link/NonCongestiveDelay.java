@@ -20,7 +20,7 @@ final class NonCongestiveDelay {
     private static final long CLEAR_NS = TimeUnit.MILLISECONDS.toNanos(70);
     /** Delay that has been coming and going is waited for. */
     private static final long CLEAR_AFTER_RELAPSE_NS = TimeUnit.MILLISECONDS.toNanos(350);
-    /** A trial sees few samples, and so misses the longest. */
+    /** A trial sees few samples, and so misses the longest. A steady delay gets no margin, as that would only hide the node's own queue. */
     private static final int MARGIN = 2;
     /** While it is ignored, so is a queue of the node's own that is no longer, so it must be shown again. */
     private static final long LIFETIME_NS = TimeUnit.SECONDS.toNanos(30);
@@ -38,6 +38,9 @@ final class NonCongestiveDelay {
     private long earlierPeakNs;
     /** The least delay since the first span. A round that shows none may have had no sample, and does not count. */
     private long troughNs;
+
+    /** The least delay of the whole trial, which is the part that does not vary. */
+    private long steadyNs;
 
     private long delayedNs;
 
@@ -58,6 +61,7 @@ final class NonCongestiveDelay {
         clearNs = hasRelapsed ? CLEAR_AFTER_RELAPSE_NS : CLEAR_NS;
         spanNs = Math.clamp(2 * delayNs, MIN_SPAN_NS, MAX_SPAN_NS);
         spanEndNs = nowNs + spanNs;
+        steadyNs = delayNs;
         firstPeakNs = delayNs;
         peakNs = delayNs;
         earlierPeakNs = Long.MAX_VALUE;
@@ -72,6 +76,7 @@ final class NonCongestiveDelay {
             earlierPeakNs = peakNs;
             peakNs = 0;
         }
+        steadyNs = Math.min(steadyNs, delayNs);
         peakNs = Math.max(peakNs, delayNs);
         firstPeakNs = earlierPeakNs == Long.MAX_VALUE ? peakNs : firstPeakNs;
         troughNs = delayNs > 0 && earlierPeakNs != Long.MAX_VALUE ? Math.min(troughNs, delayNs) : troughNs;
@@ -81,7 +86,7 @@ final class NonCongestiveDelay {
         delayedNs = nowNs;
         boolean isBack = (delayNs - toleratedNs) / 2 > troughNs && MARGIN * delayNs >= firstPeakNs;
         if (isBack || delayNs >= earlierPeakNs - toleratedNs) {
-            ignoredNs = MARGIN * delayNs;
+            ignoredNs = steadyNs + MARGIN * (delayNs - steadyNs);
             ignoredUntilNs = nowNs + LIFETIME_NS;
             return Verdict.FOREIGN;
         }
