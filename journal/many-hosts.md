@@ -64,5 +64,41 @@ In the simulator, two subscribers read a stream of 5 MB/s from a follower whose 
 | The link stalls for 30 ms in every 200. | 12 of 16 | Readers are waiting after each stall, so the next one counts as a probe that found the capacity. It records the rate of that moment, which has not yet recovered. In one step the capacity fell from 24 MB/s to 16. |
 | The path gets 1 ms longer, and stays so. | 16 of 16 | The tolerated queue shrinks as the rate grows. A constant delay therefore exceeds it at the same rate each time, which looks like a confirmed capacity. The rate stayed at 4.1 MB/s for 18 s. A step of 3 ms did no harm. |
 
-We cannot tell which of these, if either, the real runs met. Neither is mended: these rules also protect publishers on full links, and no change has been measured on real ones.
-One thing to try is to run the trial for foreign delay whenever a rest holds live readers below the stream's rate.
+We cannot tell which of these, if either, the real runs met. **The longer path is mended, and the stalls are not.** All that follows was measured in the simulator only.
+
+### The longer path
+
+The cuts never shortened that delay. They only raised the tolerance until it covered the delay, so the trial for foreign delay never began.
+
+| change | what it does |
+|---|---|
+| The allowance for three datagrams is not recomputed while a queue stands. | By itself this mends the test. On seed 1 the cuts go on for 160 ms, the trial takes 100 ms, and the rate then rests at 20 MB/s, not 4.1. But `LinkSchedulerTest.liveReadersAreNotHeldBackByShortQueues` fails. |
+| The trial doubles only the part of a delay that varied, where it used to double all of it. | That test passes again, unchanged. This gains nothing without the first change, as no trial begins. |
+
+That test had passed because of the bug: a steady 2 ms held its replays at 2 MB/s on a link of 100. Once they were free, 4 ms were ignored. The spare 2 ms hid the start of the node's own queue, which grew long enough to limit live readers.
+With both changes the longer path is slow on none of 16 seeds, and the stalls still on 12. The tests of links pass on all their seeds with unchanged limits, but `CrowdedFollowerTest.aCrowdThatNoFollowerCanServe...` has no seed to spare.
+
+### The stalls
+
+A stall makes the delay grow about as fast as time passes, which no probe does. So we called a long queue *sudden* if it grew by over half of the round, and tried three rules, each on top of one or both of the changes above. None is kept.
+
+| a sudden queue | slow seeds with stalls | why it was dropped |
+|---|--:|---|
+| leaves the known capacity as it is | 0 of 16 | A link that narrows from 20 MB/s to 4 looks the same, and is overrun again and again. It carried 1.4 MB/s, not 4.0, and 20% of its datagrams waited over 5 ms, where none had (one seed). |
+| clears the known capacity, as a queue does that forms while nothing waits | 0 of 16 | `queueThatComesAndGoes...` at 300 ms is slow on all 16 seeds. Relapses are counted against the known capacity, so none is counted, and the trial is too short to see the delay return. |
+| does so only after a round of over 20 ms | not run | That test passes, but only because its delay is 20 ms. With 30 ms it fails, and without the rule it passes (one seed). |
+
+The second rule coped with the narrowing link, and is the one to pursue. It needs a count of relapses that outlives the capacity.
+
+## slow-18
+
+`RestartedRelayTest` scripts the second finding. A host has one relay and 40 subscribers. The stream is 1 MB/s, each node's path to the host carries 3 MB/s, and the relay keeps eight segments of 1 MiB. We traced seed 1.
+
+1. The relay dies at position 1.5 MB. Each subscriber turns to a node, and they ask for 40 copies together.
+2. Two seconds later the stream ends at 3.6 MB, and they are at about 1.7. The relay starts at the newest segment, at 3.1 MB, and is level within a second. Nobody can use it.
+3. Each subscriber gets 96 kB/s, which is a tenth of the stream. The host receives 5.5 MB/s, which is 91% of two such paths, so this is not slow-17.
+4. They reach 3.1 MB after 15 s, but the relay holds less than 8 s of the stream. After 23 s none has returned, and they are 23 MB behind. **So this is no slow recovery: it does not end while the load lasts.**
+
+With unlimited paths they all return. As a trial, we let the relay start four segments earlier. All 40 then followed it within a second of its start, and were level within eight.
+That is not kept, as it mends only this case. By default a relay has four segments of 64 MiB, which is under a second at the peak, so no restart would be covered there. Every start would also fetch those segments before the relay is current.
+The cause is that a host's subscribers share no copy of what its relay lacks. A cure would have the relay start at its readers' position, and advance no faster than they read. That is too large a change to make just before a release.

@@ -283,7 +283,8 @@ public final class LinkScheduler {
                     (roundBytes - roundPacedBytes) / roundNs,
                     wasLimited,
                     nowNs);
-            // A lower rate tolerates more delay. If that applied during a queue, a cut would seem to cure a steady delay.
+            // A lower rate tolerates more delay. If that applied during a queue, a cut would seem to cure a steady
+            // delay.
             if (!rate.isQueued()) {
                 jitter.setDatagramNs(datagramBytes / Math.max(rate.lineBytesPerNs(), roundBytes / roundNs));
             }
