@@ -184,14 +184,14 @@ class BackupIT {
         return runs.getFirst().json().getFirst();
     }
 
-    private static void acceptLoss(ProcessCluster cluster, String... flags) {
+    static void acceptLoss(ProcessCluster cluster, String... flags) {
         cluster.ids().stream().skip(1).forEach(cluster::start);
         cluster.start(
                 0, Stream.concat(Stream.of("--accept-loss"), Stream.of(flags)).toArray(String[]::new));
         cluster.awaitHealthy();
     }
 
-    private static Run restore(ProcessCluster cluster, Object from, int id, String... flags) {
+    static Run restore(ProcessCluster cluster, Object from, int id, String... flags) {
         return cluster.run("restore", "--json", "--from", from, "--id", id, "--data", cluster.data(id), flags);
     }
 

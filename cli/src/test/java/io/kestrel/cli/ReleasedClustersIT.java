@@ -176,7 +176,14 @@ class ReleasedClustersIT {
             JsonNode verified =
                     JSON.readTree(cluster.folder.resolve("verified.json").toFile());
             cluster.loseEveryDisk();
-            JsonNode restored = BackupIT.restoreAndAcceptLoss(cluster, cluster.folder.resolve("cold"));
+            Path store = cluster.folder.resolve("cold");
+            BackupIT.restore(cluster, store, 0).failsWith(1, "may be forged", "--trust-unsigned");
+            List<Run> runs = cluster.ids().stream()
+                    .map(id -> BackupIT.restore(cluster, store, id, "--trust-unsigned"))
+                    .toList();
+            runs.forEach(Run::succeeds);
+            BackupIT.acceptLoss(cluster);
+            JsonNode restored = runs.getFirst().json().getFirst();
             assertThat(inBrief(cluster.replay()))
                     .isNotEmpty()
                     .isEqualTo(inBrief(recordedStream(cluster)
