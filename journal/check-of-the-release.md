@@ -69,3 +69,22 @@ Another independent check read what had changed since, and tried it in the simul
 | The simulator was changed to use the pool of spare files and the writer's wait, before both were taken out. | 600 seeds broke no promise, with 1,908 files put into pools. |
 
 Two changes to the simulator are as strict as before. One ends a reader whose only node has been removed, and the other restarts a node whose disk failed in the last 50 ms of the faults.
+
+## Sixty thousand new seeds
+
+The sweeps ran while the last changes landed, each on that hour's build. Six seeds failed, and none lost, moved or doubled a message.
+
+| build | seeds | failed | cause | outcome |
+|---|--:|---|---|---|
+| 35d6b7eb | 12,000 | 810006045 | The simulator waited for a reader whose only source had been removed. | The simulator is mended. |
+| 044e3155 | 10,000 | 810028272 | [A marker that was cut off](commit-times-in-the-log.md#a-marker-that-is-cut-off) made a stale message look fresh. | Mended. |
+| c2dc8d94 | 10,000 | 810049653 | Uploads paused while their lease was vacant, though the disks were full. | Mended. |
+| 0761128c | 4,000 | 810061129 | The simulator did not restart a node that its last fault had stopped. | The simulator is mended. |
+| cee36e9f | 14,000 | 810109774 | A new standby had copied 4.6 of 5.4 MB when the check's 5 s ran out. | **Left failing.** |
+| d4d9f193 | 10,000 | 810205816 | Publishers were told that the cluster had been formatted again, though it had not. | Mended. |
+
+That standby copied steadily, at a third and then a half of the 2.3 MB/s that the seed allows for replays. We infer that it shared them with two readers. The check's limit is unchanged.
+
+**A founding that is never committed.** The first leader draws the stream's ID. In the last seed it died before its first commit, and the next leader drew another.
+Connections had taken the first ID from the answer `BEGUN`, which waits for no commit, and so they ended their publishers. They now take it from the first answer to a request.
+Holding the leader's announcement until its first commit would also have worked, but would lengthen every fail-over. `StreamIdTest` scripts the case.

@@ -71,7 +71,10 @@ public final class Connection implements AutoCloseable {
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
     private long history;
-    /** That of the first leader that has answered. Numbers and positions mean nothing in another stream. */
+    /**
+     * That of the first leader that has answered a request. Numbers and positions mean nothing in another stream. Until that answer, the
+     * stream's founding may be uncommitted, and the next leader may draw another ID.
+     */
     private long streamId = StreamId.UNKNOWN;
 
     private boolean hasMetOtherStream;
@@ -474,11 +477,11 @@ public final class Connection implements AutoCloseable {
             requests.credit.onGranted(value);
         } else if (kind == Answer.BEGUN) {
             begun = value == attempt;
-            streamId = leader.streamId;
         } else if (begun && kind == Answer.AGAIN) {
             requests.onLookUp(value);
             beginAgain(nowNs + AGAIN_NS);
         } else if (begun) {
+            streamId = leader.streamId;
             prober.onAnswer(nowNs);
             uplink.onAnswer(requests.waitedNs(nowNs));
             requests.onAnswer(kind, count, value);

@@ -68,6 +68,30 @@ class StreamIdTest extends LossScenario {
     }
 
     @Test
+    void publisherOutlivesAFoundingThatWasNeverCommitted() {
+        begin(1, false);
+        writer.program.kill();
+        cluster.sites.forEach(Site::wipe);
+        cluster.sites.forEach(Site::format);
+        cluster.forgetStream();
+        cluster.sites.forEach(Site::start);
+        Writer early = cluster.writer(2);
+        cluster.trace.clear();
+        while (cluster.trace.stream().noneMatch(line -> line.contains("leads epoch"))) {
+            cluster.world.runFor(SECOND / 100_000);
+        }
+        cluster.sites.forEach(site -> site.hold("disk-", 60 * SECOND));
+        cluster.world.runFor(SECOND / 2);
+        assertThat(early.publisher.state()).isEqualTo(Publisher.State.OPENING);
+
+        formatAgain();
+
+        cluster.await("it is answered", () -> early.publisher.state() != Publisher.State.OPENING);
+        assertThat(early.publisher.state()).isEqualTo(Publisher.State.OPEN);
+        assertThat(early.publish(1).acknowledged).hasSize(1);
+    }
+
+    @Test
     void runningSubscribersAreToldAtOnceOnEveryPath() {
         begin(1, false);
         List<Reader> readers = cluster.readersOnEveryPath(From.LIVE);
