@@ -165,6 +165,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 ## Measurements
 
 - [Measuring the work on headroom and fail-over as a whole](measuring-headroom.md)
+- [Measuring release 0.2.0](measuring-the-release.md)
 - [Closing on the floor: where the microseconds went](closing-on-the-floor.md)
 - [The disk's tail, fresh files, and 5M for a minute](the-disks-tail.md)
 - [Raising the rate, thread by thread](raising-the-rate.md)
