@@ -1,6 +1,7 @@
 # Measuring release 0.2.0
 
-An independent check timed 6f7fc306 (*new*) on 2027-01-08, after the last work on speed. Later fixes were not timed. Beside it ran 35d6b7eb, from before that work, the previous release 6fb37ca6,
+An independent check timed the release on 2027-01-08, after the last work on speed. *New* is 6f7fc306 in the first sitting. After that it is adc10343, which took out
+[the writer's wait and the pool of spare files](the-disks-tail.md). Later fixes were not timed. Beside it ran 35d6b7eb, from before that work, the previous release 6fb37ca6,
 the baseline ca1a275, the floor and Aeron Cluster. [docs/performance.md](../docs/performance.md) has the method and the flags.
 
 Each sitting had a fresh 32-core EPYC virtual machine, in which 16 processes first wrote 6 GiB of memory each, for at most 45 s. The cases took turns in three rounds, the second in reverse order within each half.
@@ -72,6 +73,87 @@ The kills of the new build and its variant ran twice a round.
 - **Publishers' longest wait at a kill or a freeze did not move.** At `step-down` it fell from 45 to 32 ms. The gap is only 7 to 8 ms at a kill or `step-down`, so most of the wait comes after the new leader first answers.
 - **Moving lanes off shared cores (a0232f07) gains nothing by itself:** the longest wait was 24 ms against 25 at a kill, and 38 against 38 at a freeze.
 - **Aeron** ran the peak only with an MTU of 32,768, its best in earlier trials with one session.
+
+## Second sitting: the curve, fresh files and tmpfs
+
+Aeron ran its three rates in turn on one cluster. The floor's 200 means 200 or more.
+
+| case | build | round | steal, s | held, k/s | p50 | p99 | longest | delivery p99 | leader's cores | notes |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 100k, disk | new | 1 | 0.1 | 100 | 0.717 | 1.65 | 7.28 | 1.58 | 5.21 | |
+| | | 2 | 0 | 100 | 0.704 | 1.5 | 6.8 | 1.46 | 5.11 | |
+| | | 3 | 0 | 100 | 0.624 | 1.24 | 7.6 | 1.18 | 5.12 | |
+| 100k, disk | 6fb37ca6 | 1 | 0.1 | 100 | 0.753 | 1.57 | 4.38 | 1.61 | 9.7 | |
+| | | 2 | 0 | 100 | 0.707 | 1.5 | 4.83 | 1.51 | 9.01 | |
+| | | 3 | 0 | 100 | 0.616 | 1.22 | 4.54 | 1.22 | 9.05 | |
+| 100k, disk | floor | 1 | 0 | 100 | 0.396 | 0.722 | | | | |
+| | | 2 | 0 | 100 | 0.307 | 0.592 | | | | |
+| | | 3 | 0 | 100 | 0.299 | 0.54 | | | | |
+| 100k, disk | Aeron, MTU 32,768 | 1 | 0.1 | 100 | 0.778 | 1.13 | 4.49 | | | |
+| | | 2 | 0.1 | 100 | 0.665 | 0.987 | 1.88 | | | |
+| | | 3 | 0 | 100 | 0.65 | 1.05 | 6.15 | | | |
+| 1M, disk | new | 1 | 0.9 | 1,000 | 1.13 | 4.09 | 7.52 | 4.24 | 9.95 | |
+| | | 2 | 0 | 1,000 | 0.724 | 1.45 | 2.88 | 1.46 | 9.6 | |
+| | | 3 | 0 | 1,001 | 0.734 | 1.82 | 6.44 | 1.93 | 9.5 | |
+| 1M, disk | 6fb37ca6 | 1 | 0.1 | 999 | 1.37 | 3.2 | 6.64 | 2.82 | 9.02 | |
+| | | 2 | 0 | 1,000 | 1.22 | 2.22 | 5.96 | 2.31 | 9.5 | |
+| | | 3 | 0 | 999 | 1.2 | 2.01 | 5.23 | 2.19 | 9.72 | |
+| 1M, disk | floor | 1 | 0 | 1,000 | 0.493 | 0.858 | | | | |
+| | | 2 | 0 | 1,000 | 0.418 | 0.659 | | | | |
+| | | 3 | 0 | 1,000 | 0.435 | 0.694 | | | | |
+| 1M, disk | Aeron, MTU 32,768 | 1 | 0.1 | 1,000 | 1.1 | 1.8 | 3.7 | | | |
+| | | 2 | 0.1 | 1,000 | 0.99 | 1.53 | 3.31 | | | |
+| | | 3 | 0 | 1,000 | 0.845 | 1.58 | 3.8 | | | |
+| peak, tmpfs | new | 1 | 0.2 | 2,000 | 0.335 | 1.18 | 5.4 | 0.911 | 10.44 | |
+| | | 2 | 0 | 2,001 | 0.209 | 0.821 | 5.37 | 0.713 | 10.48 | |
+| | | 3 | 0.1 | 1,998 | 0.245 | 0.883 | 3.4 | 0.725 | 10.6 | |
+| peak, tmpfs | floor | 1 | 0 | 2,000 | 0.181 | 0.501 | | | | |
+| | | 2 | 0 | 2,000 | 0.11 | 0.27 | | | | |
+| | | 3 | 0 | 2,000 | 0.114 | 0.257 | | | | |
+| shared memory | new | 1 | 0.1 | 2,000 | 0.103 | 0.262 | 4.05 | 0.349 | 10.81 | |
+| | | 2 | 0 | 2,000 | 0.0837 | 0.299 | 4.23 | 0.456 | 10.6 | |
+| | | 3 | 0 | 1,999 | 0.0724 | 0.301 | 8.2 | 0.402 | 9.9 | |
+| 500k, disk | Aeron, MTU 32,768 | 1 | 0.1 | 500 | 1.04 | 1.63 | 2.62 | | | |
+| | | 2 | 0.1 | 500 | 0.794 | 1.17 | 2.64 | | | |
+| | | 3 | 0 | 500 | 0.733 | 1.1 | 2.22 | | | |
+| peak, disk | new | 1 | 0.1 | 2,000 | 0.904 | 2.77 | 7.39 | 2.88 | 10.46 | |
+| | | 2 | 0.1 | 2,000 | 0.727 | 2.49 | 153 | 2.64 | 10.33 | |
+| | | 3 | 0.1 | 2,000 | 0.753 | 2.29 | 11.2 | 2.37 | 10.05 | |
+| peak, disk | floor | 1 | 0 | 2,000 | 0.586 | 0.917 | | | | |
+| | | 2 | 0 | 2,000 | 0.466 | 0.846 | | | | |
+| | | 3 | 0 | 2,000 | 0.493 | 0.827 | | | | |
+| 3M, disk | new | 1 | 0.1 | 2,999 | 1.12 | 4.47 | 13.2 | 4.42 | 10.79 | |
+| | | 2 | 0 | 2,997 | 0.97 | 3.89 | 8.36 | 4.21 | 10.64 | |
+| | | 3 | 0 | 2,999 | 0.868 | 3.1 | 8.78 | 3.42 | 10.79 | |
+| 3M, disk | floor | 1 | 0 | 3,001 | 0.8 | 5.84 | | | | |
+| | | 2 | 0 | 3,001 | 0.552 | 1.1 | | | | |
+| | | 3 | 0 | 3,001 | 0.635 | 1.73 | | | | |
+| 4M, disk | new | 1 | 0.1 | 3,996 | 1.4 | 5.34 | 13.1 | 5.71 | 10.87 | |
+| | | 2 | 0 | 3,997 | 1.02 | 3.09 | 8.22 | 2.99 | 10.61 | |
+| | | 3 | 0 | 3,997 | 1.17 | 5.44 | 14.5 | 5.57 | 10.83 | |
+| 4M, disk | floor | 1 | 0 | 4,000 | 0.931 | 3.34 | | | | |
+| | | 2 | 0 | 4,000 | 0.968 | 200 | | | | |
+| | | 3 | 0 | 4,000 | 0.802 | 200 | | | | packets lost: 3,381 |
+| fresh files | new | 1 | 0.1 | 1,999 | 1.27 | 3.61 | 9.95 | 3.8 | 10.29 | |
+| | | 2 | 0.1 | 2,000 | 1.13 | 3.18 | 13.7 | 3.21 | 10.17 | |
+| | | 3 | 0.1 | 2,000 | 1.16 | 3.21 | 8.47 | 3.41 | 10.43 | |
+| fresh files | floor | 1 | 0 | 2,000 | 0.965 | 1.69 | | | | |
+| | | 2 | 0 | 2,000 | 0.966 | 1.42 | | | | |
+| | | 3 | 1.8 | 2,000 | 1.43 | 4.43 | | | | |
+
+| the ratio of medians to the floor's | aim: p50, p99 | measured |
+|---|---|---|
+| disk | 1.25x, 1.5x | 1.53x, 2.94x |
+| fresh files | none, 2x | 1.20x, 1.90x |
+| tmpfs | 1.25x, 2x | 2.15x, 3.27x |
+| shared memory | 0.4x, 0.5x | 0.73x, 1.11x |
+
+- **Taking out the writer's wait and the pool changed nothing that shows:** 0.75 / 2.5 without them and 0.77 / 2.3 with them, with ranges that overlap and equal floors.
+- **The disk is the bottleneck.** At peak, `write` and `write_wait` took 444 to 540 µs of the median and 1,449 to 2,106 of the p99. On tmpfs the largest stage of the median is `inbound`, at 86 to 120 µs.
+- **One run at peak had a wait of 153 ms,** with no steal and no election. Its logs were not kept.
+- **At 100k the longest wait grew** in all rounds, from 4.4 to 4.8 ms in 6fb37ca6 to 6.8 to 7.6. The leader's cores fell from 9.1 to 5.1, at the same p50 and p99.
+
+Time ran out for: 5M and 8M on tmpfs, Kestrel at 500k, the rivals above 2M, five nodes, six busy cores, a distant gateway, and a service.
 
 ## Figures that left the manual
 
