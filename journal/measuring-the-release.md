@@ -153,7 +153,22 @@ Aeron ran its three rates in turn on one cluster. The floor's 200 means 200 or m
 - **One run at peak had a wait of 153 ms,** with no steal and no election. Its logs were not kept.
 - **At 100k the longest wait grew** in all rounds, from 4.4 to 4.8 ms in 6fb37ca6 to 6.8 to 7.6. The leader's cores fell from 9.1 to 5.1, at the same p50 and p99.
 
-Time ran out for: 5M and 8M on tmpfs, Kestrel at 500k, the rivals above 2M, five nodes, six busy cores, a distant gateway, and a service.
+## Third sitting: 5M on tmpfs
+
+| case | build | round | steal, s | held, k/s | p50 | p99 | longest | delivery p99 | leader's cores | notes |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 5M for 60 s | new | 1 | 11.4 | 5,000 | 1.46 | 4.37 | 108 | 5.74 | 11.01 | |
+| | | 2 | 2.3 | 4,999 | 1.28 | 3.11 | 61 | 2.47 | 11.07 | |
+| | | 3 | 1.3 | 5,000 | 1.27 | 4.47 | 46.5 | 3.98 | 11.04 | |
+| peak, tmpfs | floor | 1 | 0 | 2,000 | 0.213 | 0.516 | | | | |
+| | | 2 | 0 | 2,000 | 0.183 | 0.476 | | | | |
+| | | 3 | 0 | 2,000 | 0.135 | 0.464 | | | | |
+
+With memory touched first, 5M held for a minute in every run. Its median p99 is 9.2 times the floor's at 2M, where the aim is 6.
+
+## What was not measured
+
+Time ran out for 8M from 8 sockets, 35d6b7eb at 5M, Kestrel at 500k, the rivals above 2M, five nodes, six busy cores, a distant gateway, and a service.
 
 ## Figures that left the manual
 
