@@ -92,3 +92,16 @@ Once, at 2,000 messages a second on four crowded cores, some gateways got nothin
 That build lacked [the fix for crowded relays](crowded-relays.md). Four later tries with enough cores did not repeat it, and its cause is not traced.
 
 `peak-outages` has run only at 200,000 a second, and `peak-changing-keys` only at 2,000. Every rule held in both.
+
+## The release's runs
+
+Build 88416957 has the last fix of the product. Each scenario ran once, on an otherwise idle host. No record had a lost, doubled, moved or altered message.
+
+| scenario | rate asked for | acknowledged | rules that held | what failed |
+|---|--:|--:|--:|---|
+| `peak-three-nodes` | 2M | 132M | 21 of 23 | It took 1.88M a second. Waits passed 5 s in 32 tenths of a second. |
+| `peak-changing-keys` | 2M | 305M | 22 of 25 | It took 1.79M a second. Waits passed 5 s in 145 tenths. The service's last 6.4M outputs were missing at the end. |
+| `peak-five-nodes` | 1M | 62M | 23 of 23 | Nothing. The longest wait was 0.87 s. |
+| `peak-on-disk` | 500,000 | 35M | 23 of 23 | Nothing. The longest wait was 3.3 s. |
+
+In the change of keys, both copies of the service were replaced. The new ones started from one old snapshot, and were still running when the scenario ended them 119 s later. We infer that they were still replaying, but did not trace it.
