@@ -170,6 +170,19 @@ With memory touched first, 5M held for a minute in every run. Its median p99 is 
 
 Time ran out for 8M from 8 sockets, 35d6b7eb at 5M, Kestrel at 500k, the rivals above 2M, five nodes, six busy cores, a distant gateway, and a service.
 
+## The last build
+
+88416957 has the last fix of the product. It alternated with 35d6b7eb in one quiet sitting, with `--warmup 6s --seconds 3`, after 16 GB of tmpfs had been touched. No run had a violation or an unanswered message.
+
+| case | 35d6b7eb | 88416957 |
+|---|---|---|
+| leader killed at peak on disk: the gap, ms | 10.8, 8.4, 9.7 | 7.3, 11.6, 6.9 |
+| its longest wait for an acknowledgment, ms | 37, 31, 44 | 17, 27, 17 |
+| its longest wait for a delivery, ms | 133, 125, 43 | 15, 27, 17 |
+| the rate held on tmpfs when 8 sockets offer 8M | 5.9M, 6.2M, 7.7M | **5.2M, 6.1M, 6.4M** |
+
+The new build held less of the overload in each round, though the ranges overlap. In two rounds the old one had shed subscribers, whose messages expired, and the new one kept them all. We did not trace whether that explains it.
+
 ## Figures that left the manual
 
 [An earlier entry](measuring-headroom.md) has the runs of 23586520, dccab272 and e96974e5, which include two of 14 minutes. The manual also gave these ranges over three runs of still earlier builds.
