@@ -88,3 +88,4 @@ That standby copied steadily, at a third and then a half of the 2.3 MB/s that th
 **A founding that is never committed.** The first leader draws the stream's ID. In the last seed it died before its first commit, and the next leader drew another.
 Connections had taken the first ID from the answer `BEGUN`, which waits for no commit, and so they ended their publishers. They now take it from the first answer to a request.
 Holding the leader's announcement until its first commit would also have worked, but would lengthen every fail-over. `StreamIdTest` scripts the case.
+An independent reader then found that the fix let an idle connection hang after a real formatting, as it ignored the new stream's lower epoch. Another ID with a lower epoch now ends its publishers, as before.

@@ -104,6 +104,8 @@ Build 88416957 has the last fix of the product. Each scenario ran once, on an ot
 | `peak-five-nodes` | 1M | 62M | 23 of 23 | Nothing. The longest wait was 0.87 s. |
 | `peak-on-disk` | 500,000 | 35M | 23 of 23 | Nothing. The longest wait was 3.3 s. |
 
-In the change of keys, both copies of the service were replaced. The new ones started from one old snapshot, and were still running when the scenario ended them 119 s later. We infer that they were still replaying, but did not trace it.
+The longest waits at 2M were 6.2 and 7.6 s, but the recorder caps them: it gave up a gateway's whole backlog 12 and 47 times, which probably explains the missing rate. The second run also had 23,717 unknown outcomes.
+
+In the change of keys, both copies of the service were replaced. The new ones started from one old snapshot, and were still running when the scenario ended them 119 s later. An independent reader found their outputs to be a correct prefix. They were probably still replaying, but the records cannot exclude a stall.
 
 Eight of the audit's other scenarios then ran on the same build, and all their 57 rules held.

@@ -77,6 +77,7 @@ public final class Connection implements AutoCloseable {
      */
     private long streamId = StreamId.UNKNOWN;
 
+    private long leadersStreamId = StreamId.UNKNOWN;
     private boolean hasMetOtherStream;
     private int epoch;
     private NodeSession leader;
@@ -451,11 +452,13 @@ public final class Connection implements AutoCloseable {
 
     /** Never back to an earlier history or epoch: that leader may not know of this connection's fences. */
     private void onLeading(NodeSession line, int leaderEpoch) {
-        if (StreamId.differ(line.streamId, streamId)) {
+        int order = line.history != history ? Long.compare(line.history, history) : Integer.compare(leaderEpoch, epoch);
+        // Only a successor may replace a founding that was never committed.
+        if (StreamId.differ(line.streamId, streamId)
+                || (order < 0 && StreamId.differ(line.streamId, leadersStreamId))) {
             hasMetOtherStream = true;
             return;
         }
-        int order = line.history != history ? Long.compare(line.history, history) : Integer.compare(leaderEpoch, epoch);
         if (line.pipe() == null) {
             leaderWithoutPipe = order >= 0 ? line : leaderWithoutPipe;
         } else if (order > 0 || (order == 0 && line.pipe() != leaderPipe)) {
@@ -466,6 +469,7 @@ public final class Connection implements AutoCloseable {
             }
             history = line.history;
             epoch = leaderEpoch;
+            leadersStreamId = line.streamId;
             leader = line;
             leaderPipe = line.pipe();
             beginAgain(nowNs);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.client.Connection;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
@@ -18,6 +19,7 @@ import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Network;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
 import io.kestrel.transport.wire.OfferDecoder;
 import java.util.ArrayList;
@@ -89,6 +91,30 @@ class StreamIdTest extends LossScenario {
         cluster.await("it is answered", () -> early.publisher.state() != Publisher.State.OPENING);
         assertThat(early.publisher.state()).isEqualTo(Publisher.State.OPEN);
         assertThat(early.publish(1).acknowledged).hasSize(1);
+    }
+
+    @Test
+    void connectionThatHasAskedNothingDoesNotWaitForTheFirstStreamsEpoch() {
+        begin(1, false);
+        for (int election = 0; election < 4; election++) {
+            cluster.sites.forEach(Site::start);
+            cluster.world.runFor(SECOND);
+        }
+        Program program = cluster.outside.start("idle");
+        Network network = program.host().networks().get();
+        Connection idle = new Connection(
+                program.host(),
+                network,
+                cluster.cluster,
+                cluster.key(Grant.Role.PUBLISH, 2),
+                Connection.Options.DEFAULTS);
+        Rig.run(program, network, idle::poll);
+        cluster.world.runFor(SECOND);
+
+        formatAgain();
+        Publisher late = idle.publisher(2, writer);
+
+        cluster.await("it is ended", () -> late.state() == Publisher.State.LOST);
     }
 
     @Test
