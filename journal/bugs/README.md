@@ -235,6 +235,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-140: a gateway that could not open its socket kept a descriptor](hang-140-a-failed-gateway-kept-a-descriptor.md)
 - [hang-141: a follower that copied afresh stopped short of its leader's end](hang-141-a-fresh-copy-stopped-short.md)
 - [hang-190: a restarted node's rehearsal held the last descriptors for good](hang-190-a-rehearsal-held-the-last-descriptors.md)
+- [hang-266: after the founders were replaced, a running program could open nothing new](hang-266-a-program-forgot-the-members.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)

@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +46,7 @@ public final class SoupServer implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(SoupServer.class);
 
-    private final Cluster cluster;
+    private final Supplier<Cluster> latestCluster;
     private final Users users;
     private final LongPredicate isRevoked;
     private final Map<Link, Long> keyIds = new ConcurrentHashMap<>();
@@ -57,20 +58,25 @@ public final class SoupServer implements AutoCloseable {
     private final AtomicLong ended = new AtomicLong();
     private final Set<Link> links = ConcurrentHashMap.newKeySet();
 
-    /** The cluster lists one relay, which is this process. Sessions read from that if they can, and otherwise from its nodes. */
-    public SoupServer(Cluster cluster, long address, Users users, LongPredicate isRevoked) {
+    /** Each session starts from the latest members. The cluster lists one relay, which is this process. Sessions read from that if they can, and otherwise from its nodes. */
+    public SoupServer(Supplier<Cluster> latestCluster, long address, Users users, LongPredicate isRevoked) {
         this(
-                cluster,
+                latestCluster,
                 address,
                 users,
                 isRevoked,
                 Thread.ofPlatform().name("soup-out").daemon().factory());
     }
 
-    SoupServer(Cluster cluster, long address, Users users, LongPredicate isRevoked, ThreadFactory threads) {
+    SoupServer(
+            Supplier<Cluster> latestCluster,
+            long address,
+            Users users,
+            LongPredicate isRevoked,
+            ThreadFactory threads) {
         this.threads = threads;
         this.isRevoked = isRevoked;
-        this.cluster = cluster;
+        this.latestCluster = latestCluster;
         this.users = users;
         if (!Files.isDirectory(users.folder())) {
             throw new KestrelException("There is no folder " + users.folder() + "; make it, for the users' keys.");
@@ -200,6 +206,7 @@ public final class SoupServer implements AutoCloseable {
     }
 
     private void converse(Link link, Login login, Key key) throws IOException, InterruptedException {
+        Cluster cluster = latestCluster.get();
         ReaderName reader = ReaderName.parse(login.session(), cluster.id()).orElse(null);
         // Any word of ten letters may pass for the name of some other key's session.
         PublisherName publisher = PublisherName.parse(login.session())

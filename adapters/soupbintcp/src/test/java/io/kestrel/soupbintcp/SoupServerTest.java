@@ -35,7 +35,11 @@ class SoupServerTest {
         int port = freePort();
 
         try (SoupServer _ = new SoupServer(
-                        ClusterFile.read(file), Address.of(LOOPBACK, port), new Users(folder), _ -> false, threads);
+                        () -> ClusterFile.read(file),
+                        Address.of(LOOPBACK, port),
+                        new Users(folder),
+                        _ -> false,
+                        threads);
                 Socket first = new Socket(InetAddress.getLoopbackAddress(), port);
                 Socket second = new Socket(InetAddress.getLoopbackAddress(), port)) {
             first.setSoTimeout(PATIENCE_MS);

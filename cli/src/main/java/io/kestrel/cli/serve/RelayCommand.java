@@ -25,7 +25,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -112,7 +111,7 @@ public final class RelayCommand implements Runnable {
         CompletableFuture<Void> stop = Termination.interceptInServer();
         try (Relay relay = new Relay(
                         Hosts.of(cluster, feeds), cluster, key(), address, feeds, new Relay.Options(threads));
-                SoupServer soup = soupAddress == null ? null : serveSoup(cluster, address, relay::isRevoked);
+                SoupServer soup = soupAddress == null ? null : serveSoup(relay, address);
                 Watchdog watchdog = new Watchdog();
                 MetricsServer metrics = new MetricsServer(
                         address,
@@ -137,12 +136,12 @@ public final class RelayCommand implements Runnable {
     }
 
     /** Its sessions read from this relay, whichever the cluster file lists. */
-    private SoupServer serveSoup(Cluster cluster, long relay, LongPredicate isRevoked) {
+    private SoupServer serveSoup(Relay relay, long address) {
         return new SoupServer(
-                cluster.withRelays(List.of(relay)),
+                () -> relay.cluster().withRelays(List.of(address)),
                 soupAddress.resolve(),
                 new Users(usersFolder == null ? options.file().resolveSibling(USERS) : usersFolder),
-                isRevoked);
+                relay::isRevoked);
     }
 
     private Key key() {

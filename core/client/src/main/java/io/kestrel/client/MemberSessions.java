@@ -31,7 +31,7 @@ final class MemberSessions {
 
     MemberSessions(Host host, Cluster cluster, Key key, Via via, Wire wire, Socket socket) {
         this.wire = wire;
-        this.directory = new MemberDirectory(host, cluster);
+        this.directory = MemberDirectory.ofProgram(host, cluster);
         this.opener = node -> new NodeSession(host, directory.cluster(), node, key, via, wire, socket);
     }
 

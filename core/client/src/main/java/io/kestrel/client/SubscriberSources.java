@@ -71,10 +71,10 @@ final class SubscriberSources implements AutoCloseable {
             Chain chain,
             Cursor cursor,
             StalenessTracker staleness) {
-        this.directory = new MemberDirectory(host, cluster);
+        this.directory = MemberDirectory.ofProgram(host, cluster);
         this.choices = () -> FeedChoice.of(directory.cluster(), options.feeds(), host.random());
         this.feeds = choices.get();
-        this.feedsVersion = cluster.memberList().version();
+        this.feedsVersion = directory.committed().version();
         Geometry geometry = cluster.settings().geometry();
         this.standstillNs = 4 * cluster.settings().backgroundTickNs();
         this.via = options.via();

@@ -4,6 +4,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.TurnedAwayException;
+import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
@@ -298,7 +299,9 @@ public final class ServiceRunner implements AutoCloseable {
     }
 
     private static void probe(ServiceCopy.Access access) {
-        try (Kestrel client = Kestrel.connect(access.cluster(), access.key(), Kestrel.Options.DEFAULTS)) {
+        Cluster latest =
+                MemberDirectory.ofProgram(access.host(), access.cluster()).cluster();
+        try (Kestrel client = Kestrel.connect(latest, access.key(), Kestrel.Options.DEFAULTS)) {
             client.subscribe(From.START, Filter.NONE).close();
         }
     }

@@ -18,6 +18,7 @@ import org.agrona.concurrent.NanoClock;
  * @param networks makes a new {@link Network} for each thread
  * @param resolver where an {@link Address} that was written as a host name points now; it never waits
  * @param locator the {@link Address} for a {@code HOST:PORT}; it never waits either
+ * @param knownMembers shared by every connection and subscriber that is given this host
  */
 public record Host(
         NanoClock clock,
@@ -28,7 +29,22 @@ public record Host(
         Memory memory,
         Supplier<Network> networks,
         LongUnaryOperator resolver,
-        ToLongFunction<String> locator) {
+        ToLongFunction<String> locator,
+        KnownMembers knownMembers) {
+    /** For a program that has learned of no members yet. */
+    public Host(
+            NanoClock clock,
+            NanoClock bootClock,
+            Supplier<NanoClock> ticks,
+            EpochNanoClock wallClock,
+            RandomGenerator random,
+            Memory memory,
+            Supplier<Network> networks,
+            LongUnaryOperator resolver,
+            ToLongFunction<String> locator) {
+        this(clock, bootClock, ticks, wallClock, random, memory, networks, resolver, locator, new KnownMembers());
+    }
+
     /** For a world without host names or sleep. */
     public Host(
             NanoClock clock,
@@ -54,6 +70,6 @@ public record Host(
     }
 
     public Host with(Memory other) {
-        return new Host(clock, bootClock, ticks, wallClock, random, other, networks, resolver, locator);
+        return new Host(clock, bootClock, ticks, wallClock, random, other, networks, resolver, locator, knownMembers);
     }
 }

@@ -46,6 +46,7 @@ final class MemberSources {
 
     /** Takes in any change, and returns the version of the list. The active source stays even if its node has left, as it is in use. */
     long update() {
+        directory.learnFromProgram();
         Cluster cluster = directory.cluster();
         if (cluster.memberList().version() != version) {
             version = cluster.memberList().version();

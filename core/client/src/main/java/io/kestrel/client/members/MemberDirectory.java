@@ -6,17 +6,38 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.MembersDecoder;
 import io.kestrel.transport.wire.MembersEncoder;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** The latest that one node, relay or client knows of the cluster's members. One thread changes it, and any may read it. */
 public final class MemberDirectory {
     private final Host host;
+    private final AtomicReference<MemberList> shared;
     private volatile Cluster cluster;
     private volatile MemberList committed;
 
+    /** A directory that shares nothing with the rest of the program, such as a node's, which follows its log. */
     public MemberDirectory(Host host, Cluster first) {
+        this(host, first, new AtomicReference<>());
+    }
+
+    private MemberDirectory(Host host, Cluster first, AtomicReference<MemberList> shared) {
         this.host = host;
+        this.shared = shared;
         this.cluster = first;
         this.committed = first.memberList();
+    }
+
+    /** A client's directory. It starts from the latest list that the program has learned, as every node of {@code given} may have left. */
+    public static MemberDirectory ofProgram(Host host, Cluster given) {
+        MemberDirectory directory =
+                new MemberDirectory(host, given, host.knownMembers().of(given.id(), given.membersChecksum()));
+        directory.learnFromProgram();
+        return directory;
+    }
+
+    /** Takes any later list that another part of the program has learned. */
+    public void learnFromProgram() {
+        learn(shared.get());
     }
 
     /** On a node, its list may not be committed yet. */
@@ -34,6 +55,7 @@ public final class MemberDirectory {
         boolean isLater = list != null && list.version() > committed.version();
         if (isLater) {
             replace(list, list);
+            shared.updateAndGet(known -> known == null || list.version() > known.version() ? list : known);
         }
         return isLater;
     }

@@ -235,4 +235,9 @@ public final class Relay implements AutoCloseable {
     public void close() {
         resources.close();
     }
+
+    /** With the latest members that this relay has learned of. For any thread. */
+    public Cluster cluster() {
+        return directory.cluster();
+    }
 }

@@ -1,0 +1,102 @@
+package io.kestrel.sim;
+
+import io.kestrel.client.Connection;
+import io.kestrel.client.Failure;
+import io.kestrel.client.Publisher;
+import io.kestrel.client.Subscriber;
+import io.kestrel.log.From;
+import io.kestrel.log.MemberChange;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A program runs while every node of its cluster file is replaced, and then opens something new. */
+class ProgramMembersTest {
+    private static final int CLIENT = 900;
+
+    private final Stage stage = new Stage(Plan.cold(3, Plan.Retention.GO_COLD));
+    private final MemberChanges changes = new MemberChanges(stage.venue);
+    private final Client client = new Client(stage.venue);
+
+    @Test
+    void newSubscriberStartsFromTheMembersThatAConnectionHasLearned() {
+        Publisher _ = client.openPublisher();
+        replaceEveryFounder();
+
+        Subscriber subscriber = client.subscribe();
+
+        stage.await("it has found its place", subscriber::isLocated);
+    }
+
+    @Test
+    void newConnectionStartsFromTheMembersThatASubscriberHasLearned() {
+        Subscriber _ = client.subscribe();
+        replaceEveryFounder();
+
+        Publisher publisher = client.openPublisher();
+
+        stage.await("it has opened", () -> publisher.state() == Publisher.State.OPEN);
+    }
+
+    private void replaceEveryFounder() {
+        for (Member founder : List.copyOf(stage.venue.members)) {
+            make(changes.addition());
+            Member added = stage.venue.members.getLast();
+            stage.await("the standby is in good standing", added::hasStanding);
+            make(MemberChange.promote(added.id));
+            founder.kill();
+            make(MemberChange.remove(founder.id));
+            stage.awaitService();
+            stage.world.runFor(World.SECOND);
+        }
+    }
+
+    private void make(MemberChange change) {
+        MemberChanges.Request request = changes.ask(change);
+        stage.await(change + " is committed", () -> !request.isAlive());
+    }
+
+    private static final class Client extends Actor implements Publisher.Listener {
+        private final Key key;
+        private final List<Runnable> polls = new ArrayList<>();
+
+        Client(Venue venue) {
+            super(venue, venue.fabric.addMachine(), "client");
+            this.key = venue.nodeKey.issue(new Grant(CLIENT, Grant.Role.PUBLISH_SUBSCRIBE, CLIENT, CLIENT));
+            program.run(this);
+        }
+
+        Publisher openPublisher() {
+            Connection connection = connect(key);
+            polls.add(connection::poll);
+            return connection.twin(CLIENT, this);
+        }
+
+        Subscriber subscribe() {
+            Subscriber subscriber = new Subscriber(
+                    program.host(), network(), venue.cluster, key, From.LIVE, Subscriber.Options.DEFAULTS);
+            polls.add(() -> subscriber.poll(_ -> {}));
+            return subscriber;
+        }
+
+        @Override
+        public int doWork() {
+            polls.forEach(Runnable::run);
+            return 0;
+        }
+
+        @Override
+        public long patienceNs() {
+            return World.MS;
+        }
+
+        @Override
+        public void onSequenced(long seq, long position, boolean duplicate) {}
+
+        @Override
+        public void onFailed(long seq, Failure failure) {}
+    }
+}
