@@ -71,6 +71,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-141: a current folder was dropped if another node had `--accept-loss`](loss-141-the-flag-went-to-another-node.md)
 - [loss-142: in a restore, empty peers talked the restored node into a wrong clock](loss-142-empty-peers-vouched-for-a-wrong-clock.md)
 - [loss-150: expiry trusted the order of a bucket's listing, and its answer to a deletion](loss-150-expiry-trusted-a-listings-order.md)
+- [loss-214 and crash-262: commands lost or damaged the files that they wrote](loss-214-files-of-commands-were-not-synced.md)
+- [loss-216: a revoked admin key deleted messages through a node that was cut off](loss-216-a-revoked-key-expired-messages.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -136,6 +138,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-130: a start with clocks ahead passed lost objects off as expired](wrong-130-a-wrong-start-excused-lost-objects.md)
 - [wrong-140: a restore did not name the hole between a folder and an older copy of the store](wrong-140-a-restore-did-not-name-a-hole.md)
 - [wrong-141: a reader with another `segment` was told that kept messages had expired](wrong-141-a-readers-own-segment-size.md)
+- [wrong-245 and other-289: the register of keys depended on its order, and took a renewal for another key](wrong-245-the-register-depended-on-its-order.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -166,6 +169,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-9: an overheard SoupBinTCP login can be used again](access-9-soup-password-in-the-clear.md)
 - [access-10: a leaked nodes' key meant a new cluster](access-10-nodes-key-could-not-be-changed.md)
 - [access-85: a revocation that timed out was not noted in `revoked-keys`](access-85-a-revocation-was-not-noted.md)
+- [access-251: during a change of the nodes' key, `key revoke` left a key's other ID working](access-251-revoke-missed-an-id.md)
+- [access-252: a relay went on serving a retired key](access-252-a-relay-served-a-retired-key.md)
 - [hang-1: one slow disk kept a majority from electing a leader, or from keeping one](hang-1-one-slow-disk.md)
 - [hang-2: a leader that served nobody led for ever](hang-2-leader-that-served-nobody.md)
 - [hang-3: readers waited for ever](hang-3-source-that-supplies-nothing.md)
@@ -240,3 +245,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)
 - [slow-13: syncs that stall for another cause starve replays](slow-13-stalled-syncs-starve-replays.md)
+- [other-290: a key for a topic of 19 digits opened nothing](other-290-a-long-topic-was-misread.md)

@@ -113,6 +113,16 @@
     <field name="relayFirstClient" id="5" type="int32"/>
     <field name="relayLastClient" id="6" type="int32"/>
     <field name="isAnswer" id="7" type="int8" description="Or a replayed answer would go back and forth between two nodes"/>
+    <!-- The rest lies in what 0.2.0 sends as zeroed padding, so it needs no sinceVersion. -->
+    <field name="ticketWord" id="8" type="int64" description="Unless 0, the question is whether a node would still issue this ticket to the reader below"/>
+    <field name="keyId" id="9" type="int64"/>
+    <field name="role" id="10" type="int32"/>
+    <field name="firstClient" id="11" type="int32"/>
+    <field name="lastClient" id="12" type="int32"/>
+    <field name="firstTopic" id="13" type="int64"/>
+    <field name="endTopic" id="14" type="int64"/>
+    <field name="hasOwnClients" id="15" type="int8"/>
+    <field name="ticketVerdict" id="16" type="int8" description="In the answer to that: 1 if it would, 2 if the reader's key is retired"/>
   </sbe:message>
 
   <!-- Between a connection and a lane, both ways. -->

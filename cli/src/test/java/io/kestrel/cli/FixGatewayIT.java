@@ -473,7 +473,14 @@ class FixGatewayIT {
         ProcessCluster cluster = open(ProcessCluster.started(3));
         Path site = Files.createDirectory(venue.resolve(name));
         Files.copy(cluster.file, site.resolve("cluster.toml"));
-        cluster.run("key", "add", "--role=publish-subscribe", "--client=900", "--out", site.resolve("engine.key"))
+        cluster.run(
+                        "key",
+                        "add",
+                        "--role=publish-subscribe",
+                        "--client=900",
+                        "--read=all",
+                        "--out",
+                        site.resolve("engine.key"))
                 .succeeds();
         cluster.run("key", "add", gatewayRights, "--out", site.resolve("fix.key"))
                 .succeeds();

@@ -15,6 +15,7 @@ import io.kestrel.transport.Key;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -217,6 +218,69 @@ class KeyChangesIT {
                 .ruling()
                 .orElseThrow()
                 .cap();
+    }
+
+    @Test
+    void revocationDuringAChangeOfTheNodesKeyWithdrawsBothIdsOrFails() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                AutoCloseableSoftAssertions softly = new AutoCloseableSoftAssertions()) {
+            List<Path> renewed = new ArrayList<>();
+            List<Path> old = new ArrayList<>();
+            for (String name : List.of("by-old", "by-new", "in-step-4", "no-majority")) {
+                renewed.add(add(cluster, name, "publish"));
+                old.add(Files.copy(renewed.getLast(), cluster.folder.resolve(name + ".old")));
+            }
+            for (String step : List.of("start", "switch")) {
+                cluster.run("key", "rotate", step).succeeds();
+                restart(cluster, 0, 1, 2);
+            }
+            renewed.forEach(key -> cluster.run("key", "renew", key).succeeds());
+
+            Path register = cluster.folder.resolve("issued-keys");
+            Path aside = Files.move(register, cluster.folder.resolve("aside"));
+            cluster.run("key", "revoke", old.get(0)).succeeds();
+            softly.assertThat(cluster.run("key", "revoke", renewed.get(1)).exitCode())
+                    .as("a revocation that cannot know the old ID")
+                    .isOne();
+            Files.move(aside, register, StandardCopyOption.REPLACE_EXISTING);
+            cluster.run("key", "rotate", "finish", "--shut-out").succeeds();
+            cluster.run("key", "revoke", renewed.get(2)).succeeds();
+            for (Path key : List.of(renewed.get(0), old.get(2))) {
+                softly.assertThat(cluster.pub("late\n", "--client=1", "--key", key)
+                                .exitCode())
+                        .as("pub with " + key)
+                        .isOne();
+            }
+
+            cluster.kill(List.of(0, 1));
+            softly.assertThat(cluster.run("key", "revoke", renewed.get(3), "--timeout=1s")
+                            .exitCode())
+                    .isOne();
+            softly.assertThat(RevokedKeysFile.beside(cluster.file).read())
+                    .contains(
+                            KeyFile.read(renewed.get(3)).grant().keyId(),
+                            KeyFile.read(old.get(3)).grant().keyId());
+        }
+    }
+
+    @Test
+    void keyForBothDirectionsMustSayWhatItMayRead() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path key = cluster.folder.resolve("broker.key");
+            cluster.pub("own\n", "--client=12").succeeds();
+            cluster.pub("foreign\n", "--client=13").succeeds();
+
+            cluster.run("key", "add", "--role=publish-subscribe", "--client=12", "--out", key)
+                    .failsWith(2, "--read own");
+            cluster.run("key", "add", "--role=publish-subscribe", "--client=12", "--read=own", "--out", key)
+                    .succeeds();
+
+            assertThat(cluster.run("sub", "--from=start", "--to-end", "--via=udp", "--key", key)
+                            .succeeds()
+                            .stdout())
+                    .contains("own")
+                    .doesNotContain("foreign");
+        }
     }
 
     private static Path add(ProcessCluster cluster, String name, String role) {

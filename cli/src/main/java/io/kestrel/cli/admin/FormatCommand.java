@@ -9,6 +9,7 @@ import io.kestrel.cli.process.Output;
 import io.kestrel.cli.process.UsageException;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.client.os.OperatorFile;
 import io.kestrel.server.Node;
 import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.transport.Host;
@@ -83,7 +84,7 @@ public final class FormatCommand implements Runnable {
 
     private static void leave(Path mark) {
         try {
-            Files.write(mark, new byte[0]);
+            OperatorFile.create(mark);
         } catch (IOException _) {
             // The cluster file's folder may be read-only, and the nodes still compare their views of the store.
         }

@@ -12,6 +12,8 @@ import io.kestrel.cli.process.UsageException;
 import io.kestrel.client.Connection;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.client.status.AdminChange;
+import io.kestrel.client.status.AdminClient;
 import io.kestrel.log.Filter;
 import io.kestrel.log.os.FileKind;
 import io.kestrel.server.relay.Relay;
@@ -61,6 +63,11 @@ public final class KeyCommand {
             footer = {"", "Example:", "  kestrel key add --role publish --client 12 --out gateway-12.key"})
     static final class Add implements Runnable {
 
+        enum Reads {
+            OWN,
+            ALL
+        }
+
         enum Role {
             PUBLISH,
             SUBSCRIBE,
@@ -104,6 +111,13 @@ public final class KeyCommand {
                 description =
                         "It may read only the messages with those topics, and those of any --client. Default: no such limit.")
         String topics;
+
+        @Option(
+                names = "--read",
+                paramLabel = "own|all",
+                description =
+                        "For the role publish-subscribe with --client and no --topic: whether it reads only those clients' messages, or everything, as a service must.")
+        Reads reads;
 
         @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the key.")
         Path out;
@@ -164,8 +178,16 @@ public final class KeyCommand {
                 throw new UsageException(
                         "--topic limits what a key may read; leave it out, or use the role subscribe or publish-subscribe.");
             }
+            boolean needsReads = role == Role.PUBLISH_SUBSCRIBE && clients != null && topics == null;
+            if (needsReads != (reads != null)) {
+                throw new UsageException(
+                        needsReads
+                                ? "Say what this key may read; add `--read own` for those clients' messages alone, or `--read all` for everything, as a service needs."
+                                : "--read is for the role publish-subscribe with --client and no --topic; leave it out.");
+            }
             NumberRange ids = clients == null ? new NumberRange(0, Integer.MAX_VALUE) : NumberRange.ofClients(clients);
-            boolean readsOwnClients = clients != null && (role == Role.SUBSCRIBE || topics != null);
+            boolean readsOwnClients =
+                    clients != null && (role == Role.SUBSCRIBE || topics != null || reads == Reads.OWN);
             NumberRange readable = topics == null ? new NumberRange(0, -1) : NumberRange.ofTopics(topics);
             return keyId -> new Grant(
                     keyId,
@@ -210,6 +232,9 @@ public final class KeyCommand {
                 "  kestrel key revoke gateway-12.key"
             })
     static final class Revoke implements Callable<Void> {
+        /** How long to wait for the members other than the leader, any of which may be down. */
+        private static final Duration STRAGGLER_WAIT = Duration.ofSeconds(1);
+
         @Mixin
         ClientOptions client;
 
@@ -238,15 +263,20 @@ public final class KeyCommand {
                         "The nodes' key cannot be revoked; to change it, see `kestrel key rotate --help`.");
             }
             KeyRegister register = new KeyRegister(client.file());
-            List<Long> keyIds = withRenewals(register, keyId);
+            KeyIds ids = KeyIds.of(keyId, client);
+            List<Long> keyIds = ids.all().reversed();
             if (keyIds.contains(client.key().grant().keyId())) {
                 throw new KestrelException(
                         "A key cannot revoke itself; make another admin key, and pass it with --key.");
             }
+            // No other key can use up the reserve of revocations that the nodes' key has.
+            Operator operator =
+                    new Operator(client.cluster(), KeyIds.strongestKey(client).asClient());
             for (long each : keyIds) {
-                new Operator(client.cluster(), revoker()).command(connection -> askAndNote(connection, each), timeout);
+                operator.command(connection -> askAndNote(connection, each, keyIds), timeout);
                 register.noteRevoked(each);
             }
+            requireWhole(ids, operator);
             if (grant == null || grant.role() == Grant.Role.RELAY) {
                 Duration wait =
                         Duration.ofNanos(Relay.believedForNs(client.cluster().settings()));
@@ -261,27 +291,25 @@ public final class KeyCommand {
             return null;
         }
 
-        /** A register that cannot be read is only a warning, as it must not hold a revocation up. */
-        private static List<Long> withRenewals(KeyRegister register, long keyId) {
-            try {
-                return register.idsOfSameKey(keyId);
-            } catch (KestrelException e) {
-                Errors.say(e.getMessage() + " If this key has been renewed, revoke its other ID too.");
-                return List.of(keyId);
-            }
-        }
-
-        /** The note comes before the request leaves, as that may be committed though this process times out or is killed. */
-        private CompletableFuture<Void> askAndNote(Connection connection, long keyId) {
+        /** Every ID is noted before the first request leaves, as that may be committed though this process times out or is killed. */
+        private CompletableFuture<Void> askAndNote(Connection connection, long keyId, List<Long> keyIds) {
             CompletableFuture<Void> done = connection.revoke(keyId);
-            RevokedKeysFile.beside(client.file()).add(keyId);
+            if (keyId == keyIds.getFirst()) {
+                RevokedKeysFile.beside(client.file())
+                        .add(keyIds.stream().mapToLong(Long::longValue).toArray());
+            }
             return done;
         }
 
-        /** The nodes' key, if it is named or at hand, as no other key can use up its reserve. Lanes take it as an admin key with its ID. */
-        private Key revoker() {
-            Key key = client.keyFile == null && client.hasNodeKey() ? client.nodeKey(null) : client.key();
-            return key.asClient();
+        private void requireWhole(KeyIds ids, Operator operator) {
+            AdminClient.Report leader = KeyCapCommand.commit(operator, AdminChange.nothing(0), timeout);
+            AdminClient members = operator.administer(
+                    AdminChange.nothing(0), it -> it.awaited().isEmpty(), STRAGGLER_WAIT);
+            if (!ids.isWhole(List.of(leader)) || !ids.isWhole(members.reports().values())) {
+                throw new KestrelException(
+                        "That ID is revoked, but the nodes' key is being changed, so the key may still work under another;"
+                                + " run this again beside node.key and the issued-keys in which the key was made or renewed.");
+            }
         }
     }
 }

@@ -96,8 +96,7 @@ final class KeyRenewCommand implements Runnable {
             AdminClient.Report _ = KeyCapCommand.commit(operator, change, timeout, noRoomFor(file));
         }
         KeyRegister register = new KeyRegister(cluster.file());
-        register.noteIssued(register.names().getOrDefault(old.keyId(), KeyCommand.nameOf(file)), fresh);
-        register.noteRenewed(old.keyId(), freshId);
+        register.noteRenewed(register.names().getOrDefault(old.keyId(), KeyCommand.nameOf(file)), old.keyId(), fresh);
         if (state.cap() != 0) {
             register.noteCapCopied(old.keyId());
         }

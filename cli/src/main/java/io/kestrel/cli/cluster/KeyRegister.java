@@ -6,14 +6,15 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.process.Errors;
 import io.kestrel.cli.process.Output;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.OperatorFile;
 import io.kestrel.transport.Grant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -33,11 +34,21 @@ import java.util.stream.Stream;
  * appended, so commands may run at the same time without a lock.
  */
 public record KeyRegister(Path clusterFile) {
+    private static final String ID_PATTERN = "\\p{XDigit}{16}";
+
     private Path path() {
         return clusterFile.resolveSibling("issued-keys");
     }
 
     public void noteIssued(String name, Grant grant) {
+        append(issued(name, grant));
+    }
+
+    public void noteRenewed(String name, long oldKeyId, Grant fresh) {
+        append(issued(name, fresh).put("renews", HexFormat.of().toHexDigits(oldKeyId)));
+    }
+
+    private static ObjectNode issued(String name, Grant grant) {
         ObjectNode entry = entry(grant.keyId())
                 .put("name", name)
                 .put("role", grant.role().name().toLowerCase(Locale.ROOT).replace('_', '-'));
@@ -47,7 +58,7 @@ public record KeyRegister(Path clusterFile) {
         if (grant.maySubscribe() && !grant.mayReadEverything()) {
             entry.put("reads_only", grant.readable().toString());
         }
-        append(entry.put("issued", now()).put("state", "issued"));
+        return entry.put("issued", now()).put("state", "issued");
     }
 
     /** Call this only once the cluster has committed the revocation. */
@@ -55,27 +66,26 @@ public record KeyRegister(Path clusterFile) {
         append(entry(keyId).put("revoked", now()).put("state", "revoked"));
     }
 
-    public void noteRenewed(long oldKeyId, long newKeyId) {
-        append(entry(newKeyId).put("renews", HexFormat.of().toHexDigits(oldKeyId)));
-    }
-
-    /** That ID, and then the others that renewals have given the same key, unless they are retired. */
+    /** That ID and all others that renewals have given the same key, the oldest first. A node may still accept one that is noted as retired. */
     public List<Long> idsOfSameKey(long keyId) {
-        List<ObjectNode> keys = keys();
-        Map<String, String> firstIds = new HashMap<>();
-        for (ObjectNode key : keys) {
-            String earlier = key.path(key.has("renews") ? "renews" : "id").asText();
-            firstIds.putIfAbsent(earlier, earlier);
-            firstIds.put(key.path("id").asText(), firstIds.get(earlier));
+        Map<Long, Long> earlier = new HashMap<>();
+        Map<Long, Long> later = new HashMap<>();
+        for (ObjectNode line : read()) {
+            if (line.path("renews").asText().matches(ID_PATTERN)) {
+                long id = HexFormat.fromHexDigitsToLong(line.path("id").asText());
+                long renewed = HexFormat.fromHexDigitsToLong(line.path("renews").asText());
+                earlier.put(id, renewed);
+                later.put(renewed, id);
+            }
         }
-        String firstId = firstIds.get(HexFormat.of().toHexDigits(keyId));
-        keys.stream()
-                .filter(key -> key.has("retired"))
-                .forEach(key -> firstIds.remove(key.path("id").asText()));
-        Stream<Long> related = firstIds.keySet().stream()
-                .filter(id -> firstIds.get(id).equals(firstId))
-                .map(HexFormat::fromHexDigitsToLong);
-        return Stream.concat(Stream.of(keyId), related).distinct().toList();
+        List<Long> ids = new ArrayList<>(List.of(keyId));
+        while (earlier.containsKey(ids.getFirst())) {
+            ids.addFirst(earlier.remove(ids.getFirst()));
+        }
+        while (later.containsKey(ids.getLast())) {
+            ids.addLast(later.remove(ids.getLast()));
+        }
+        return ids;
     }
 
     /** The key has been renewed, and its cap takes a place in the log until the key is retired. */
@@ -102,6 +112,10 @@ public record KeyRegister(Path clusterFile) {
         for (ObjectNode line : read()) {
             byId.merge(line.path("id").asText(), line, ObjectNode::setAll);
         }
+        for (ObjectNode key : byId.values()) {
+            // Copies of the file may have been joined in any order.
+            Stream.of("revoked", "retired").filter(key::has).findFirst().ifPresent(state -> key.put("state", state));
+        }
         for (long keyId : RevokedKeysFile.beside(clusterFile).read()) {
             ObjectNode key = byId.computeIfAbsent(HexFormat.of().toHexDigits(keyId), _ -> entry(keyId));
             if (!key.has("revoked")) {
@@ -112,13 +126,17 @@ public record KeyRegister(Path clusterFile) {
     }
 
     /**
-     * The ID of the one key with that name. Revoked keys count too: otherwise, repeating a revocation would hit the key that has
+     * The latest ID of the one key with that name. Revoked keys count too: otherwise, repeating a revocation would hit the key that has
      * replaced the first.
      */
     public long idOf(String name) {
         List<String> ids = keys().stream()
                 .filter(key -> name.equals(key.path("name").textValue()) && !key.has("retired"))
-                .map(key -> key.path("id").asText())
+                .map(key -> idsOfSameKey(
+                                HexFormat.fromHexDigitsToLong(key.path("id").asText()))
+                        .getLast())
+                .distinct()
+                .map(HexFormat.of()::toHexDigits)
                 .toList();
         if (ids.isEmpty()) {
             throw new KestrelException("There is no " + name + ", and no key has that name; see `kestrel key list`.");
@@ -140,11 +158,12 @@ public record KeyRegister(Path clusterFile) {
     }
 
     private List<ObjectNode> read() {
-        try (MappingIterator<ObjectNode> parser =
-                new ObjectMapper().readerFor(ObjectNode.class).readValues(Files.readAllBytes(path()))) {
+        try (MappingIterator<ObjectNode> parser = new ObjectMapper()
+                .readerFor(ObjectNode.class)
+                .readValues(Files.readString(path()).replace("\uFEFF", ""))) {
             List<ObjectNode> lines = parser.readAll();
             if (!lines.stream()
-                    .allMatch(line -> line != null && line.path("id").asText().matches("\\p{XDigit}{16}"))) {
+                    .allMatch(line -> line != null && line.path("id").asText().matches(ID_PATTERN))) {
                 throw new KestrelException(
                         path() + " has a line without a key's ID of 16 hexadecimal digits; correct it.");
             }
@@ -160,12 +179,7 @@ public record KeyRegister(Path clusterFile) {
     /** A failure is only a warning, as the key has been made or revoked by then. */
     private void append(ObjectNode line) {
         try {
-            Files.writeString(
-                    path(),
-                    line + "\n",
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.APPEND,
-                    StandardOpenOption.DSYNC);
+            OperatorFile.appendLine(path(), line.toString());
         } catch (IOException e) {
             Errors.say("Cannot write " + path() + "; for `kestrel key list`, add this line there yourself: " + line);
         }

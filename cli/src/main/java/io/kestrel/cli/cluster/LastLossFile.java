@@ -3,13 +3,12 @@ package io.kestrel.cli.cluster;
 import io.kestrel.archive.cold.HistoryObject;
 import io.kestrel.cli.process.Errors;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.OperatorFile;
 import io.kestrel.log.History;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -40,9 +39,9 @@ public record LastLossFile(Path path) {
     }
 
     /** Before a loss is accepted, since one that is not noted could be undone by the next. */
-    public void requireWritable(int node) {
+    public void requireWritable() {
         try {
-            Files.delete(writeDraft(History.ORIGINAL, node));
+            OperatorFile.requireReplaceable(path, bytesOf(History.ORIGINAL), OperatorFile.Access.PUBLIC);
         } catch (IOException e) {
             throw new KestrelException(
                     "The loss could not be noted, as " + path
@@ -53,9 +52,9 @@ public record LastLossFile(Path path) {
     }
 
     /** A failure is only a warning, as the cluster is running by now. */
-    public void write(History history, int node) {
+    public void write(History history) {
         try {
-            Files.move(writeDraft(history, node), path, StandardCopyOption.ATOMIC_MOVE);
+            OperatorFile.replace(path, bytesOf(history), OperatorFile.Access.PUBLIC);
             Errors.say("The loss is noted in " + path + "; keep that file with the cluster file.");
         } catch (IOException e) {
             Errors.say("The loss cannot be noted in " + path + " (" + e
@@ -63,18 +62,16 @@ public record LastLossFile(Path path) {
         }
     }
 
-    private Path writeDraft(History history, int node) throws IOException {
+    private static byte[] bytesOf(History history) {
         byte[] bytes = new byte[HistoryObject.MAX_BYTES];
         int length = HistoryObject.write(history, new UnsafeBuffer(bytes));
-        Path draft = path.resolveSibling(path.getFileName() + "." + node + ".new");
-        Files.deleteIfExists(draft);
-        return Files.write(draft, Arrays.copyOf(bytes, length), StandardOpenOption.CREATE, StandardOpenOption.DSYNC);
+        return Arrays.copyOf(bytes, length);
     }
 
     /** A new stream has had no loss. */
     public void delete() {
         try {
-            Files.deleteIfExists(path);
+            OperatorFile.delete(path);
         } catch (IOException e) {
             throw new KestrelException("Cannot delete " + path + ", which is an earlier stream's; move it aside.", e);
         }

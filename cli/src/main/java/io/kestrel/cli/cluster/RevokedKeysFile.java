@@ -2,13 +2,15 @@ package io.kestrel.cli.cluster;
 
 import io.kestrel.cli.process.Errors;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.OperatorFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.stream.Collectors;
 
 /**
  * The operator's own record of revocations, beside the cluster file: one key's ID to a line. It is the only one that is left
@@ -22,21 +24,18 @@ public record RevokedKeysFile(Path path) {
     /** For a new cluster. An empty list says that nothing was revoked, whereas a missing one says nothing. */
     public void create() {
         try {
-            Files.writeString(path, "", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            OperatorFile.create(path);
         } catch (IOException e) {
             throw new KestrelException("Cannot write " + path + " (" + e + "); choose another --dir.", e);
         }
     }
 
     /** A failure is only a warning, as it must not hold a revocation up. */
-    public void add(long keyId) {
+    public void add(long... keyIds) {
         try {
-            Files.writeString(
+            OperatorFile.appendLine(
                     path,
-                    HexFormat.of().toHexDigits(keyId) + "\n",
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.APPEND,
-                    StandardOpenOption.DSYNC);
+                    Arrays.stream(keyIds).mapToObj(HexFormat.of()::toHexDigits).collect(Collectors.joining("\n")));
         } catch (IOException e) {
             Errors.say("The revocation cannot be noted in " + path
                     + "; note its ID yourself, in case a loss must ever be accepted.");
@@ -45,7 +44,9 @@ public record RevokedKeysFile(Path path) {
 
     public long[] read() {
         try {
-            return Files.readAllLines(path, StandardCharsets.ISO_8859_1).stream()
+            return new String(Files.readAllBytes(path), StandardCharsets.UTF_8)
+                    .replace("\uFEFF", "\n")
+                    .lines()
                     .map(String::strip)
                     .filter(line -> !line.isEmpty())
                     .mapToLong(this::parse)

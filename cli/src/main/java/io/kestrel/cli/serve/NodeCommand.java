@@ -314,7 +314,7 @@ public final class NodeCommand implements Runnable {
             return mode.withRecords(trustHistory, History.ORIGINAL);
         }
         LastLossFile note = LastLossFile.beside(options.file());
-        note.requireWritable(id);
+        note.requireWritable();
         return mode.withRecords(trustHistory, note.read());
     }
 
@@ -325,7 +325,7 @@ public final class NodeCommand implements Runnable {
         }
         History begun = node.begunHistory();
         if (begun != null && begun.id() > noted.id()) {
-            LastLossFile.beside(options.file()).write(begun, id);
+            LastLossFile.beside(options.file()).write(begun);
         }
     }
 

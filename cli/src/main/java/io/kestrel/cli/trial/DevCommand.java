@@ -17,6 +17,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.client.os.OperatorFile;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.DiskState;
 import io.kestrel.transport.Address;
@@ -135,7 +136,7 @@ public final class DevCommand implements Callable<Integer> {
         for (int id = 0; id < count; id++) {
             FormatCommand.format(cluster, id, DevNodes.dataFolder(file, id), false);
         }
-        Files.move(draft, file);
+        OperatorFile.rename(draft, file);
         return cluster;
     }
 

@@ -93,7 +93,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
                 setup.outputs.cluster.settings().geometry().maxPayloadBytes());
         if (!setup.inputs.key.grant().mayReadEverything()) {
             throw new KestrelException(
-                    "A service's key must read the whole stream; make one with `kestrel key add --role publish-subscribe`, without --topic.");
+                    "A service's key must read the whole stream; make one with `kestrel key add --role publish-subscribe --client ID --read all`.");
         }
         SnapshotFolder.Mark start = load();
         matcher.startAfter(start.outputs());

@@ -42,7 +42,14 @@ public record Key(long clusterId, Grant grant, Secret write, Roots roots) {
 
     /** For the nodes' key: the ID that replaces an older root's. It is always the same, so all copies of a key stay one key. */
     public long successorOf(long keyId) {
-        return Roots.label(root()) | (root().derive("successor", keyId).firstWord() & Roots.SERIAL_MASK) | 1;
+        Secret newest = roots.newest();
+        return Roots.label(newest) | (newest.derive("successor", keyId).firstWord() & Roots.SERIAL_MASK) | 1;
+    }
+
+    /** For the nodes' key: whether that ID is from before its latest change, finished or not. */
+    public boolean givesSuccessorTo(long keyId) {
+        boolean hasChanged = grant.keyId() != 0 || roots.next() != null;
+        return hasChanged && !Roots.haveSameLabel(keyId, Roots.label(roots.newest()));
     }
 
     /** Makes another key. Only the nodes' key can. */

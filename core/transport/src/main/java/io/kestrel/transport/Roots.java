@@ -24,6 +24,11 @@ public record Roots(Secret current, Secret next, Secret previous) {
         return root.derive("label").firstWord() & ~SERIAL_MASK;
     }
 
+    /** Keys whose IDs have the same label descend from the same root. Keys from before there were labels differ, though they do too. */
+    public static boolean haveSameLabel(long keyId, long otherKeyId) {
+        return ((keyId ^ otherKeyId) & ~SERIAL_MASK) == 0;
+    }
+
     /** The current one comes first. */
     public List<Secret> accepted() {
         return next == null && previous == null ? List.of(current) : List.of(current, next != null ? next : previous);

@@ -39,8 +39,13 @@ final class Processes implements AutoCloseable {
         clusters.put(venue.results(), answer(results));
         for (Process adding : List.of(
                 addKey(venue.orders(), "gateways", "--role=publish", "--client=1-" + clients),
-                addKey(venue.orders(), "engine", "--role=publish-subscribe", "--client=" + Engine.CLIENT),
-                addKey(venue.results(), "engine", "--role=publish-subscribe", "--client=" + Engine.CLIENT),
+                addKey(venue.orders(), "engine", "--role=publish-subscribe", "--client=" + Engine.CLIENT, "--read=all"),
+                addKey(
+                        venue.results(),
+                        "engine",
+                        "--role=publish-subscribe",
+                        "--client=" + Engine.CLIENT,
+                        "--read=all"),
                 addKey(
                         venue.orders(),
                         "fix",

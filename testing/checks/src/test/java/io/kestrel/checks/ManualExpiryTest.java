@@ -7,16 +7,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
+import io.kestrel.client.Connection;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.log.From;
 import io.kestrel.server.audit.ManualExpiry;
 import io.kestrel.server.integrity.ArchiveStatusClient;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.retention.ExpiryOrder;
 import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Network;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -148,6 +154,34 @@ class ManualExpiryTest {
 
         assertThat(plan.end()).isBetween(middle - SEGMENT_BYTES, middle);
         requireStreamStartsAt(plan.end());
+    }
+
+    @Test
+    void revokedKeyExpiresNothingThroughANodeThatMissedItsRevocation() {
+        start(false);
+        ExpiryOrder order = plan(From.position(CUT)).order();
+        Site cutOff = cluster.sites.stream()
+                .filter(site -> site.is(NodeState.Role.FOLLOWER))
+                .findFirst()
+                .orElseThrow();
+        cluster.sites.forEach(site -> cluster.fabric.cut(site.host, cutOff.host));
+        Key revoked = cluster.key(Grant.Role.ADMIN, 0);
+        Program operator = cluster.outside.start("operator");
+        Host host = operator.host();
+        Network network = host.networks().get();
+        Connection connection = new Connection(
+                host, network, cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), Connection.Options.DEFAULTS);
+        Rig.run(operator, network, connection::poll);
+        CompletableFuture<Void> revocation = connection.revoke(revoked.grant().keyId());
+        cluster.await("it is revoked", revocation::isDone);
+        assertThat(revocation).isCompleted();
+
+        new ArchiveStatusClient(host, host.networks().get(), cluster.cluster, revoked, _ -> {}).order(order);
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(site -> cluster.fabric.mend(site.host, cutOff.host));
+        cluster.world.runFor(5 * SECOND);
+
+        requireStreamStartsAt(0);
     }
 
     private void start(boolean hasColdTier) {

@@ -116,7 +116,9 @@ public final class FolderStore implements Store {
     public void delete(String name) {
         Path path = folder.resolve(name);
         try {
-            Files.deleteIfExists(path);
+            if (Files.deleteIfExists(path)) {
+                syncUnlessRemoved(path.getParent());
+            }
             // A link would go however much its folder holds.
             if (Files.isDirectory(path.getParent(), LinkOption.NOFOLLOW_LINKS)) {
                 Files.deleteIfExists(path.getParent());
@@ -163,6 +165,17 @@ public final class FolderStore implements Store {
         if (FileKind.of(root) != FileKind.FOLDER) {
             String message = "the cold store " + root + " is not there; mount or create it";
             throw new UncheckedIOException(message, new IOException(message));
+        }
+    }
+
+    /** Another node may have removed the subfolder, with its last object. */
+    private void syncUnlessRemoved(Path subfolder) {
+        try {
+            FolderDisk.sync(subfolder);
+        } catch (UncheckedIOException e) {
+            if (FileKind.of(subfolder) != FileKind.ABSENT) {
+                throw e;
+            }
         }
     }
 }

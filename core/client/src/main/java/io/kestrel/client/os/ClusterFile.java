@@ -9,7 +9,6 @@ import io.kestrel.transport.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,8 +27,6 @@ public final class ClusterFile {
             List.of("loss", "duplication", "reordering", "delay", "jitter", "isolation_switch");
 
     private static final Pattern ADDED_MEMBER = Pattern.compile("(\\d{1,9})=(.+)");
-    private static final Pattern ADDED_LINE = Pattern.compile("(?m)^\\h*added\\h*=\\h*\\[[^]]*]");
-    private static final Pattern NODES_LINE = Pattern.compile("(?m)^\\h*nodes\\h*=\\h*\\[[^]]*].*");
 
     private ClusterFile() {}
 
@@ -85,15 +82,12 @@ public final class ClusterFile {
                 .map(member -> member.id() + "=" + member.endpoint())
                 .toList();
         try {
-            Path real = file.toRealPath();
-            String text = Files.readString(real);
-            String line = "added = " + Toml.array(added);
-            Matcher old = ADDED_LINE.matcher(text);
-            String next = old.find()
-                    ? old.replaceFirst(line)
-                    : NODES_LINE.matcher(text).replaceFirst("$0\n" + line);
+            String text = Files.readString(file);
+            String next = Toml.withArray(text, "added", added, "nodes")
+                    .orElseThrow(() -> new KestrelException(
+                            "Write this line in " + file + " yourself: added = " + Toml.array(added)));
             if (!next.equals(text)) {
-                Toml.write(real, next, PosixFilePermissions.toString(Files.getPosixFilePermissions(real)));
+                Toml.write(file, next, OperatorFile.Access.PUBLIC);
             }
         } catch (IOException e) {
             throw new KestrelException("Cannot update " + file + "; check its permissions.", e);
@@ -150,7 +144,7 @@ public final class ClusterFile {
             text.append(settings.containsKey(name) ? "" : "# ").append(name).append(" = ");
             text.append(bare ? value : Toml.quote(value)).append('\n');
         });
-        Toml.write(file, text.toString(), "rw-r--r--");
+        Toml.write(file, text.toString(), OperatorFile.Access.PUBLIC);
     }
 
     /** Reads settings by their names in the file. The others have their defaults. */

@@ -80,7 +80,7 @@ public final class KeyFile {
                 : line("root", roots.current())
                         + line("next_root", roots.next())
                         + line("previous_root", roots.previous());
-        Toml.write(file, text + format(grant.readLimit()) + rootLines, "rw-------");
+        Toml.write(file, text + format(grant.readLimit()) + rootLines, OperatorFile.Access.SECRET);
     }
 
     private static String line(String name, Secret secret) {

@@ -11,13 +11,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlFactory;
 import io.kestrel.client.KestrelException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -30,16 +27,25 @@ import java.util.stream.Collectors;
 final class Toml {
     private static final TomlFactory FORMAT = new TomlFactory();
 
-    /** Group 1 is a comment or a string, which stays as it is. The rest is a byte-order mark, or a space from a web page. */
-    private static final Pattern ODD_SPACE =
-            Pattern.compile("(#.*|\"(?:[^\"\\\\\\n]++|\\\\.)*+\"|'[^'\\n]*')|[\\p{Zs}\\u200B\\uFEFF&&[^ ]]");
+    /** In the patterns that start with this, group 1 is a comment or a string, which stays as it is. */
+    private static final String VERBATIM_OR = "(#.*|\"(?:[^\"\\\\\\n]++|\\\\.)*+\"|'[^'\\n]*')|";
+
+    /** A byte-order mark, or a space from a web page. */
+    private static final Pattern ODD_SPACE = Pattern.compile(VERBATIM_OR + "[\\p{Zs}\\u200B\\uFEFF&&[^ ]]");
+
+    /** The parser drops digits of an integer that has 19, so such a value is read as text. */
+    private static final Pattern LONG_INTEGER =
+            Pattern.compile(VERBATIM_OR + "(?<=[=\\[,\\s])[+-]?[1-9](?:_?\\d){18}(?![\\w.])");
+
+    private static final Pattern LINE_END = Pattern.compile("(?m)$");
+    private static final Pattern VALUE_END = Pattern.compile("[]\"']");
 
     private Toml() {}
 
     /** Reads a file, with or without a byte-order mark, and interprets it. Every complaint names the file. */
     static <T> T read(Path file, String ifMissing, Function<JsonNode, T> interpret) {
         JvmFlags.require();
-        try (JsonParser parser = FORMAT.createParser(withPlainSpaces(Files.readString(file)))) {
+        try (JsonParser parser = FORMAT.createParser(normalized(Files.readString(file)))) {
             return interpret.apply(tree(parser.nextToken(), parser));
         } catch (NoSuchFileException e) {
             throw new KestrelException("There is no " + file + "; " + ifMissing + ".", e);
@@ -55,22 +61,13 @@ final class Toml {
         }
     }
 
-    /** Replaces the file whole and durably. It is never open to more than {@code permissions}, even for a moment. */
-    static void write(Path file, String text, String permissions) {
-        Path folder = file.toAbsolutePath().getParent();
+    /** As {@link OperatorFile#replace}, unless the text would not read back. */
+    static void write(Path file, String text, OperatorFile.Access access) {
+        if (parse(text).isEmpty()) {
+            throw new KestrelException(file + " would not be valid TOML with those values; correct them.");
+        }
         try {
-            Files.createDirectories(folder);
-            Path draft = Files.createTempFile(folder, ".kestrel", ".new");
-            try {
-                Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-                Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
-                Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            } finally {
-                Files.deleteIfExists(draft);
-            }
-            try (FileChannel entries = FileChannel.open(folder)) {
-                entries.force(true);
-            }
+            OperatorFile.replace(file, text.getBytes(StandardCharsets.UTF_8), access);
         } catch (IOException e) {
             throw new KestrelException("Cannot write " + file + "; check its folder's permissions and free space.", e);
         }
@@ -108,13 +105,44 @@ final class Toml {
 
     /** The items, if that is an array of strings and nothing more. */
     static Optional<List<String>> texts(String array) {
-        try (JsonParser parser = FORMAT.createParser("items = " + array)) {
-            JsonNode table = tree(parser.nextToken(), parser);
-            return Optional.of(table.path("items"))
-                    .filter(items -> table.size() == 1
-                            && items.isArray()
-                            && items.valueStream().allMatch(JsonNode::isTextual))
-                    .map(items -> items.valueStream().map(JsonNode::asText).toList());
+        return parse("items = " + array)
+                .filter(table -> table.size() == 1)
+                .map(table -> table.path("items"))
+                .filter(items -> items.isArray() && items.valueStream().allMatch(JsonNode::isTextual))
+                .map(items -> items.valueStream().map(JsonNode::asText).toList());
+    }
+
+    /**
+     * The text with that array as the value of {@code name}, which goes below {@code neighbour} if it is new. Comments elsewhere stay. The
+     * parser does not say where a value ends, so each possible end is tried, until the result reads back as intended.
+     */
+    static Optional<String> withArray(String text, String name, List<String> items, String neighbour) {
+        String line = name + " = " + array(items);
+        return parse(text).flatMap(table -> {
+            boolean isNew = !table.has(name);
+            JsonNode intended = table.deepCopy().setAll(parse(line).orElseThrow());
+            String newline = text.contains("\r\n") ? "\r\n" : "\n";
+            Pattern assignment = Pattern.compile("[\"']?" + (isNew ? neighbour : name) + "[\"']?\\h*=");
+            return assignment
+                    .matcher(text)
+                    .results()
+                    .flatMap(start -> (isNew ? LINE_END : VALUE_END)
+                            .matcher(text)
+                            .region(start.end(), text.length())
+                            .results()
+                            .map(end ->
+                                    (isNew ? text.substring(0, end.end()) + newline : text.substring(0, start.start()))
+                                            + line
+                                            + text.substring(end.end())))
+                    .filter(edited -> parse(edited).filter(intended::equals).isPresent())
+                    .findFirst()
+                    .map(edited -> table.equals(intended) ? text : edited);
+        });
+    }
+
+    private static Optional<ObjectNode> parse(String text) {
+        try (JsonParser parser = FORMAT.createParser(normalized(text))) {
+            return Optional.of((ObjectNode) tree(parser.nextToken(), parser));
         } catch (IOException _) {
             return Optional.empty();
         }
@@ -145,7 +173,11 @@ final class Toml {
         };
     }
 
-    private static String withPlainSpaces(String text) {
-        return ODD_SPACE.matcher(text).replaceAll(found -> found.group(1) == null ? " " : "$1");
+    private static String normalized(String text) {
+        String plain = ODD_SPACE.matcher(text).replaceAll(found -> found.group(1) == null ? " " : "$1");
+        return LONG_INTEGER
+                .matcher(plain)
+                .replaceAll(
+                        found -> found.group(1) == null ? quote(found.group().replaceAll("[+_]", "")) : "$1");
     }
 }

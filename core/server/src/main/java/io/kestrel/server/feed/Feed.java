@@ -468,4 +468,9 @@ public final class Feed implements Worker {
             multicast.sweep();
         }
     }
+
+    /** For any thread: whether a reader has come to this relay's feed with that key, and a node has called it retired. */
+    public boolean isRetired(long keyId) {
+        return auth.isRetired(keyId);
+    }
 }

@@ -122,6 +122,9 @@ final class NodeAuth implements ReaderAuth {
             return false;
         }
         use(relay, issued, mac, nowNs);
+        if (in.ticketWord() != 0) {
+            return onTicketCheck(in, relay, from, mac, nowNs);
+        }
         long keyId = in.revokedKeyId();
         long proof = nodeKey.roots().of(relay.keyId()).derive("revoked", keyId).firstWord() | 1;
         if (in.proof() == proof) {
@@ -135,6 +138,29 @@ final class NodeAuth implements ReaderAuth {
                     .isAnswer(Wire.flag(true));
             wire.send(feed.socket, from, mac);
         }
+        return true;
+    }
+
+    /** See {@link RetiredKeys}. A node that is out of touch may have an old key itself, and so says nothing. */
+    private boolean onTicketCheck(ReceiptDecoder in, Grant relay, long from, PacketMac mac, long nowNs) {
+        ReadLimit limit = new ReadLimit(in.firstTopic(), in.endTopic(), in.hasOwnClients() != 0);
+        Grant reader = Grant.decode(in.keyId(), in.role(), in.firstClient(), in.lastClient(), limit);
+        if (reader == null || !feed.revocationGuard.isInTouch()) {
+            return reader != null;
+        }
+        Issued issued = cache.get(reader);
+        byte[] ticket = issued != null
+                ? ticket(reader, relay, issued)
+                : nodeKey.issue(reader).ticketFor(nodeKey.issue(relay));
+        boolean isStillIssued = RetiredKeys.wordOf(ticket) == in.ticketWord();
+        if (isStillIssued && !revoked.contains(reader.keyId()) && !revoked.contains(relay.keyId())) {
+            outdated.onTicket(reader, from, wire.commonVersion(), nowNs);
+        }
+        wire.begin(new ReceiptEncoder())
+                .session(in.session())
+                .isAnswer(Wire.flag(true))
+                .ticketVerdict(isStillIssued ? RetiredKeys.STILL_ISSUED : RetiredKeys.RETIRED);
+        wire.send(feed.socket, from, mac);
         return true;
     }
 
@@ -199,7 +225,7 @@ final class NodeAuth implements ReaderAuth {
         return issued;
     }
 
-    /** Only for a request that has passed {@link #screen}. */
+    /** It may be sent only in answer to a request that has passed {@link #screen}. */
     private byte[] ticket(Grant reader, Grant relay, Issued issued) {
         byte[] ticket = issued.tickets.get(relay);
         if (ticket != null) {

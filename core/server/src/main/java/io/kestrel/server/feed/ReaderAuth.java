@@ -21,6 +21,11 @@ sealed interface ReaderAuth permits NodeAuth, RelayAuth {
     /** Takes the open datagram, which is for a node and belongs to no session. Returns false if it is malformed or forged. */
     boolean onRequest(int type, long from, long nowNs);
 
+    /** For any thread: whether a change of the nodes' key has retired that key. On a node, such a key proves nothing to begin with. */
+    default boolean isRetired(long keyId) {
+        return false;
+    }
+
     default void onAdmitted(Session session) {}
 
     default void onClosed(Session session) {}

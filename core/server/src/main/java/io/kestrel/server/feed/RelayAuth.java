@@ -31,6 +31,7 @@ final class RelayAuth implements ReaderAuth {
     /** The feed's own socket may be on an interface that leads to no node. */
     private final Socket uplink;
 
+    private final RetiredKeys retiredKeys;
     private final RevocationReceipts receipts;
     /** One of a relay's feeds is enough for that. */
     private final boolean keepsReceipts;
@@ -55,6 +56,7 @@ final class RelayAuth implements ReaderAuth {
                 wire,
                 uplink,
                 nonce);
+        this.retiredKeys = new RetiredKeys(key, wire, uplink, ~nonce);
         this.uplink = uplink;
         this.keepsReceipts = station.tellsNodes();
     }
@@ -73,7 +75,16 @@ final class RelayAuth implements ReaderAuth {
         }
         byte[] ticket = new byte[Secret.WRAPPED_BYTES];
         wire.in().getBytes(wire.restOffset(), ticket);
-        return key.openTicket(reader, ticket);
+        Secret proof = key.openTicket(reader, ticket);
+        if (proof != null) {
+            retiredKeys.onShown(reader, ticket);
+        }
+        return proof;
+    }
+
+    @Override
+    public boolean isRetired(long keyId) {
+        return retiredKeys.contains(keyId);
     }
 
     @Override
@@ -94,6 +105,7 @@ final class RelayAuth implements ReaderAuth {
 
     @Override
     public void onAdmitted(Session session) {
+        retiredKeys.countSessions(session.grant(), 1);
         if (session.grant().role() == Grant.Role.RELAY) {
             feed.feedGroup.forwardingLimit.onRelayAdmitted(session.address());
         }
@@ -104,6 +116,7 @@ final class RelayAuth implements ReaderAuth {
 
     @Override
     public void onClosed(Session session) {
+        retiredKeys.countSessions(session.grant(), -1);
         if (feed.balancer != null) {
             feed.balancer.onClosed(session);
         }
@@ -137,6 +150,9 @@ final class RelayAuth implements ReaderAuth {
         if (isIdle || nowNs >= pollDueNs) {
             pollDueNs = nowNs + BUSY_POLL_NS;
             uplink.receive(answers);
+            if (feed.revocationGuard.isInTouch()) {
+                retiredKeys.poll(source, nowNs);
+            }
             if (keepsReceipts) {
                 receipts.poll(source, feed.revocationGuard.isInTouch(), nowNs);
             }
@@ -153,7 +169,7 @@ final class RelayAuth implements ReaderAuth {
         int type = wire.open(buffer, offset, length);
         if (type == Wire.MALFORMED
                 || wire.bodyBytes() > TicketRequestDecoder.BLOCK_LENGTH
-                || (type == ReceiptDecoder.TEMPLATE_ID && receipts.onReceipt())) {
+                || (type == ReceiptDecoder.TEMPLATE_ID && (retiredKeys.onReceipt() || receipts.onReceipt()))) {
             return;
         }
         int route = Hashing.hash(wire.session(), ROUTES - 1);

@@ -252,7 +252,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
 
     @Override
     public Rejection screen(Grant grant) {
-        if (!grant.maySubscribe()) {
+        if (!grant.maySubscribe() || feed.auth.isRetired(grant.keyId())) {
             return Rejection.BAD_KEY;
         }
         return isRevoked(grant) ? Rejection.ofRevokedKey(replicatedState.isRevokedForGood(grant.keyId())) : null;

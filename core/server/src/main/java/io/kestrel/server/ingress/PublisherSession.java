@@ -376,11 +376,11 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
                         && (grant.isNarrow() || !Open.has(ring, at, Open.USES_RESERVE))
                         && grant.mayPublishAs(Request.client(ring, at));
             case Request.STEP_DOWN -> empty && mayCommand();
-            // The nodes' own key has ID 0, and they could not catch up without it.
+            // The nodes could not catch up without their own key.
             case Request.REVOKE ->
                 empty
                         && mayCommand()
-                        && Request.seq(ring, at) != 0
+                        && !Key.isNodesId(Request.seq(ring, at))
                         && (Request.client(ring, at) != Request.FROM_RESERVE || Key.isNodesId(grant.keyId()));
             case Request.ASK_HOLDER -> empty && grant.mayPublishAs(Request.client(ring, at));
             case Request.BEGIN -> empty;

@@ -11,6 +11,7 @@ import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.ClusterExpiryRule;
 import io.kestrel.server.retention.ExpiryOrder;
 import io.kestrel.server.retention.PeerArchives;
+import io.kestrel.server.retention.UnconfirmedOrders;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.ColdScrub;
 import io.kestrel.server.tiering.TailSchedule;
@@ -72,6 +73,7 @@ public final class DigestWorker implements Worker {
     private final PacketMac peerMac;
     private final ArchiveStatusClient statusClient;
     private final RangeResponder ranges;
+    private final UnconfirmedOrders orders;
     private final RangeQueryDecoder rangeQuery = new RangeQueryDecoder();
     private final Socket.Listener receiver = this::onDatagram;
     private final QueryDecoder query = new QueryDecoder();
@@ -98,6 +100,8 @@ public final class DigestWorker implements Worker {
         this.statusClient =
                 new ArchiveStatusClient(node.host(), network, node.directory(), node.key(), this::onAccount);
         this.ranges = new RangeResponder(node, network, parts.storage, parts.writer::durable);
+        this.orders = new UnconfirmedOrders(
+                parts.storage.terms, parts.storage.replicatedState::isRevoked, parts.expiryRule::take);
     }
 
     @Override
@@ -119,6 +123,7 @@ public final class DigestWorker implements Worker {
             sealDueNs = nowNs + RETRY_NS;
             complain(e);
         }
+        orders.poll();
         socket.receive(receiver);
         socket.flush();
         statusClient.poll();
@@ -252,8 +257,9 @@ public final class DigestWorker implements Worker {
         }
 
         if (grant.mayAdminister() && query.orderedEnd() > 0 && query.orderedEnd() <= parts.storage.terms.commit()) {
-            parts.expiryRule.take(new ExpiryOrder(
-                    query.streamId(), query.orderedHistory(), node.geometry().segmentStart(query.orderedEnd())));
+            ExpiryOrder order = new ExpiryOrder(
+                    query.streamId(), query.orderedHistory(), node.geometry().segmentStart(query.orderedEnd()));
+            orders.add(grant.keyId(), order, node.nowNs());
         }
     }
 

@@ -49,6 +49,7 @@ public final class Relay implements AutoCloseable {
     private final Host host;
     private final long listenAddress;
     private final MemberDirectory directory;
+    private final List<Feed> senders = new ArrayList<>();
     private final List<Worker> workers = new ArrayList<>();
     private Forwarder forwarder;
 
@@ -123,7 +124,6 @@ public final class Relay implements AutoCloseable {
                     : shuffled;
             FeedGroup group = new FeedGroup(host, settings, List.of(listenAddress), readers);
             ChunkDigests digests = new ChunkDigests(host.memory(), terms.ring(), settings.datagramBytes());
-            List<Feed> senders = new ArrayList<>();
             for (Map.Entry<Network, Socket> bound : sockets.entrySet()) {
 
                 Feed.Station station = new Feed.Station(
@@ -216,9 +216,9 @@ public final class Relay implements AutoCloseable {
         return counters;
     }
 
-    /** For any thread: whether that key's revocation has been relayed. */
+    /** For any thread: whether that key's revocation has been relayed, or a change of the nodes' key has retired it. */
     public boolean isRevoked(long keyId) {
-        return replicatedState.isRevokedForGood(keyId);
+        return replicatedState.isRevokedForGood(keyId) || senders.stream().anyMatch(feed -> feed.isRetired(keyId));
     }
 
     /** How far it has the stream. */

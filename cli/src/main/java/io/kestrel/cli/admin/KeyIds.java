@@ -1,0 +1,52 @@
+package io.kestrel.cli.admin;
+
+import io.kestrel.cli.cluster.ClientOptions;
+import io.kestrel.cli.cluster.KeyRegister;
+import io.kestrel.cli.process.Errors;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.status.AdminClient;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.Roots;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The IDs that changes of the nodes' key have given one key, as far as this folder can tell. The nodes' key computes an ID's successor,
+ * whether or not the key has been renewed yet. Only the register leads back from a successor.
+ *
+ * @param all the oldest first
+ * @param isFirstKnown whether the register shows that the key had no ID before the first of those
+ */
+record KeyIds(List<Long> all, boolean isFirstKnown) {
+    /** A register that cannot be read is only a warning, as it must not hold a revocation up. */
+    static KeyIds of(long keyId, ClientOptions client) {
+        List<Long> all = new ArrayList<>(List.of(keyId));
+        boolean isFirstKnown = false;
+        try {
+            KeyRegister register = new KeyRegister(client.file());
+            all = new ArrayList<>(register.idsOfSameKey(keyId));
+            isFirstKnown = register.names().containsKey(all.getFirst());
+        } catch (KestrelException e) {
+            Errors.say(e.getMessage());
+        }
+        Key key = strongestKey(client);
+        if (key.roots() != null && key.givesSuccessorTo(all.getLast())) {
+            all.add(key.successorOf(all.getLast()));
+        }
+        return new KeyIds(List.copyOf(all), isFirstKnown);
+    }
+
+    /** The nodes' key if it is named or at hand, and otherwise the operator's. */
+    static Key strongestKey(ClientOptions client) {
+        return client.keyFile == null && client.hasNodeKey() ? client.nodeKey(null) : client.key();
+    }
+
+    /** Whether the key has no further ID under any root that those members accept. */
+    boolean isWhole(Collection<AdminClient.Report> members) {
+        return members.stream()
+                .filter(member -> member.oldestRoot() != member.newestRoot())
+                .allMatch(member ->
+                        Roots.haveSameLabel(all.getLast(), member.newestRoot()) && (all.size() > 1 || isFirstKnown));
+    }
+}

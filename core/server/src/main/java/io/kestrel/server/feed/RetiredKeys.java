@@ -1,0 +1,165 @@
+package io.kestrel.server.feed;
+
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.Roots;
+import io.kestrel.transport.Socket;
+import io.kestrel.transport.Wire;
+import io.kestrel.transport.wire.ReceiptDecoder;
+import io.kestrel.transport.wire.ReceiptEncoder;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds out, for one of a relay's feeds, which of its readers' keys a change of the nodes' key has retired. A ticket has no time in it,
+ * and its holder need not renew it. So the relay shows each ticket that is in use to a node, and is told whether that node would
+ * still issue it. A key from the relay's own root needs no such check, as the relay is retired with it.
+ */
+final class RetiredKeys {
+    /** A Receipt's {@code ticketVerdict}. It is 0 in one that is about a revocation. */
+    static final byte STILL_ISSUED = 1;
+
+    static final byte RETIRED = 2;
+
+    private static final long CHECK_GAP_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** So that a crowd's checks do not overflow the node's socket. */
+    private static final int PER_POLL = 16;
+
+    /** One key whose ticket a reader has shown. */
+    private static final class Shown {
+        final Grant reader;
+        final long ticketWord;
+        int sessions;
+        boolean isShownAgain;
+        long dueNs = Long.MIN_VALUE;
+        long request;
+
+        Shown(Grant reader, long ticketWord) {
+            this.reader = reader;
+            this.ticketWord = ticketWord;
+        }
+    }
+
+    private final Grant relay;
+    private final PacketMac mac;
+    private final Wire wire;
+    private final Socket socket;
+    private final Map<Grant, Shown> byReader = new HashMap<>();
+    private final Map<Long, Shown> byRequest = new HashMap<>();
+    private final Queue<Shown> unchecked = new ArrayDeque<>();
+    /** In the order in which they are due. */
+    private final Queue<Shown> checked = new ArrayDeque<>();
+
+    private final Set<Long> retired = ConcurrentHashMap.newKeySet();
+    private final ReceiptEncoder out = new ReceiptEncoder();
+    private final ReceiptDecoder in = new ReceiptDecoder();
+    private long nextRequest;
+
+    RetiredKeys(Key key, Wire wire, Socket socket, long nonce) {
+        this.relay = key.grant();
+        this.mac = new PacketMac(key.read());
+        this.wire = wire;
+        this.socket = socket;
+        this.nextRequest = nonce;
+    }
+
+    /** Stands for a ticket in a Receipt. It is never 0. */
+    static long wordOf(byte[] ticket) {
+        return ByteBuffer.wrap(ticket).getLong() | 1;
+    }
+
+    /** For any thread. */
+    boolean contains(long keyId) {
+        return !retired.isEmpty() && retired.contains(keyId);
+    }
+
+    /** The relay's key has opened that ticket, so a node once issued it. */
+    void onShown(Grant reader, byte[] ticket) {
+        if (Roots.haveSameLabel(reader.keyId(), relay.keyId())) {
+            return;
+        }
+        Shown shown = byReader.get(reader);
+        if (shown == null) {
+            shown = new Shown(reader, wordOf(ticket));
+            byReader.put(reader, shown);
+            beginRequest(shown);
+            unchecked.add(shown);
+        }
+        shown.isShownAgain = true;
+    }
+
+    void countSessions(Grant reader, int more) {
+        Shown shown = byReader.get(reader);
+        if (shown != null) {
+            shown.sessions += more;
+        }
+    }
+
+    void poll(long source, long nowNs) {
+        for (int i = 0; i < PER_POLL && isAnyDue(nowNs); i++) {
+            Shown shown = (unchecked.isEmpty() ? checked : unchecked).remove();
+            if (shown.sessions == 0 && !shown.isShownAgain) {
+                byReader.remove(shown.reader);
+                byRequest.remove(shown.request);
+            } else {
+                shown.isShownAgain = false;
+                shown.dueNs = nowNs + CHECK_GAP_NS;
+                checked.add(shown);
+                ask(shown, source);
+            }
+        }
+    }
+
+    /** Takes the open datagram, and returns false unless it answers one of these checks. */
+    boolean onReceipt() {
+        Shown shown = byRequest.get(wire.session());
+        if (shown == null || !wire.read(in) || in.ticketVerdict() == 0 || !wire.bears(mac)) {
+            return false;
+        }
+        if (in.ticketVerdict() == RETIRED) {
+            retired.add(shown.reader.keyId());
+        } else {
+            retired.remove(shown.reader.keyId());
+        }
+        byRequest.remove(shown.request);
+        beginRequest(shown);
+        return true;
+    }
+
+    private boolean isAnyDue(long nowNs) {
+        return !unchecked.isEmpty() || (!checked.isEmpty() && nowNs >= checked.element().dueNs);
+    }
+
+    /** A request keeps its number until it is answered, so a slow answer counts and a replayed one does not. */
+    private void beginRequest(Shown shown) {
+        shown.request = nextRequest++;
+        byRequest.put(shown.request, shown);
+    }
+
+    private void ask(Shown shown, long source) {
+        Grant reader = shown.reader;
+        wire.begin(out)
+                .session(shown.request)
+                .relayKeyId(relay.keyId())
+                .relayFirstClient(relay.firstClient())
+                .relayLastClient(relay.lastClient())
+                .ticketWord(shown.ticketWord)
+                .keyId(reader.keyId())
+                .role(reader.role().ordinal())
+                .firstClient(reader.firstClient())
+                .lastClient(reader.lastClient())
+                .firstTopic(reader.readLimit().firstTopic())
+                .endTopic(reader.readLimit().endTopic())
+                .hasOwnClients(Wire.flag(reader.readLimit().hasOwnClients()));
+        wire.send(socket, source, mac);
+        socket.flush();
+    }
+}

@@ -1,0 +1,15 @@
+# access-252: a relay went on serving a retired key
+
+**Found by** an independent check of 2467017b.
+
+**How it showed.** After a change of the nodes' key had finished, a reader that kept its ticket read on, and so did every SoupBinTCP session with an old key. `key rotate` did not list the latter.
+
+**Cause.** Only the reader enforced a ticket's lifetime, and a SoupBinTCP session never renews its own. Nothing told a relay that a root was retired.
+
+**Fix.** `RetiredKeys` shows a node each ticket whose key has another label than the relay's, at once and then every second. If the node would not issue it now, the relay ends the key's sessions and refuses new ones. The check also lists the reader in `key rotate`. It travels in the padding of `Receipt`, so relays of 0.2.0 forward it and nodes of 0.2.0 ignore it.
+
+**Test.** `RetiredKeyTest`.
+
+**Cost.** One datagram a second for each such key. A retired key with a saved ticket is let in until the first answer comes, once for each of a relay's threads and starts.
+
+**Not taken.** Revoking a whole label in the log would miss the keys from before there were labels. A time in the ticket would lock out the readers of older relays.
