@@ -14,11 +14,13 @@ import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Network;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,6 +117,39 @@ class StreamEventsTest {
         rig.world.runFor(10 * SECOND);
 
         assertThat(kinds()).hasSize(81).containsOnly(Kind.OPENED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 4000})
+    void idleGatewaysThatShareAConnectionAreNotReportedThoughTheNetworkReorders(int gateways) {
+        Rig large = new Rig(Rig.realisticSettings(Map.of()).toBuilder()
+                .segmentBytes(32 << 20)
+                .build());
+        List<Event> heard = listen(large);
+        Machine shared = large.fabric.addMachine();
+        Program program = shared.start("gateways");
+        Network network = program.host().networks().get();
+        Connection connection = new Connection(
+                program.host(),
+                network,
+                large.cluster,
+                large.key(Grant.Role.PUBLISH, 1, gateways),
+                Connection.Options.DEFAULTS);
+        Sender listener = new Sender(large, large.outside, gateways + 1);
+        IntStream.rangeClosed(1, gateways).forEach(client -> connection.publisher(client, listener));
+        Rig.run(program, network, connection::poll);
+        large.await("all have opened", () -> heard.size() == gateways + 1);
+
+        large.hosts.forEach(node -> large.fabric.cut(shared, node));
+        large.tap(datagram -> {
+            if (Address.ip(datagram.from()) == Address.ip(shared.address(0))) {
+                large.fabric.deliver(datagram, large.world.random().nextLong(MS));
+            }
+        });
+        large.world.runFor(8 * SECOND);
+
+        assertThat(heard.stream().filter(event -> event.kind() != Kind.OPENED).count())
+                .isZero();
     }
 
     @ParameterizedTest
@@ -229,6 +264,10 @@ class StreamEventsTest {
     }
 
     private List<Event> listen() {
+        return listen(rig);
+    }
+
+    private static List<Event> listen(Rig rig) {
         List<Event> heard = new ArrayList<>();
         Subscriber.Options options = Subscriber.Options.DEFAULTS.with(Filter.NONE.withEvents());
         rig.subscribe(rig.outside.start("reader"), From.START, options, new Subscriber.Handler() {

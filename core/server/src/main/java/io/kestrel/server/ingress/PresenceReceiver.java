@@ -24,10 +24,9 @@ final class PresenceReceiver {
         if (!wire.read(presence)) {
             return false;
         }
-        if (leadership == null || presence.serial() <= sender.presenceSerial) {
+        if (leadership == null) {
             return true;
         }
-        sender.presenceSerial = presence.serial();
         for (; wire.restBytes() >= PresenceEntryDecoder.BLOCK_LENGTH; wire.skip(PresenceEntryDecoder.BLOCK_LENGTH)) {
             entry.wrap(
                     wire.in(),
@@ -36,7 +35,9 @@ final class PresenceReceiver {
                     PresenceEntryDecoder.SCHEMA_VERSION);
             Grant grant = sender.session.grant();
             GatewayReports.Holder holder = leadership.gateways.holder(entry.client(), entry.token());
-            if (holder == null || !grant.mayPublishAs(entry.client())) {
+            if (holder == null
+                    || !grant.mayPublishAs(entry.client())
+                    || !holder.advanceSerial(entry.token(), presence.serial())) {
                 continue;
             }
             holder.heldBackPercent = entry.heldBackPercent();

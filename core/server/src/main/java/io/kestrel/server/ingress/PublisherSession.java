@@ -63,7 +63,6 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
     LaneTunnel offeredTunnel;
 
     long heardNs;
-    long presenceSerial;
     boolean isReady;
     boolean isClosed;
 

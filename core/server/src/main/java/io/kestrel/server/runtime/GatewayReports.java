@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import org.agrona.collections.Long2LongHashMap;
 
 /** What gateways have told this leader's lanes about themselves. The lanes write it, and the consensus thread turns it into events. */
 public final class GatewayReports {
@@ -21,6 +22,9 @@ public final class GatewayReports {
 
         /** The standing request of each twin, or of the one gateway, by token. */
         private final Map<Long, TimeRequest> requests = new ConcurrentHashMap<>();
+
+        /** The serial of the latest report about each twin, or about the one gateway, by token. Null until one has come. */
+        private Long2LongHashMap serials;
 
         /** Set by a lane, and cleared by the consensus thread. */
         public volatile boolean isHeard = true;
@@ -45,6 +49,19 @@ public final class GatewayReports {
             this.record = record;
             this.firstToken = record.token();
             this.lastToken = record.lastToken();
+        }
+
+        /**
+         * For a lane. Returns false if the report is a replay, or was overtaken by a later one about the same gateway. Reports about
+         * other gateways of its connection do not count, as the network may reorder them.
+         */
+        public synchronized boolean advanceSerial(long token, long serial) {
+            serials = serials == null ? new Long2LongHashMap(Long.MIN_VALUE) : serials;
+            boolean isLatest = serial > serials.get(token);
+            if (isLatest) {
+                serials.put(token, serial);
+            }
+            return isLatest;
         }
     }
 
