@@ -28,7 +28,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A gateway that {@linkplain #hasEnded has ended} puts nothing more in the stream. While it can reach the cluster, a retry still
  * finds out what became of a message: it is sequenced if the stream has it, and refused if other bytes have its number. If the
- * number is free, the message is refused if this gateway chose the number, and otherwise stays unknown, as a successor may be sending it.
+ * number is free, the message stays unknown, as a successor may be sending it.
  */
 public final class Gateway {
     /** A {@link #resumeCode} is drawn at random, and has so many bits. */

@@ -6,12 +6,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -34,13 +32,7 @@ final class GatewayState implements Publisher.Listener {
     private final List<CompletableFuture<String>> awaitingOpen = new ArrayList<>();
 
     private final Queue<PendingMessage> unanswered = new ArrayDeque<>();
-    /** Not reported until all behind them are answered: if one of those stays unknown, it needs their numbers filled. */
-    private final Queue<PendingMessage> turnedDown = new ArrayDeque<>();
-
     private final UnsafeBuffer view = new UnsafeBuffer();
-
-    /** By number, the unknown messages that this gateway numbered itself, so that no other process has them on their way. */
-    private final NavigableMap<Long, Content> ownUnknown = new TreeMap<>();
 
     private final UnsentMessages unsent = new UnsentMessages();
 
@@ -140,7 +132,6 @@ final class GatewayState implements Publisher.Listener {
     /** Takes note of late answers, and returns whether none is still to come. */
     boolean pollOverdue(long nowNs) {
         lastSequenced = publisher.lastSequenced();
-        reportTurnedDown();
         publisher.resends.update(publisher, nowNs);
         return publisher.resends.isEmpty() && !publisher.awaitsAnswer();
     }
@@ -203,51 +194,41 @@ final class GatewayState implements Publisher.Listener {
 
     /** Reports a message that was sent as unknown, and sees to it that it gets in, if no other has been promised its number. */
     void giveUp(PendingMessage pendingMessage, String reason) {
+        // This deadline precedes the connection's, so the publisher may still hold the outcome.
+        while (!pendingMessage.isSettled() && !publisher.outcomes.isEmpty()) {
+            publisher.outcomes.reportOldest();
+        }
+        overdue.add(this);
+        if (pendingMessage.isSettled()) {
+            return;
+        }
         if (twin || !pendingMessage.isAhead) {
             publisher.keep(pendingMessage.seq, pendingMessage.content());
         }
-        overdue.add(this);
-        if (pendingMessage.wasRefused() && !publisher.resends.needs(pendingMessage.seq, pendingMessage.content())) {
-            pendingMessage.settle(new Outcome.Refused(pendingMessage.seq, pendingMessage.failure.reason()));
-        } else {
-            settleAsUnknown(pendingMessage, reason);
-        }
+        pendingMessage.settle(new Outcome.Unknown(pendingMessage.seq, endReasonOr(reason)));
     }
 
     @Override
     public void onSequenced(long seq, long position, boolean duplicate) {
         lastSequenced = publisher.lastSequenced();
-        if (!ownUnknown.isEmpty()) {
-            ownUnknown.headMap(seq, true).clear();
-        }
         unanswered.remove().settle(new Outcome.Sequenced(seq, position, duplicate));
-        reportTurnedDown();
     }
 
     @Override
     public void onFailed(long seq, Failure failure) {
         lastSequenced = publisher.lastSequenced();
         PendingMessage pendingMessage = unanswered.remove();
-        boolean skipsAhead = failure == Failure.SKIPS_AHEAD || (failure == Failure.AFTER_GAP && pendingMessage.isAhead);
-        boolean lacksRoom = failure == Failure.FULL || failure == Failure.AFTER_GAP || failure == Failure.UNSETTLED;
-        if (lacksRoom && !skipsAhead) {
-            pendingMessage.failure = failure;
-            turnedDown.add(pendingMessage);
-        } else if (failure != Failure.TIMED_OUT) {
-            // One that has timed out is past its own deadline too, and the gateway worker reports it with what it knows
-            // of
-            // the cause.
-            String reason = skipsAhead ? publisher.whySkipsAhead(lastSequenced) : failure.reason();
-            if (failure.isRefusal() || isOwnAndAbsent(pendingMessage, failure)) {
-                pendingMessage.settle(new Outcome.Refused(seq, endReasonOr(reason)));
-            } else {
-                settleAsUnknown(pendingMessage, reason);
-            }
+        // A message that has timed out is past its own deadline too. The gateway worker reports it, with the cause.
+        if (failure != Failure.TIMED_OUT) {
+            boolean skipsAhead =
+                    failure == Failure.SKIPS_AHEAD || (failure == Failure.AFTER_GAP && pendingMessage.isAhead);
+            String reason = endReasonOr(skipsAhead ? publisher.whySkipsAhead(lastSequenced) : failure.reason());
+            pendingMessage.settle(
+                    failure.isRefusal() ? new Outcome.Refused(seq, reason) : new Outcome.Unknown(seq, reason));
         }
         if (!publisher.resends.isEmpty()) {
             overdue.add(this);
         }
-        reportTurnedDown();
     }
 
     /** Once the gateway has ended, that is the reason for every failure, as any other would advise a retry. */
@@ -255,21 +236,6 @@ final class GatewayState implements Publisher.Listener {
         return endedBy()
                 .map(end -> Objects.requireNonNullElse(fenceRequest.obstacle, end.reason()))
                 .orElse(reason);
-    }
-
-    private void settleAsUnknown(PendingMessage pendingMessage, String reason) {
-        if (pendingMessage.wasUnnumbered) {
-            ownUnknown.put(pendingMessage.seq, pendingMessage.content());
-        }
-        pendingMessage.settle(new Outcome.Unknown(pendingMessage.seq, endReasonOr(reason)));
-    }
-
-    /** Whether the message retries a message that only this gateway sent, and whose number was still free after the gateway's end. */
-    private boolean isOwnAndAbsent(PendingMessage pendingMessage, Failure failure) {
-        return (failure == Failure.FENCED || failure == Failure.INTERRUPTED)
-                && pendingMessage.seq > publisher.lastSeqAtDenial
-                && !twin
-                && pendingMessage.content().equals(ownUnknown.get(pendingMessage.seq));
     }
 
     private boolean isRetry(PendingMessage pendingMessage) {
@@ -307,19 +273,5 @@ final class GatewayState implements Publisher.Listener {
             unsent.remove(seq);
         }
         return offer;
-    }
-
-    private void reportTurnedDown() {
-        while (!turnedDown.isEmpty() && !publisher.awaitsAnswer()) {
-            PendingMessage pendingMessage = turnedDown.remove();
-            if (pendingMessage.isSettled()) {
-                continue;
-            }
-            if (pendingMessage.wasRefused() && !publisher.resends.needs(pendingMessage.seq, pendingMessage.content())) {
-                pendingMessage.settle(new Outcome.Refused(pendingMessage.seq, pendingMessage.failure.reason()));
-            } else {
-                giveUp(pendingMessage, Failure.UNSETTLED.reason());
-            }
-        }
     }
 }

@@ -5,6 +5,9 @@ import io.kestrel.client.publish.Outbox;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Request;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Turns the leader's answer to a message into its outcome, removes the message from the outbox, and tells its publisher. */
 final class MessageSettler {
@@ -12,6 +15,9 @@ final class MessageSettler {
     private final Ring ring;
     private final Credit credit;
     private final TwinComparisons twins;
+
+    /** The publishers whose {@link OutcomeQueue} holds a refusal, and some whose queue has just emptied. */
+    private final Set<Publisher> holding = new LinkedHashSet<>();
 
     MessageSettler(Outbox outbox, Ring ring, Credit credit, TwinComparisons twins) {
         this.outbox = outbox;
@@ -45,22 +51,47 @@ final class MessageSettler {
                 publisher.resends.limitAheadOf(lastSeq, publisher.uncompared);
             }
         }
+        boolean freesNumber =
+                !reported && (failure == Failure.FULL || failure == Failure.AFTER_GAP) && !outbox.has(at, Outbox.AHEAD);
+        if (freesNumber) {
+            publisher.outcomes.holdRefusal(seq, failure, Content.of(ring, at), outbox.firstDeadlineNs());
+            holding.add(publisher);
+        }
         publisher.onAnswered(seq, outbox.has(at, Outbox.AHEAD), failure);
         credit.release(Request.payloadBytes(ring, at));
         outbox.removeFirst();
-        if (reported) {
-            return;
+        if (!reported && !freesNumber) {
+            publisher.outcomes.report(seq, failure, value, kind != Answer.SEQUENCED && !(isNew && mayBeOwn));
         }
-        if (failure == null) {
-            publisher.listener.onSequenced(seq, value, kind != Answer.SEQUENCED && !(isNew && mayBeOwn));
-        } else {
-            publisher.listener.onFailed(seq, failure);
+        publisher.outcomes.reportDecided();
+    }
+
+    /** When {@link #reportHeld} next has something to report, or {@link Long#MAX_VALUE}. */
+    long heldUntilNs() {
+        return holding.isEmpty()
+                ? Long.MAX_VALUE
+                : holding.stream()
+                        .mapToLong(publisher -> publisher.outcomes.dueNs())
+                        .min()
+                        .orElseThrow();
+    }
+
+    /** Reports the outcomes that can be held no longer, and returns how many. */
+    int reportHeld(long nowNs) {
+        if (holding.isEmpty()) {
+            return 0;
         }
+        int count = 0;
+        // A listener may close the connection, which calls this again.
+        for (Publisher publisher : List.copyOf(holding)) {
+            count += publisher.outcomes.reportDue(nowNs);
+        }
+        holding.removeIf(publisher -> publisher.outcomes.isEmpty());
+        return count;
     }
 
     /** Ends the publisher of the oldest request, a message, and returns what that message is told. */
     private Failure onEnded(Publisher publisher, long at, Answer kind, long lastSeq) {
-        publisher.lastSeqAtDenial = lastSeq;
         if (publisher.state() != Publisher.State.LOST) {
             Failure why = switch (kind) {
                 case SHUT_OUT -> Failure.SHUT_OUT;

@@ -9,8 +9,6 @@ final class PendingMessage {
     final GatewayState gatewayState;
     final long calledNs;
     final long topic;
-    /** The caller left the number to the gateway. */
-    final boolean wasUnnumbered;
     /** How much of the {@link GatewayWorker}'s waiting room it takes, which is no less than it will of the outbox. */
     final int weightBytes;
     /** Null if there was room for it. Otherwise its caller waits for this, until it has left the waiting room. */
@@ -25,14 +23,11 @@ final class PendingMessage {
     boolean isSent;
     /** It was sent though its gateway had not sent the number before. */
     boolean isAhead;
-    /** How the leader turned it down, while that waits to be reported. */
-    Failure failure;
 
     PendingMessage(GatewayState gatewayState, long seq, long topic, byte[] bytes, boolean isHeld, long calledNs) {
         this.gatewayState = gatewayState;
         this.seq = seq;
         this.topic = topic;
-        this.wasUnnumbered = seq == Outcome.NO_SEQ;
         this.bytes = bytes;
         this.weightBytes = weightBytes(bytes);
         this.hold = isHeld ? new CompletableFuture<>() : null;
@@ -50,10 +45,6 @@ final class PendingMessage {
     /** Its future is the caller's, who may have cancelled it. */
     boolean isSettled() {
         return bytes == null;
-    }
-
-    boolean wasRefused() {
-        return failure != null && failure.isRefusal();
     }
 
     void settle(Outcome result) {

@@ -25,7 +25,8 @@ import org.agrona.DirectBuffer;
  * }</pre>
  *
  * <p>Every accepted message gets exactly one call of the listener, in order. A message that has timed out, or is
- * {@link Failure#UNSETTLED}, is resent until it is in, so it keeps its number and the later ones follow without a gap.
+ * {@link Failure#UNSETTLED}, is resent until it is in, so it keeps its number and the later ones follow without a gap. A refusal
+ * is reported only once the messages behind it are answered, so that no new message takes a number below one that may yet get in.
  */
 public final class Publisher {
     /** Told the outcomes, from within {@link Connection#poll}. It may offer further messages. */
@@ -70,16 +71,13 @@ public final class Publisher {
 
     final int index;
     final boolean twin;
-    final Listener listener;
+    final OutcomeQueue outcomes;
     final FenceRequest opening;
     final ResendQueue resends = new ResendQueue();
     final UncomparedMessages uncompared = new UncomparedMessages();
     final Credit.Share share = new Credit.Share();
     /** What shows the leader that this publisher holds the client ID. */
     long token;
-
-    /** The client's last number, as named by the latest answer which said that this publisher has ended. */
-    long lastSeqAtDenial;
 
     long wantedTimeNs = NO_TIME;
     /** As {@link #confirmThrough}. */
@@ -113,7 +111,7 @@ public final class Publisher {
         this.client = client;
         this.twin = twin;
         this.opening = opening;
-        this.listener = listener;
+        this.outcomes = new OutcomeQueue(this, listener);
     }
 
     public int client() {
@@ -398,6 +396,7 @@ public final class Publisher {
         if (--unanswered == 0 && numberWasRefused) {
             numberWasRefused = false;
             highestOffered = lastSequenced;
+            outcomes.onAllAnswered();
         }
     }
 }

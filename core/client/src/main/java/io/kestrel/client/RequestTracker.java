@@ -85,7 +85,7 @@ final class RequestTracker {
     }
 
     long deadlineNs(long nowNs) {
-        return Math.min(outbox.deadlineNs(), attended.isEmpty() ? Long.MAX_VALUE : nowNs + ATTEND_NS);
+        return Math.min(outcomeDueNs(), attended.isEmpty() ? Long.MAX_VALUE : nowNs + ATTEND_NS);
     }
 
     Publisher open(
@@ -218,7 +218,7 @@ final class RequestTracker {
         try {
             giveUpBefore(Long.MAX_VALUE - 1, Failure.CLOSED);
         } catch (Throwable first) {
-            while (outbox.deadlineNs() < Long.MAX_VALUE) {
+            while (outcomeDueNs() < Long.MAX_VALUE) {
                 try {
                     giveUpBefore(Long.MAX_VALUE - 1, Failure.CLOSED);
                 } catch (Throwable later) {
@@ -291,8 +291,12 @@ final class RequestTracker {
         }
     }
 
+    private long outcomeDueNs() {
+        return Math.min(outbox.deadlineNs(), messages.heldUntilNs());
+    }
+
     private int giveUpBefore(long nowNs, Failure failure) {
-        int count = 0;
+        int count = messages.reportHeld(nowNs);
         for (; outbox.deadlineNs() <= nowNs; count++) {
             giveUpFirst(failure);
         }
@@ -302,7 +306,7 @@ final class RequestTracker {
     private void giveUpFirst(Failure failure) {
         long at = outbox.giveUp();
         if (Request.isMessage(Request.type(ring, at)) && !outbox.has(at, Outbox.RESENT)) {
-            publishers.get(outbox.owner(at)).listener.onFailed(Request.seq(ring, at), failure);
+            publishers.get(outbox.owner(at)).outcomes.report(Request.seq(ring, at), failure, 0, false);
         }
     }
 }

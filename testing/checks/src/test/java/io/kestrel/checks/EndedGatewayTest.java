@@ -20,13 +20,20 @@ class EndedGatewayTest {
     private final Caller gateway = desk.awaitOpen(desk.client.gateway(1));
 
     @Test
-    void retryOfAMessageThatAFencedGatewayNumberedItselfIsRefused() {
-        standby.awaitOpen(standby.client.gateway(1));
+    void numberThatAFencedGatewayChoseStaysUnknownUntilItsSuccessorHasTakenIt() {
+        Caller successor = standby.awaitOpen(standby.client.gateway(1));
+        standby.cutOff().publish(successor, 1, "order");
+        gateway.publish(Desk.message("order"));
+        assertThat(desk.publish(gateway, "next")).isEqualTo(new Outcome.Unknown(2, FENCED));
 
-        assertThat(desk.publish(gateway, "order")).isEqualTo(new Outcome.Unknown(1, FENCED));
-
-        assertThat(desk.publish(gateway, 1, "order")).isEqualTo(new Outcome.Refused(1, FENCED));
+        assertThat(desk.publish(gateway, 1, "order")).isEqualTo(new Outcome.Unknown(1, FENCED));
         assertThat(gateway.endedBy()).contains(Failure.FENCED);
+
+        standby.mend();
+        rig.await("the successor's copy is in", () -> successor.lastSequenced() == 1);
+        assertThat(standby.publish(successor, "other").seq()).isEqualTo(2);
+        assertThat(desk.publish(gateway, 1, "order")).isInstanceOf(Outcome.Sequenced.class);
+        assertThat(desk.publish(gateway, 2, "next")).isEqualTo(new Outcome.Refused(2, FENCED));
     }
 
     @Test
