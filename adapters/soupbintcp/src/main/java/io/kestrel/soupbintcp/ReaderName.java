@@ -1,36 +1,55 @@
 package io.kestrel.soupbintcp;
 
+import io.kestrel.client.KestrelException;
+import io.kestrel.log.StreamId;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
- * The name of a reading session, which is the same on all of a cluster's relays.
+ * The reading session that a login asks for. An accepted name stands for one stream, and is the same on all of a cluster's relays.
  *
- * @param isTimed whether each message is preceded by the time at which it was sequenced
+ * @param requested in upper case
  */
-record ReaderName(long clusterId, boolean isTimed) {
+record ReaderName(long clusterId, String requested) {
     private static final String TIMED = "TIMED";
     private static final int HEX_DIGITS = 9;
+    private static final Pattern ACCEPTED = Pattern.compile("[KT][0-9A-F]{" + HEX_DIGITS + "}");
 
-    /** Empty if that session is not one of this cluster's reading sessions. */
+    /** Empty if that cannot be the name of a reading session. */
     static Optional<ReaderName> parse(String session, long clusterId) {
-        ReaderName plain = new ReaderName(clusterId, false);
-        ReaderName timed = new ReaderName(clusterId, true);
-        if (session.isEmpty() || session.equalsIgnoreCase(plain.text())) {
-            return Optional.of(plain);
-        }
-        // A timed session lets a reader judge a message's age itself, which the relay cannot do for what waits in the
-        // reader's
-        // socket. It is not the default, as a standard client takes the whole packet for the message. Use it for any
-        // reader
-        // that must not act on a stale message. See journal/soupbintcp-readers.md.
-        return session.equalsIgnoreCase(TIMED) || session.equalsIgnoreCase(timed.text())
-                ? Optional.of(timed)
-                : Optional.empty();
+        return Optional.of(new ReaderName(clusterId, session.toUpperCase(Locale.ROOT)))
+                .filter(name -> name.takesAnyStream()
+                        || ACCEPTED.matcher(name.requested).matches());
     }
 
-    /** For Login Accepted. */
-    String text() {
-        return (isTimed ? "T" : "K") + HexFormat.of().withUpperCase().toHexDigits(clusterId, HEX_DIGITS);
+    /**
+     * Whether each message is preceded by the time at which it was sequenced. That lets a reader judge a message's age itself, which the
+     * relay cannot do for what waits in the reader's socket. It is not the default, as a standard client takes the whole packet for the
+     * message. Use it for any reader that must not act on a stale message. See journal/soupbintcp-readers.md.
+     */
+    boolean isTimed() {
+        return requested.startsWith("T");
+    }
+
+    /**
+     * The name for Login Accepted. A stream from release 0.2.0 or before keeps the name that its readers have saved, which is the cluster's.
+     *
+     * @throws KestrelException if the login named another stream
+     */
+    String acceptIn(long streamId) {
+        long id = StreamId.isFromEarlyRelease(streamId) ? clusterId : streamId;
+        String name = (isTimed() ? "T" : "K") + HexFormat.of().withUpperCase().toHexDigits(id, HEX_DIGITS);
+        if (!takesAnyStream() && !requested.equals(name)) {
+            throw new KestrelException(
+                    "That session belongs to another stream, as when the cluster has been formatted again;"
+                            + " reconcile what you have read, then log in with a blank session.");
+        }
+        return name;
+    }
+
+    private boolean takesAnyStream() {
+        return requested.isEmpty() || requested.equals(TIMED);
     }
 }

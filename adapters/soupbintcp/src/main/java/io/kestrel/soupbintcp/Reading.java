@@ -4,6 +4,7 @@ import io.kestrel.client.Delivery;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscription;
+import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.log.From;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -20,7 +21,9 @@ final class Reading implements Service {
 
     private static final byte[] EMPTY = {};
 
+    private final Kestrel kestrel;
     private final ReaderName name;
+    private final String acceptedName;
     private final boolean isLimited;
     private final long first;
     private final Subscription subscription;
@@ -33,6 +36,7 @@ final class Reading implements Service {
 
     /** @param requested 0 for the newest message, as SoupBinTCP specifies; empty for the next to come */
     Reading(Kestrel kestrel, ReaderName name, OptionalLong requested, boolean isLimited) {
+        this.kestrel = kestrel;
         this.isLimited = isLimited;
         long wanted = requested.orElse(0) > 0 ? requested.getAsLong() : kestrel.messageCount() + 1;
         Optional<Subscription> fromNewest =
@@ -41,6 +45,7 @@ final class Reading implements Service {
         this.first = fromNewest.isPresent() ? wanted - 1 : wanted;
         this.number = first;
         this.subscription = fromNewest.orElseGet(() -> subscribe(kestrel, wanted));
+        this.acceptedName = name.acceptIn(subscription.streamId());
     }
 
     /** Empty if the stream has had no message, or that one cannot be read, as when it has expired or been lost. */
@@ -56,23 +61,30 @@ final class Reading implements Service {
     private static Subscription subscribe(Kestrel kestrel, long first) {
         try {
             return kestrel.subscribe(From.number(first));
-        } catch (KestrelException e) {
-            if (!String.valueOf(e.getMessage()).contains("has expired")) {
-                throw e;
-            }
-            long next = kestrel.messageCount() + 1;
-            try (Subscription kept = kestrel.subscribe(From.START)) {
-                String advice = kept.next(Kestrel.Options.DEFAULTS.timeout())
-                        .map(oldest -> "the oldest that is kept is number " + oldest.number())
-                        .orElse("the next to come is number " + next);
-                throw new KestrelException("Message " + first + " has expired; " + advice + ".", e);
-            }
+        } catch (ExpiredException e) {
+            String advice = e.oldestNumber().isPresent()
+                    ? "the oldest that is kept is number " + e.oldestNumber().getAsLong()
+                    : "log in with a later number";
+            throw new KestrelException("Message " + first + " has expired; " + advice + ".", e);
+        }
+    }
+
+    /** Null if no message came in time. An expiry is reported as a login at the next number would report it. */
+    private Delivery take(Duration patience) {
+        try {
+            return subscription.next(patience).orElse(null);
+        } catch (ExpiredException e) {
+            subscribe(kestrel, number).close();
+            throw new KestrelException(
+                    "This session's place has expired, but its next message has not; log in again at number " + number
+                            + ".",
+                    e);
         }
     }
 
     @Override
     public String name() {
-        return name.text();
+        return acceptedName;
     }
 
     @Override
@@ -88,9 +100,7 @@ final class Reading implements Service {
     @Override
     public Optional<byte[]> next(Duration patience) {
         if (waiting == null && !(isLimited && number <= subscription.lastNumber())) {
-            waiting = subscription
-                    .next(isLimited && patience.compareTo(LIMITED_PATIENCE) > 0 ? LIMITED_PATIENCE : patience)
-                    .orElse(null);
+            waiting = take(isLimited && patience.compareTo(LIMITED_PATIENCE) > 0 ? LIMITED_PATIENCE : patience);
         }
         if (isLimited && number < (waiting == null ? subscription.lastNumber() + 1 : waiting.number())) {
             requireNoLoss(subscription.firstNumberFrom(number));

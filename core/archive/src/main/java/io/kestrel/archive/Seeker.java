@@ -90,7 +90,7 @@ public final class Seeker {
         }
         long passed = batch.wrap(stride, 0).messagesBefore();
         if (passed >= number) {
-            return Place.failure(number < 1 ? Place.Result.NOT_A_MESSAGE : Place.Result.EXPIRED, oldest);
+            return number < 1 ? Place.failure(Place.Result.NOT_A_MESSAGE, oldest) : Place.expired(oldest, passed);
         }
         for (int offset = 0; offset < bytes; offset += batch.length()) {
             batch.wrap(stride, offset);

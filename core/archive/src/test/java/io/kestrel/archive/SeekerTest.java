@@ -66,7 +66,11 @@ class SeekerTest {
     void whatHasExpiredIsSaidToHaveWithTheOldestPositionKept() {
         archive.segments.expireBefore(Archive.SEGMENT, 0);
 
-        assertThat(List.of(From.number(1), From.position(0), new From(From.Kind.TIME, 10)))
+        long expired = archive.positions.stream()
+                .filter(position -> position < Archive.SEGMENT)
+                .count();
+        assertThat(seeker.find(From.number(1))).isEqualTo(Place.expired(Archive.SEGMENT, expired));
+        assertThat(List.of(From.position(0), new From(From.Kind.TIME, 10)))
                 .map(seeker::find)
                 .containsOnly(Place.failure(Place.Result.EXPIRED, Archive.SEGMENT));
         assertThat(seeker.find(From.START)).isEqualTo(Place.at(Archive.SEGMENT));

@@ -5,6 +5,7 @@ import io.kestrel.client.feed.ExtractReceiver;
 import io.kestrel.client.feed.LocalStream;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.client.subscribe.ContinuityCheck;
+import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.client.subscribe.StartLocator;
 import io.kestrel.log.Chain;
 import io.kestrel.log.From;
@@ -183,8 +184,8 @@ final class BatchReader {
             return 1;
         }
         if (!cursor.isClosed() && work == 0 && upstream.diagnosis().expiredBefore() >= 0) {
-            throw StartLocator.expired(
-                    cursor.history().positionOf(upstream.diagnosis().expiredBefore()));
+            throw new ExpiredException(
+                    cursor.history().positionOf(upstream.diagnosis().expiredBefore()), 0);
         }
         if (!cursor.isClosed() && work == 0 && upstream.diagnosis().isMissing()) {
             throw StartLocator.missing("The stream after position " + cursor.position());
@@ -195,26 +196,43 @@ final class BatchReader {
         return work;
     }
 
-    /** Moves past what the source has left out, or else past the next batch. */
+    /**
+     * Moves past the next batch, if the source has sent it, and then past what the source has left out. An extract does not say how
+     * many messages follow the last wanted one of its batch, so only then is the count known. A poll must not end between the two.
+     */
     private void deliverExtract(Handler handler, Upstream upstream, long nowNs) {
         ExtractReceiver extracts = upstream.extracts();
         Ring ring = sources.ring;
         long at = chain.position();
-        long next = extracts.nextBatch(ring, at);
-        if (next > at) {
-            chain.startAt(next);
-            cursor.skipTo(next);
-        } else if (chain.extendWithExtract(ring.buffer(), ring.offset(at), extracts.wholeEnd() - at)
-                != Chain.Link.JOINED) {
+        boolean hasBatch = extracts.hasBatchAt(ring, at);
+        if (hasBatch
+                && chain.extendWithExtract(ring.buffer(), ring.offset(at), extracts.wholeEnd() - at)
+                        != Chain.Link.JOINED) {
             upstream.distrust(at, nowNs);
             return;
         }
+
         isUnjoined = false;
         hasBegun = true;
-        cursor.setCountAt(extracts.wholeEnd(), extracts.messagesBeforeWholeEnd());
-        if (next == at) {
+        if (hasBatch) {
             deliverFromRing(at, handler);
         }
+        if (!cursor.isClosed()) {
+            skipLeftOut(handler, upstream);
+        }
+    }
+
+    private void skipLeftOut(Handler handler, Upstream upstream) {
+        long at = chain.position();
+        long next = upstream.extracts().nextBatch(sources.ring, at);
+        long messages = upstream.extracts().messagesBefore(sources.ring, next);
+        if (next > at) {
+            if (cursor.isLive() && upstream.cameFromArchive(at)) {
+                cursor.fallBehind(handler);
+            }
+            chain.startAt(next);
+        }
+        cursor.skipTo(next, messages);
     }
 
     private boolean mayGoOnFrom(long pollStart) {

@@ -32,7 +32,6 @@ final class Cursor {
     private long position;
 
     private History history = History.ORIGINAL;
-    private long countedEnd;
     private long countedNumber;
     private MemberDirectory directory;
     private boolean inBatch;
@@ -92,17 +91,12 @@ final class Cursor {
     }
 
     long lastNumber() {
-        return position >= countedEnd ? Math.max(message.number, countedNumber) : message.number;
+        return Math.max(message.number, countedNumber);
     }
 
-    /** The source has vouched that nothing before that offset passes the filter. */
-    void skipTo(long offset) {
+    /** The source has vouched that nothing more before that offset passes the filter, and that the stream has so many messages before it. */
+    void skipTo(long offset, long messages) {
         position = Math.max(position, offset);
-    }
-
-    /** The source has said how many messages the stream has before that offset, including those that it has left out. */
-    void setCountAt(long offset, long messages) {
-        countedEnd = offset;
         countedNumber = messages + history.shiftAt(offset - 1);
     }
 

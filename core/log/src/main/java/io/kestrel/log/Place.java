@@ -3,7 +3,7 @@ package io.kestrel.log;
 /**
  * The answer to a {@link From}.
  *
- * @param batch where reading must start, so that the checksum can be verified
+ * @param batch where reading must start, so that the checksum can be verified; for a failure, {@link #expiredMessages}
  * @param position where delivery starts; for a failure, the oldest position kept or the end of the stream
  */
 public record Place(Result result, long batch, long position) {
@@ -21,6 +21,16 @@ public record Place(Result result, long batch, long position) {
 
     public static Place at(long batch) {
         return new Place(Result.FOUND, batch, batch);
+    }
+
+    /** The answer to an expired message number, where so many messages precede the oldest position kept. */
+    public static Place expired(long oldest, long messagesBefore) {
+        return new Place(Result.EXPIRED, messagesBefore, oldest);
+    }
+
+    /** For {@link Result#EXPIRED}: how many messages precede {@link #position}, or 0 if the source has not said. */
+    public long expiredMessages() {
+        return batch;
     }
 
     public static Place failure(Result result, long position) {

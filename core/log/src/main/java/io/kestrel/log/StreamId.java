@@ -17,10 +17,18 @@ public final class StreamId {
     /** Every stream that was founded in file format 1, which had no IDs. */
     public static final long OF_FORMAT_1 = 1;
 
+    /** Release 0.2.0 drew from all positive numbers, so only one of its streams in 32,768 has an ID below this. */
+    private static final long DRAWN_BELOW = 1L << 48;
+
     private StreamId() {}
 
     public static long draw(RandomGenerator random) {
-        return random.nextLong(OF_FORMAT_1 + 1, Long.MAX_VALUE);
+        return random.nextLong(OF_FORMAT_1 + 1, DRAWN_BELOW);
+    }
+
+    /** Whether that ID cannot have been drawn after release 0.2.0. */
+    public static boolean isFromEarlyRelease(long id) {
+        return id <= OF_FORMAT_1 || id >= DRAWN_BELOW;
     }
 
     /** Whether both are known, and are not the same. */

@@ -107,4 +107,9 @@ public final class PlainClient {
         return new Caller(
                 gatewayWorker.open(client, twin, new FenceRequest(host.clock().nanoTime(), firstSeq, resumeCode)));
     }
+
+    /** What {@link Subscription#lastNumber} and {@link Kestrel#messageCount} rest on. */
+    public static long lastNumberOf(Subscriber subscriber) {
+        return subscriber.lastNumber();
+    }
 }

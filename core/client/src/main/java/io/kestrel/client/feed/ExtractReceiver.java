@@ -1,5 +1,6 @@
 package io.kestrel.client.feed;
 
+import io.kestrel.log.Batch;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Extracts;
@@ -10,6 +11,7 @@ import io.kestrel.transport.wire.ExtractDecoder;
 /** Lays a filtered reader's {@link Extracts} out in its ring, and knows the last boundary between batches up to which the ring is whole. */
 public final class ExtractReceiver {
     final ExtractDecoder extract = new ExtractDecoder();
+    private final Batch batch = new Batch();
 
     private long wholeEnd;
     private long messagesBeforeWholeEnd;
@@ -23,14 +25,24 @@ public final class ExtractReceiver {
         return wholeEnd;
     }
 
-    public long messagesBeforeWholeEnd() {
-        return messagesBeforeWholeEnd;
+    /** How many messages the stream has before a position that {@link #nextBatch} has returned. */
+    public long messagesBefore(Ring ring, long position) {
+        if (position >= wholeEnd) {
+            return messagesBeforeWholeEnd;
+        }
+        batch.wrap(ring.buffer(), ring.offset(position));
+        return batch.messagesBefore();
+    }
+
+    /** For a position before {@link #wholeEnd} that is not inside a batch which was sent. What the source has left out reads as zeros. */
+    public boolean hasBatchAt(Ring ring, long position) {
+        return ring.getLong(position) != 0;
     }
 
     /** The start of the first batch in the ring from that position on, or {@link #wholeEnd}. */
     public long nextBatch(Ring ring, long position) {
         long at = position;
-        while (at < wholeEnd && ring.getLong(at) == 0) {
+        while (at < wholeEnd && !hasBatchAt(ring, at)) {
             at += Long.BYTES;
         }
         return at;

@@ -60,7 +60,7 @@ public final class StartLocator implements AutoCloseable {
                 retryAhead(place, nowNs);
                 yield null;
             }
-            case EXPIRED -> throw expired(history.positionOf(place.position()));
+            case EXPIRED -> throw expired(place);
             case MISSING -> throw missing("The place where this subscriber is to start");
             case NOT_A_MESSAGE, UNAVAILABLE ->
                 throw new KestrelException("Position " + from.value()
@@ -76,9 +76,10 @@ public final class StartLocator implements AutoCloseable {
         }
     }
 
-    public static KestrelException expired(long oldest) {
-        return new KestrelException(
-                "That part of the stream has expired; the oldest position kept is " + oldest + ", so start there.");
+    private ExpiredException expired(Place place) {
+        long oldestNumber =
+                place.expiredMessages() == 0 ? 0 : place.expiredMessages() + history.shiftAt(place.position()) + 1;
+        return new ExpiredException(history.positionOf(place.position()), oldestNumber);
     }
 
     public static KestrelException missing(String what) {
@@ -113,8 +114,12 @@ public final class StartLocator implements AutoCloseable {
         seekDueNs = nowNs + RETRY_NS;
         statusClient.confirmedLeader().ifPresent(leader -> confirmedEnd = Math.min(confirmedEnd, leader.commit()));
         if (confirmedEnd <= history.positionOf(place.position())) {
-            throw new KestrelException("That is past the end of the stream, which is at position "
-                    + history.positionOf(place.position()) + "; start at or before it.");
+            throw new KestrelException(
+                    from.kind() == From.Kind.NUMBER
+                            ? "Message " + from.value()
+                                    + " is past the end of the stream; start at or before the next to come."
+                            : "That is past the end of the stream, which is at position "
+                                    + history.positionOf(place.position()) + "; start at or before it.");
         }
     }
 }
