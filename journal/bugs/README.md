@@ -139,6 +139,12 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-140: a restore did not name the hole between a folder and an older copy of the store](wrong-140-a-restore-did-not-name-a-hole.md)
 - [wrong-141: a reader with another `segment` was told that kept messages had expired](wrong-141-a-readers-own-segment-size.md)
 - [wrong-245 and other-289: the register of keys depended on its order, and took a renewal for another key](wrong-245-the-register-depended-on-its-order.md)
+- [wrong-222: reordered datagrams had live gateways reported as silent](wrong-222-reordering-silenced-gateways.md)
+- [wrong-223: a later offer got in ahead of an earlier one](wrong-223-a-later-offer-overtook.md)
+- [wrong-224: a fenced gateway was told *refused* of an order that its standby then got in](wrong-224-refused-while-a-standby-sent-it.md)
+- [wrong-225: a limited key counted too few messages](wrong-225-a-limited-key-counted-too-few.md)
+- [wrong-226: a SoupBinTCP reader with an expired number was sent past kept messages](wrong-226-sent-past-kept-messages.md)
+- [wrong-227: a SoupBinTCP reader resumed in another stream](wrong-227-a-session-resumed-in-another-stream.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
