@@ -51,6 +51,7 @@ public final class ClientTable implements LogState {
     private final ClientRecord[] cache = new ClientRecord[CACHE_SLOTS];
 
     private long recentInAll;
+    private boolean hasForgottenTwins;
     private Consumer<ClientRecord> fenceListener = _ -> {};
 
     ClientTable(Geometry geometry, CheckpointLimits limits, LoggedTime time) {
@@ -134,8 +135,8 @@ public final class ClientTable implements LogState {
     }
 
     /**
-     * Before a twin's message: says whose copies follow, unless that has just been said. Each epoch says it afresh, so a
-     * truncated tail leaves nothing to undo; and the message's own segment does, for whoever reads from its checkpoint.
+     * Before a twin's message: says whose copies follow, unless that has just been said. Each epoch says it afresh, and
+     * so does the message's own segment, for whoever reads from its checkpoint.
      */
     public void appendTwin(Appender appender, ClientRecord client, long token, int epoch, int payloadBytes) {
         appender.reserve(Frame.bytes(payloadBytes));
@@ -243,6 +244,11 @@ public final class ClientTable implements LogState {
 
     @Override
     public void undo(Batch record) {
+        ClientRecord ofTwins = namesAuthor(record) ? get(record.client()) : null;
+        if (ofTwins != null && ofTwins.recentTwins != null) {
+            ofTwins.twin = 0;
+            hasForgottenTwins = true;
+        }
         ClientRecord client = record.type() == Frame.FENCE ? get(record.client()) : null;
         if (client != null && record.seq() <= client.generation) {
             client.setHolder((int) record.seq() - 1, Holder.before(record));
@@ -250,6 +256,30 @@ public final class ClientTable implements LogState {
                 remove(clients.lastIndexOf(client));
             }
         }
+    }
+
+    /**
+     * Whether a truncation has undone a record that says whose copies follow. If so, the caller must {@link #recallTwins} from what is left
+     * of the last segment, because the log may go on with the rest of an earlier epoch, which does not say it again.
+     */
+    public boolean takeForgottenTwins() {
+        boolean had = hasForgottenTwins;
+        hasForgottenTwins = false;
+        return had;
+    }
+
+    /** Takes batches that have been applied already, oldest first. */
+    public void recallTwins(Batch batch) {
+        while (batch.nextFrame()) {
+            ClientRecord client = namesAuthor(batch) ? get(batch.client()) : null;
+            if (client != null && client.recentTwins != null) {
+                onTwin(client, batch.type() == Frame.TWIN ? batch.seq() : 0, batch.epoch(), batch.position());
+            }
+        }
+    }
+
+    private static boolean namesAuthor(Batch record) {
+        return record.type() == Frame.TWIN || record.type() == Frame.FENCE;
     }
 
     @Override

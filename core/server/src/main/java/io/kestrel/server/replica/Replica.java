@@ -348,6 +348,13 @@ public final class Replica {
         for (long at = position; at < end; at = batch.end()) {
             replicatedState.undo(batchAt(at));
         }
+        if (replicatedState.clients().takeForgottenTwins()) {
+            long segment = Math.max(terms.floor(), geometry.segmentStart(position));
+            requireIntact(segment, position);
+            for (long at = segment; at < position; at = batch.end()) {
+                replicatedState.clients().recallTwins(batchAt(at));
+            }
+        }
         durable = Math.min(durable, position);
         testify();
         writer.cutTo(position);
