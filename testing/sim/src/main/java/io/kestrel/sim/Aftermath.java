@@ -26,6 +26,9 @@ final class Aftermath {
     private static final long MENDING_LIMIT_NS = 40 * SECOND;
 
     private static final long RESTART_NS = SECOND / 20;
+    /** Several times the wait for a marker, and for a heartbeat. */
+    private static final long REST_NS = SECOND / 5;
+
     private static final int PROBE_CLIENT = 900;
 
     private final Venue venue;
@@ -110,6 +113,19 @@ final class Aftermath {
         long timeNs = probe.desks.getFirst().requestTimeIn(0);
         probe.network().wake();
         venue.await("the time is written", LIMIT_NS, () -> events.hasTimeFrom(timeNs));
+    }
+
+    /** Once nobody asks for anything, the log stops growing. */
+    void requireRest() {
+        long[] end = {-1};
+        long[] grewNs = {0};
+        venue.await("the idle cluster writes nothing", LIMIT_NS, () -> {
+            if (venue.chronicle.end() > end[0]) {
+                end[0] = venue.chronicle.end();
+                grewNs[0] = venue.world.nowNs();
+            }
+            return venue.world.nowNs() - grewNs[0] >= REST_NS;
+        });
     }
 
     private boolean hasGateway(int client) {

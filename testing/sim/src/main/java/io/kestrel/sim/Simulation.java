@@ -17,6 +17,9 @@ import java.util.function.Consumer;
 
 /** One seed's run: a random installation, load and faults, and then recovery. */
 public final class Simulation {
+    /** A run lasts seconds, so the largest stands for an hour of a real crystal's drift. */
+    private static final List<Double> BOOT_CLOCK_LAGS = List.of(0.0, 0.0001, 0.08, 0.08);
+
     /** The counters that show that a node took a rare path. */
     private static final List<Counter> RARE = List.of(
             Counter.MALFORMED_DATAGRAMS,
@@ -88,6 +91,7 @@ public final class Simulation {
         World world = venue.world;
         RandomStream random = world.stream("phases");
         venue.forwarders.useInSomeRuns();
+        driftInSomeRuns(venue);
         Nemesis nemesis = new Nemesis(venue, new Crowd(venue));
         long faultsNs = random.nextLong(1000 * MS, 2500 * MS);
         nemesis.start(faultsNs);
@@ -113,5 +117,14 @@ public final class Simulation {
         aftermath.requireFullRecovery();
         aftermath.requireEvents();
         requireSealed.run();
+        aftermath.requireRest();
+    }
+
+    /** No clock runs fast, so that a message's true age still bounds what a reader may be told. */
+    private static void driftInSomeRuns(Venue venue) {
+        RandomStream random = venue.world.stream("drift");
+        if (random.chance(0.25)) {
+            venue.members.forEach(member -> member.machine.slowBootClock(random.oneOf(BOOT_CLOCK_LAGS)));
+        }
     }
 }

@@ -31,6 +31,8 @@ public final class CommitDater {
     private static final int AGE_PER_SPAN = 8;
     private static final long NEVER = Long.MIN_VALUE;
 
+    public final FollowedReading followed;
+
     private final LogClock clock;
     private final ReplicatedState replicatedState;
     private final LoggedCommits logged;
@@ -80,6 +82,7 @@ public final class CommitDater {
             LongUnaryOperator messagesBefore,
             long behindAfterNs) {
         this.clock = clock;
+        this.followed = new FollowedReading(clock);
         this.replicatedState = replicatedState;
         this.logged = replicatedState.commits();
         this.terms = terms;
@@ -160,6 +163,7 @@ public final class CommitDater {
     public void onRoleEnded() {
         lastDateNs = leads ? trustedDateNs : lastDateNs;
         leads = false;
+        followed.forget();
         datedEnd = trustedEnd;
         levelReadingNs = NEVER;
         heartbeatReadingNs = NEVER;
@@ -170,7 +174,7 @@ public final class CommitDater {
         noteIfLevel();
         heartbeatCommit = commit;
         // A leader that no majority has confirmed lately may have a successor, which has committed more.
-        heartbeatReadingNs = isEstablished ? Math.min(readingNs, clock.confirmedNs() + RECENT_NS) : NEVER;
+        heartbeatReadingNs = isEstablished ? Math.min(readingNs, followed.readingNs() + RECENT_NS) : NEVER;
         if (commit > times.end() && readingNs != LogClock.UNKNOWN) {
             long nowNs = clock.bootNs();
             times.record(commit, nowNs - minAgeNs(readingNs, nowNs));
@@ -197,7 +201,7 @@ public final class CommitDater {
     }
 
     private void trustIfConfirmed(long nowNs) {
-        long confirmedNs = Math.max(clock.confirmedNs(), electedReadingNs);
+        long confirmedNs = Math.max(followed.readingNs(), electedReadingNs);
         if (ageNs(confirmedNs, nowNs) < RECENT_NS) {
             trustedEnd = datedEnd;
         } else if (awaitedEnd <= trustedEnd) {

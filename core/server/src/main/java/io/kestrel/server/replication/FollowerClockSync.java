@@ -29,6 +29,8 @@ final class FollowerClockSync {
                 heartbeat.clockReadingNs(),
                 heartbeat.clockConfirmedNs(),
                 isForThisProcess ? heartbeat.clockMaxOffsetNs() : LogClock.UNKNOWN);
+        replica.dater.followed.onAnswered(heartbeat.confirmedNs());
+        replica.dater.followed.onHeartbeat(heartbeat.timeNs(), heartbeat.clockReadingNs());
         replica.dater.onHeartbeat(
                 heartbeat.commit(), heartbeat.clockReadingNs(), heartbeat.confirmedNs() != Long.MIN_VALUE);
     }

@@ -226,6 +226,9 @@ final class Leader implements StatusService.ReadIndex {
             heartbeatDueNs = Math.min(heartbeatDueNs, nowNs);
         }
         clockSync.onReport(report, isOfPresentIncarnation);
+        if (replica.dater.followed.awaitsAnswer()) {
+            replica.dater.followed.onAnswered(confirmedNs(nowNs));
+        }
         admissions.onReport(report);
         if (report.waivesComparison() != 0) {
             coldTierCheck.setOwed(false);

@@ -56,6 +56,7 @@ final class LeaderClockSync {
         replica.commitTo(replica.commit());
         bootNs = replica.logClock.bootNs();
         readingNs = logClock.heartbeatReadingNs();
+        replica.dater.followed.onHeartbeat(nowNs, readingNs);
     }
 
     /** As of the last {@link #review}. */

@@ -143,7 +143,7 @@ public final class Sequencer implements IngressScheduler.Sink {
         }
 
         unstatedEnd = unstatedEnd == 0 ? replica.end() : unstatedEnd;
-        restateDueNs = dated.end < replica.commit() ? Long.MIN_VALUE : Long.MAX_VALUE;
+        restateDueNs = dated.end < owedEnd() ? Long.MIN_VALUE : Long.MAX_VALUE;
         boolean isStale = geometry.segmentStart(replica.end()) - geometry.segmentStart(replica.commit())
                 > geometry.segmentBytes();
         restateAt = isStale ? Math.min(restateAt, replica.end()) : Long.MAX_VALUE;
@@ -280,12 +280,17 @@ public final class Sequencer implements IngressScheduler.Sink {
 
     /** Only together with messages, or when none is under way, so that it seldom costs any of them a sync. */
     private void restateIfDue(long nowNs) {
-        if (replicatedState.commits().datedEnd() < Math.min(unstatedEnd, replica.commit())) {
+        if (replicatedState.commits().datedEnd() < owedEnd()) {
             restateDueNs = Math.min(restateDueNs, nowNs + RESTATE_NS);
         }
         if (nowNs >= restateDueNs) {
             appendMarker();
         }
+    }
+
+    /** How far the markers must date the log. None is owed for markers alone, or each would call for the next. */
+    private long owedEnd() {
+        return Math.min(unstatedEnd, replica.commit());
     }
 
     private long dueReadingNs(long batchPosition) {

@@ -25,6 +25,9 @@ public final class Machine {
     private long wallOffsetNs;
     private long furthestWallOffsetNs;
     private long pausedNs;
+    /** The share of real time that the boot clock misses. */
+    private double bootClockLag;
+
     private int nextPort = 20_000;
 
     /** What lasts until a host is rebooted: its shared memory, its boot ID, and the origins of its monotonic clocks. */
@@ -97,6 +100,13 @@ public final class Machine {
         bootOffsetNs += byNs;
     }
 
+    /** From now on its boot clock runs slow by that share, as every crystal does by a little against a quicker one. */
+    public void slowBootClock(double share) {
+        long beforeNs = bootTimeNs();
+        bootClockLag = share;
+        jumpBootClock(beforeNs - bootTimeNs());
+    }
+
     public void jumpWallClock(long byNs) {
         furthestWallOffsetNs = Math.max(furthestWallOffsetNs, wallOffsetNs);
         wallOffsetNs += byNs;
@@ -131,7 +141,7 @@ public final class Machine {
     }
 
     long bootTimeNs() {
-        return world.nowNs() + bootOffsetNs;
+        return world.nowNs() - (long) (world.nowNs() * bootClockLag) + bootOffsetNs;
     }
 
     long bootId() {
