@@ -43,7 +43,6 @@ final class Homecoming {
         long beganNs = venue.world.nowNs();
         long allowed = venue.plan.settings().replayBytesPerSecond() * (MOMENT_NS / MS) / (SECOND / MS);
         Map<Member, ReplayEffort> efforts = new HashMap<>();
-        venue.members.forEach(member -> efforts.put(member, new ReplayEffort(allowed)));
         List<Member> excused = venue.members;
         for (long waitedNs = MOMENT_NS; ; waitedNs += MOMENT_NS) {
             starts.clear();
@@ -56,6 +55,7 @@ final class Homecoming {
             if (allAreThere && onlyTheExcusedAreLate) {
                 return;
             }
+            venue.members.forEach(member -> efforts.putIfAbsent(member, new ReplayEffort(allowed)));
             efforts.forEach((member, effort) -> effort.onPeriod(Math.min(replayedBy(member), receivedFrom(member))));
             excused = venue.members.stream()
                     .filter(member -> efforts.get(member).isAtTheLimit())
@@ -94,12 +94,14 @@ final class Homecoming {
     }
 
     private long replayedBy(Member member) {
-        return member.count(Counter.REPLAY_BYTES_SENT) - replayedBefore.get(member);
+        return member.count(Counter.REPLAY_BYTES_SENT) - replayedBefore.getOrDefault(member, 0L);
     }
 
     /** By its readers and its relays. */
     private long receivedFrom(Member member) {
-        return gains.getOrDefault(member, 0L) + venue.wiretap.relayedBy(member) - relayedBefore.get(member);
+        return gains.getOrDefault(member, 0L)
+                + venue.wiretap.relayedBy(member)
+                - relayedBefore.getOrDefault(member, 0L);
     }
 
     private List<Member> thatReplayed() {

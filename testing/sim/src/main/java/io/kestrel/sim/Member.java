@@ -86,6 +86,11 @@ final class Member {
         return machine.address(PORT);
     }
 
+    /** Also once it has been removed, and another node has its slot. */
+    long feedAddress() {
+        return clusterFile.feedAddress(id);
+    }
+
     void format() {
         Program format = machine.start("format");
         Store store = venue.connectStores(format);

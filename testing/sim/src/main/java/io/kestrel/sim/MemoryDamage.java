@@ -36,7 +36,7 @@ final class MemoryDamage implements Drive.Watcher {
         this.random = world.stream("memory damage of " + member);
         this.member = member;
         this.process = member.program();
-        String name = Cluster.streamName(venue.cluster.feedAddress(member.id));
+        String name = Cluster.streamName(member.feedAddress());
         this.terms = TermBuffers.attach(process.host().memory().open(name, true).buffer());
         member.drive.watchFirst(this);
     }
@@ -60,6 +60,10 @@ final class MemoryDamage implements Drive.Watcher {
     }
 
     void flipBit(long position) {
+        flipBit(position, random.nextInt(Byte.SIZE));
+    }
+
+    void flipBit(long position, int bit) {
         world.note("%s has a flipped bit in its memory at %d", member, position);
         world.mark(Mark.MEMORY_BIT_FLIPPED);
         member.willBeDamaged(position + 1, false);
@@ -73,7 +77,7 @@ final class MemoryDamage implements Drive.Watcher {
                 .map(Flip::sound)
                 .findFirst()
                 .orElse(present);
-        byte flipped = (byte) (present ^ 1 << random.nextInt(Byte.SIZE));
+        byte flipped = (byte) (present ^ 1 << bit);
         ring.putByte(offset, flipped);
         flips.add(new Flip(position, sound, flipped));
     }
@@ -82,7 +86,10 @@ final class MemoryDamage implements Drive.Watcher {
         return flips.stream().anyMatch(flip -> flip.position >= floor());
     }
 
-    /** A flipped bit that is written counts as damage to the disk, so the checker is shown the sound write first. */
+    /**
+     * A flipped bit that is written counts as damage to the disk, so the checker is shown the sound write first. A batch may have arrived
+     * over the earlier flips, and have their very bytes by chance. So the flips are undone one by one, newest first, and each result is shown.
+     */
     @Override
     public boolean onWrite(Drive.Write write) {
         if (!process.isAlive()) {
@@ -95,8 +102,10 @@ final class MemoryDamage implements Drive.Watcher {
         if (!written.isEmpty()) {
             world.mark(Mark.FLIPPED_BIT_WRITTEN);
             Folder folder = member.drive.folder();
-            written.forEach(flip -> put(folder, write.file(), flip.position - segment, flip.sound));
-            member.willBeDamaged(0, false);
+            for (Flip flip : written.reversed()) {
+                put(folder, write.file(), flip.position - segment, flip.sound);
+                member.willBeDamaged(0, false);
+            }
             written.forEach(flip -> put(folder, write.file(), flip.position - segment, flip.flipped));
         }
         return true;

@@ -115,6 +115,10 @@ record Plan(
         return new Plan(nodes, 0, Retention.KEEP_ALL, settings, 50 * US, 100 * US, 0);
     }
 
+    Plan with(Settings other) {
+        return new Plan(nodes, relays, retention, other, networkLatencyNs, diskLatencyNs, interleaving);
+    }
+
     /** For scenarios: as {@link #plain}, but segments expire at that age. */
     static Plan expiring(int nodes, int segmentBytes, long retentionNs) {
         Plan plain = plain(nodes, segmentBytes);

@@ -98,7 +98,7 @@ public final class CommitHistory {
         StoredBatch last = chronicle.batchAt(chronicle.end() - 1);
         long sinceAppendedNs = ageNs(appended, position, 0);
         boolean precedesAStart = world.nowNs() - sinceAppendedNs < lastStartNs;
-        if (precedesAStart && position < unknownAgeEnd) {
+        if ((precedesAStart || isFirstCommitSinceAStart(position)) && position < unknownAgeEnd) {
             return Long.MAX_VALUE;
         }
         if (own == null || world.nowNs() - sinceAppendedNs > lastElectionNs) {
@@ -114,6 +114,13 @@ public final class CommitHistory {
                 .filter(life -> ageNs(life, position, 0) > sinceInheritedNs)
                 .count();
         return knewOfIt == nodes.getAsInt() ? ageNs(position) : sinceAppendedNs;
+    }
+
+    /** The election that marks a restart's gap may come after an earlier leader has appended more, which it could not commit. */
+    private boolean isFirstCommitSinceAStart(long position) {
+        Map.Entry<Long, Long> before = first.floorEntry(position);
+        boolean precedesAnElection = world.nowNs() - ageNs(appended, position, 0) < lastElectionNs;
+        return precedesAnElection && before != null && before.getValue() < lastStartNs;
     }
 
     boolean hasLeftSomeMemory(long position) {

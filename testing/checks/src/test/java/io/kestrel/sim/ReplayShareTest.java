@@ -1,0 +1,70 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.checks.KnownIssue;
+import io.kestrel.client.Via;
+import io.kestrel.log.From;
+import io.kestrel.sim.check.Entry;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Those who replay from one node take turns, when together they want more than {@code replay_per_second}. */
+@Tag("slow")
+class ReplayShareTest {
+    private static final long BYTES_PER_SECOND = 2 << 20;
+    private static final int READERS = 14;
+
+    private final Stage stage = new Stage(Plan.plain(3)
+            .with(Plan.plain(3).settings().toBuilder()
+                    .replayBytesPerSecond(BYTES_PER_SECOND)
+                    .build()));
+
+    ReplayShareTest() {
+        Gateway.Load heavy = new Gateway.Load(2, 1, false, MS, 60, 0, 5 * SECOND);
+        Gateway busy = Gateway.start(stage.venue, stage.venue.clientHosts.getFirst(), heavy, Via.UDP);
+        stage.venue.await("the stream is long", 60 * SECOND, () -> stage.venue.chronicle.end() > 14 << 20);
+        busy.stop(true);
+        stage.gateway.stop(true);
+    }
+
+    @Test
+    @KnownIssue("slow-402")
+    void eachOfManyReplaysGetsAtLeastHalfItsShare() {
+        List<Entry> entries = stage.venue.chronicle.entries();
+        List<LongSupplier> readers = IntStream.range(0, READERS)
+                .mapToObj(index -> From.position(
+                        entries.get(index * entries.size() / (READERS + 1)).position()))
+                .<LongSupplier>map(from -> stage.read(stage.followers().getFirst(), from)::position)
+                .toList();
+
+        assertThat(gainsInASecond(readers)).allMatch(bytes -> bytes >= BYTES_PER_SECOND / READERS / 2);
+    }
+
+    @Test
+    @KnownIssue("slow-402")
+    void newStandbyGetsAsMuchAsTheReplayBesideIt() {
+        stage.venue.members.forEach(member -> stage.read(member, From.START));
+        MemberChanges changes = new MemberChanges(stage.venue);
+        MemberChanges.Request request = changes.ask(changes.addition());
+        stage.await("the standby is added", () -> !request.isAlive());
+        Member standby = stage.venue.members.getLast();
+
+        assertThat(gainsInASecond(List.of(() -> standby.state().durable())))
+                .allMatch(bytes -> bytes >= BYTES_PER_SECOND * 45 / 100);
+    }
+
+    private List<Long> gainsInASecond(List<LongSupplier> positions) {
+        stage.world.runFor(SECOND);
+        List<Long> before = positions.stream().map(LongSupplier::getAsLong).toList();
+        stage.world.runFor(SECOND);
+        return IntStream.range(0, before.size())
+                .mapToObj(index -> positions.get(index).getAsLong() - before.get(index))
+                .toList();
+    }
+}
