@@ -100,13 +100,14 @@ final class BucketListing {
         return names;
     }
 
-    /** Servers differ on whether they list a subfolder that the start lies in, so this starts just before that subfolder. */
+    /**
+     * Servers differ on whether they list a subfolder that the start lies in, so this starts just before that subfolder. It is null if it
+     * would exclude nothing, as SeaweedFS lists nothing after the folder's own name.
+     */
     private String startAfter(String folder, String after) {
         int slash = after.indexOf('/', folder.length());
-        return prefix
-                + (!after.startsWith(folder)
-                        ? folder
-                        : slash < 0 ? after : after.substring(0, Math.max(folder.length(), slash - 1)));
+        int length = slash < 0 ? after.length() : slash - 1;
+        return after.startsWith(folder) && length > folder.length() ? prefix + after.substring(0, length) : null;
     }
 
     /**

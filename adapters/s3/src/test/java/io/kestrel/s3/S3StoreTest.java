@@ -47,6 +47,8 @@ class S3StoreTest {
     /** What the server does with a listing's parameter {@code start-after}. */
     enum StartAfter {
         HONOURED,
+        /** As SeaweedFS does: honoured, but nothing is listed if it equals the prefix. */
+        ENDS_AT_THE_PREFIX,
         IGNORED,
         REFUSED
     }
@@ -304,9 +306,10 @@ class S3StoreTest {
 
     private String page(Map<String, String> query) {
         String prefix = query.getOrDefault("prefix", "");
-        String after = startAfter == StartAfter.HONOURED ? query.getOrDefault("start-after", "") : "";
+        String after = startAfter == StartAfter.IGNORED ? "" : query.getOrDefault("start-after", "");
+        boolean listsNothing = startAfter == StartAfter.ENDS_AT_THE_PREFIX && prefix.equals(query.get("start-after"));
         List<String> keys = objects.tailMap(after, false).keySet().stream()
-                .filter(key -> key.startsWith(prefix))
+                .filter(key -> key.startsWith(prefix) && !listsNothing)
                 .map(key -> query.containsKey("delimiter") && prefix.isEmpty() ? key.replaceFirst("/.*", "/") : key)
                 .distinct()
                 .sorted(order)
