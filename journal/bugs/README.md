@@ -73,6 +73,11 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-150: expiry trusted the order of a bucket's listing, and its answer to a deletion](loss-150-expiry-trusted-a-listings-order.md)
 - [loss-214 and crash-262: commands lost or damaged the files that they wrote](loss-214-files-of-commands-were-not-synced.md)
 - [loss-216: a revoked admin key deleted messages through a node that was cut off](loss-216-a-revoked-key-expired-messages.md)
+- [loss-202: a restore skipped sealed messages, and the nodes then deleted them](loss-202-sealed-pieces-behind-a-later-upload.md)
+- [loss-203: on SeaweedFS, a restore left out the sealed tail](loss-203-seaweedfs-hid-the-tail.md)
+- [loss-204: an added store was not given unexpired segments, and `verify` passed](loss-204-an-added-store-lacked-unexpired-segments.md)
+- [loss-206: a healthy store got no messages while another store, or one host's mount, was down](loss-206-a-healthy-store-was-starved.md)
+- [loss-213: a backup that had lost its manifest dropped its older segments](loss-213-a-backup-without-its-manifest.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -145,6 +150,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-225: a limited key counted too few messages](wrong-225-a-limited-key-counted-too-few.md)
 - [wrong-226: a SoupBinTCP reader with an expired number was sent past kept messages](wrong-226-sent-past-kept-messages.md)
 - [wrong-227: a SoupBinTCP reader resumed in another stream](wrong-227-a-session-resumed-in-another-stream.md)
+- [wrong-221: `verify` passed while a sealed segment was damaged on every disk](wrong-221-verify-passed-damaged-disks.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -247,6 +253,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-141: a follower that copied afresh stopped short of its leader's end](hang-141-a-fresh-copy-stopped-short.md)
 - [hang-190: a restarted node's rehearsal held the last descriptors for good](hang-190-a-rehearsal-held-the-last-descriptors.md)
 - [hang-266: after the founders were replaced, a running program could open nothing new](hang-266-a-program-forgot-the-members.md)
+- [hang-272: after a store was lost, no `seal` succeeded](hang-272-seal-waited-for-a-hole.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)

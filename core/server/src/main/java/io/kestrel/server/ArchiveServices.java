@@ -15,6 +15,7 @@ import io.kestrel.log.Memory;
 import io.kestrel.server.disk.ReadClass;
 import io.kestrel.server.integrity.DigestQuorum;
 import io.kestrel.server.integrity.DigestWorker;
+import io.kestrel.server.integrity.DiskRereads;
 import io.kestrel.server.replay.ColdReaderPool;
 import io.kestrel.server.replica.ColdTierCheck;
 import io.kestrel.server.replica.NodeStorage;
@@ -54,6 +55,7 @@ final class ArchiveServices implements Retention.Custody {
     final SegmentDigester digester;
     final ClusterExpiryRule expiryRule;
     final ColdTierCheck coldTierCheck;
+    final DiskRereads rereads = new DiskRereads();
     /** Null without a cold tier. */
     final ColdReaderPool coldReaders;
 
@@ -107,10 +109,13 @@ final class ArchiveServices implements Retention.Custody {
         UploadWindow window = new UploadWindow(
                 node.settings().cold().streams(), node.settings().backgroundTickNs());
         UploadLease lease = new UploadLease(node, peers, retention::isShort, window::isUploading);
-        TailSchedule tail =
-                new TailSchedule(node, peers, () -> storage.history().id());
+        TailSchedule tail = new TailSchedule(
+                node,
+                peers,
+                () -> storage.history().id(),
+                store == null ? 1 : store.copies().size());
         DigestWorker.Parts parts = new DigestWorker.Parts(
-                storage, writer, digester, digestQuorum, peers, expiryRule, lease, leads, tier, scrub, tail);
+                storage, writer, digester, digestQuorum, peers, expiryRule, lease, leads, tier, scrub, tail, rereads);
         List<Worker> workers = new ArrayList<>(List.of(new DigestWorker(node, digestNetwork, parts)));
         Memory memory = node.host().memory();
         workers.add(worker(
@@ -157,15 +162,18 @@ final class ArchiveServices implements Retention.Custody {
                     scrub,
                     schedule,
                     access);
-            for (int i = 0; store.copies().size() > 1 && i < store.copies().size(); i++) {
-                int number = i;
+            for (int i = 0; i < store.copies().size(); i++) {
+                TailSchedule.OfStore ofStore = tail.of(i);
+                if (store.copies().size() > 1) {
+                    workers.add(worker(
+                            "disk-cold-ahead-" + i,
+                            network -> new UploadAhead(node, network, tiering, ofStore)::advance));
+                }
                 workers.add(worker(
-                        "disk-cold-ahead-" + i, network -> new UploadAhead(node, network, tiering, number)::advance));
+                        "disk-cold-tail" + (i == 0 ? "" : "-" + i),
+                        network -> new TailUploader(node, network, tiering, ofStore, storage.witness::owesComparison)
+                                ::advance));
             }
-            workers.add(worker(
-                    "disk-cold-tail",
-                    network ->
-                            new TailUploader(node, network, tiering, tail, storage.witness::owesComparison)::advance));
             workers.add(worker("disk-cold-damage", _ -> tiering::reviewScrub));
             workers.add(worker("disk-cold-survey", _ -> new StoreSurvey(node, tiering)::advance));
             for (int i = 0; i < Math.ceilDiv(node.settings().cold().streams(), 2); i++) {
@@ -222,7 +230,7 @@ final class ArchiveServices implements Retention.Custody {
 
     private BackgroundWorker worker(String name, Function<Network, BooleanSupplier> steps) {
         Network network = resources.network();
-        return new BackgroundWorker(name, network, node.settings().backgroundTickNs(), steps.apply(network));
+        return new BackgroundWorker(name, network, TieringContext.tickNs(node), steps.apply(network));
     }
 
     @Override

@@ -398,6 +398,8 @@ public final class Node implements AutoCloseable {
                 settings.scrubBytesPerSecond(),
                 counters,
                 storage.scheduler.gate(ReadClass.SCRUB, network),
+                storage.scheduler.gate(ReadClass.REPLAY, network),
+                archiveServices.rereads,
                 () -> node.peerUpstream(network),
                 storage.segments,
                 storage.terms,

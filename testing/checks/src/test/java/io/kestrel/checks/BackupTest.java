@@ -113,6 +113,18 @@ class BackupTest {
     }
 
     @Test
+    void folderThatHasLostItsManifestIsNotTakenForAnEmptyOne() {
+        begin(3, false).publish(300);
+        backUp();
+        vault.objects().remove("manifest");
+        Map<String, byte[]> before = Map.copyOf(vault.objects());
+
+        assertThatThrownBy(this::backUp).hasMessageContaining("no manifest");
+
+        assertThat(vault.objects()).isEqualTo(before);
+    }
+
+    @Test
     void firstBackupThatNeverFinishedIsNotRestored() {
         begin(3, false).publish(300);
         assertThatThrownBy(() -> backUp(interruptAt(2 * SEGMENT_BYTES))).hasMessage("interrupted");

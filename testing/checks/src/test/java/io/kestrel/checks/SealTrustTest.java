@@ -41,6 +41,27 @@ class SealTrustTest {
         assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
     }
 
+    @Test
+    void sealFailsOnAStoreThatDoesNotListThePiecesThatItTook() {
+        begin(new Disaster(1, 3, true)).publish(70);
+        cluster.bucket.leaveOutOfListings(name -> name.startsWith(StoredTail.FOLDER));
+
+        assertThatThrownBy(operator::seal).hasMessageContaining("does not yet have");
+
+        assertThat(cluster.trace).anyMatch(line -> line.contains("where a restore would end"));
+    }
+
+    @Test
+    void sealSucceedsOnceALostStoresSuccessorHasAllThatTheNodesHave() {
+        begin(new Disaster(1, 3, true)).publish(1500);
+        cluster.world.runFor(SECOND);
+        cluster.bucket.objects().clear();
+        cluster.storeCommands().claim(true, new Heir(cluster.historyId(), false));
+        cluster.world.runFor(20 * SECOND);
+
+        assertThat(operator.seal().position()).isGreaterThan(writer.acknowledged.lastKey());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void sealWaitsUntilAStoreThatWasClaimedEmptyHasBeenFilled(boolean hasHadALoss) {

@@ -71,6 +71,11 @@ public final class ColdImport {
         stored.requireSignatures(signers, memory);
     }
 
+    /** See {@link StoredEnd#requireNoStrandedPieces}. */
+    public void requireNoStrandedPieces(long expiredEnd) {
+        stored.requireNoStrandedPieces(expiredEnd);
+    }
+
     /** The epoch of the batch that ends at {@link #end}, which must not be 0. */
     public int lastEpoch() {
         UnsafeBuffer stride = memory.allocate(geometry.strideBytes());

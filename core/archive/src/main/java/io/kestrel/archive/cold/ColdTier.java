@@ -26,6 +26,7 @@ public final class ColdTier {
     private final LongHashSet stored = new LongHashSet();
 
     private volatile long start;
+    private volatile long stillOwedFrom = -1;
     private volatile SegmentStart secondSegmentStart;
     private volatile boolean startIsInDoubt = true;
     private volatile long missed = -1;
@@ -50,6 +51,18 @@ public final class ColdTier {
     public void setStart(long position) {
         start = position;
         counters.set(Counter.COLD_START, position);
+    }
+
+    /**
+     * The oldest segment that some store has, and that neither its age nor an order lets go, if a node has recorded its expiry all the
+     * same. It is {@link Long#MAX_VALUE} if there is none, and negative until the stores have been listed.
+     */
+    public long stillOwedFrom() {
+        return stillOwedFrom;
+    }
+
+    public void setStillOwedFrom(long segment) {
+        stillOwedFrom = segment;
     }
 
     /** When the store's second segment was begun, which is the first one's age; null if that is not known. */

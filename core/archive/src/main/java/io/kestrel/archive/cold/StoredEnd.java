@@ -53,6 +53,30 @@ public final class StoredEnd {
     }
 
     /**
+     * Throws if the store has only the start of a segment, in pieces, and whole segments after it. A site that is lost while uploads
+     * finish out of order leaves that. A seal may cover those pieces, and no log can hold both them and what follows the gap, so the
+     * operator must choose.
+     *
+     * @param expiredEnd the store's own record of expiry
+     */
+    public void requireNoStrandedPieces(long expiredEnd) {
+        tail.endsBySegment().tailMap(Math.max(committed, expiredEnd)).forEach((segment, piecesEnd) -> {
+            if (segment < segmentsEnd && cold.stored(segment) == null) {
+                throw failure(("the cold tier lacks %1$s or its object, and has that segment only up to offset %2$d, in"
+                                + " the folder %3$s. To go on from its later segments would give up those messages, which a seal may cover."
+                                + " Put the segment back if any copy is left. Otherwise, to end the stream at that offset with no hole,"
+                                + " move aside the objects of all later segments, from %4$s on, and any in %3$s whose last number is above"
+                                + " %2$016x. Or, to keep the later segments behind a hole, move aside the other objects in %3$s")
+                        .formatted(
+                                Index.name(segment),
+                                piecesEnd,
+                                StoredTail.FOLDER,
+                                Index.stem(segment + geometry.segmentBytes())));
+            }
+        });
+    }
+
+    /**
      * Throws unless one of those has signed the last whole segment, and each piece after it. The hash chain ties earlier segments
      * to that one. Later reads are held to the same signatures, in case the store is changed meanwhile.
      */

@@ -9,11 +9,16 @@ import io.kestrel.log.StreamId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -175,18 +180,32 @@ public final class StoredTail {
     }
 
     /**
-     * Deletes the listed pieces that are of no more use, given that the store has every segment before {@code segment}, and this
-     * history's pieces from there up to {@code end}.
+     * Deletes the listed pieces that are of no more use, given that the store has this history's pieces from {@code segment} up to
+     * {@code end}.
      *
      * @param ownsStore whether the pieces of earlier histories may go too
+     * @param needsNoPieces whether this very store has an earlier segment whole, or that segment has expired
      */
-    public void deleteReplaced(long segment, long end, boolean ownsStore) {
+    public void deleteReplaced(long segment, long end, boolean ownsStore, LongPredicate needsNoPieces) {
+        Map<Long, Boolean> verdicts = new HashMap<>();
         for (Piece piece : pieces) {
-            boolean isReplaced = piece.end <= segment || piece.end < Math.min(end, geometry.strideEnd(strideOf(piece)));
-            if (isReplaced && (ownsStore || piece.history == history.id())) {
+            if (!ownsStore && piece.history != history.id()) {
+                continue;
+            }
+            boolean isReplaced = piece.end <= segment
+                    ? verdicts.computeIfAbsent(segmentOf(piece), needsNoPieces::test)
+                    : piece.end < Math.min(end, geometry.strideEnd(strideOf(piece)));
+            if (isReplaced) {
                 store.delete(piece.name);
             }
         }
+    }
+
+    /** For each segment that has finished pieces, where the last of them ends. */
+    NavigableMap<Long, Long> endsBySegment() {
+        return pieces.stream()
+                .filter(Piece::isFinished)
+                .collect(Collectors.toMap(this::segmentOf, Piece::end, Math::max, TreeMap::new));
     }
 
     /** Unless signatures are required, a piece of another key is read by its checksums, as the key may have been changed since. */
@@ -220,6 +239,10 @@ public final class StoredTail {
         boolean isOfLineage =
                 piece.history == 0 || history.jumps().stream().anyMatch(jump -> jump.position() == piece.history);
         return isOfLineage && piece.end > 0 && history.idAt(piece.end - 1) <= piece.history;
+    }
+
+    private long segmentOf(Piece piece) {
+        return geometry.segmentStart(piece.end - 1);
     }
 
     private long strideOf(Piece piece) {

@@ -17,6 +17,7 @@ import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.server.integrity.ArchiveStatusClient;
+import io.kestrel.server.integrity.DiskRereads;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -31,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 /** Checks that every node of a running cluster and its cold tier hold the same, sealed stream. */
 public final class ClusterAudit implements AutoCloseable {
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final long REREAD_PATIENCE_NS = TimeUnit.MINUTES.toNanos(2);
     private static final long ASK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** Opens one store for an audit, which reads it in order up to that end. */
@@ -112,6 +114,7 @@ public final class ClusterAudit implements AutoCloseable {
                 copies.add(new ColdCopy(
                                 name,
                                 new ColdReader(each, geometry, host.memory()),
+                                reader,
                                 coldSources.open(each, coldEnd),
                                 geometry.segmentBytes(),
                                 onDisks,
@@ -130,6 +133,8 @@ public final class ClusterAudit implements AutoCloseable {
             upstreams.getLast().keepTo(node.history());
             copies.add(new NodeCopy(this, node, host, own, upstreams.getLast(), geometry.strideBytes()));
         }
+        // Each node answers this once it has read from its disk what its feed would supply from memory.
+        accounts(DiskRereads.newTicket(host.random()));
         // The cold copy starts at the record of expiry itself.
         long owedFrom = store == null ? expiredEnd() : Long.MAX_VALUE;
         boolean areOffsets =
@@ -179,12 +184,16 @@ public final class ClusterAudit implements AutoCloseable {
         long startNs = host.clock().nanoTime();
         for (long askDueNs = startNs; answers.size() < cluster.ids().size(); asker.poll()) {
             long nowNs = host.clock().nanoTime();
-            if (nowNs - startNs > PATIENCE_NS) {
+            if (nowNs - startNs > (DiskRereads.isTicket(segment) ? REREAD_PATIENCE_NS : PATIENCE_NS)) {
                 int silent = cluster.ids().stream()
                         .filter(id -> !answers.containsKey(id))
                         .findFirst()
                         .orElseThrow();
-                throw new KestrelException("Node " + silent + " does not answer, so it cannot be verified; see `kestrel"
+                throw new KestrelException("Node " + silent
+                        + (DiskRereads.isTicket(segment)
+                                ? " has not read its newest segments from its disk"
+                                : " does not answer")
+                        + ", so it cannot be verified; see `kestrel"
                         + " status`, or check its folder with `kestrel verify --data`.");
             }
             if (nowNs >= askDueNs) {

@@ -13,6 +13,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class ColdCopy implements Copy {
     private final String name;
     private final ColdReader reader;
+    private final ColdReader anyStore;
     private final ColdSource ahead;
     private StoredTail tail;
     private long tailEnd;
@@ -25,6 +26,7 @@ final class ColdCopy implements Copy {
     private final Predicate<Index> hasExpired;
 
     /**
+     * @param anyStore reads the whole list. What one store keeps, every other owes, unless it has expired
      * @param ahead supplies the same store to the walk through the stream, and may read ahead
      * @param onDisks where the nodes' own segments start
      * @param end how far the nodes believe that it reaches
@@ -34,6 +36,7 @@ final class ColdCopy implements Copy {
     ColdCopy(
             String name,
             ColdReader reader,
+            ColdReader anyStore,
             ColdSource ahead,
             int segmentBytes,
             long onDisks,
@@ -44,8 +47,9 @@ final class ColdCopy implements Copy {
         this.hasExpired = hasExpired;
         this.latestExpiredEnd = expiredEnd;
         this.reader = reader;
+        this.anyStore = anyStore;
         this.ahead = ahead;
-        this.firstAtStart = Math.min(onDisks, reader.first());
+        this.firstAtStart = Math.min(onDisks, anyStore.first());
         // After the listing, as an object is deleted only once its expiry is on record.
         this.expiredEnd = expiredEnd.getAsLong();
         // What the store lacks beyond the record of expiry is missing, even at its start.
@@ -58,6 +62,7 @@ final class ColdCopy implements Copy {
     ColdCopy(String name, ColdReader reader, int segmentBytes, long start, long end) {
         this.name = name;
         this.reader = reader;
+        this.anyStore = reader;
         this.ahead = reader;
         this.segmentBytes = segmentBytes;
         this.start = start;
@@ -107,11 +112,11 @@ final class ColdCopy implements Copy {
     /** Expiry is on record first. Then it deletes a segment's object, and its index a moment later. */
     @Override
     public boolean hasLetGo(long segment) {
-        Index index = reader.index(segment);
+        Index index = anyStore.index(segment);
         if (index != null && hasExpired.test(index)) {
             return true;
         }
-        long first = reader.first();
+        long first = anyStore.first();
         return first > segment
                 && first > firstAtStart
                 && first != Long.MAX_VALUE

@@ -88,6 +88,10 @@ public final class Backup {
         }
         for (int attempt = 1; ; attempt++) {
             Manifest earlier = Manifest.readFrom(target.store(), cluster, host.memory());
+            if (earlier == null && StoreIdentity.holdsStream(target.store())) {
+                throw refusal(
+                        "has segments but no manifest, and a new one would leave out those that the cluster has expired");
+            }
             boolean isFirst = earlier == null || !earlier.isFinished();
             try (ClusterReader nodes = newReader()) {
                 Cut cut = nodes.cut();
@@ -148,7 +152,11 @@ public final class Backup {
         }
         written.confirm(host.memory(), manifest.head());
         manifest.writeTo(target.store(), host.memory());
-        tail.deleteReplaced(unfinished, cut.end(), true);
+        tail.deleteReplaced(
+                unfinished,
+                cut.end(),
+                true,
+                segment -> segment < earlier.start() || written.segments().stored(segment) != null);
         return new Result(manifest, cut.end() - earlierEnd);
     }
 

@@ -115,7 +115,9 @@ public record RestoreSource(
 
         UnsafeBuffer buffer = memory.allocate(geometry.strideBytes());
         long start = Math.min(segments.first(), geometry.segmentStart(end));
-        long expiredEnd = Math.min(start, StoredExpiry.readFrom(view, buffer));
+        long recordedEnd = StoredExpiry.readFrom(view, buffer);
+        stored.requireNoStrandedPieces(recordedEnd);
+        long expiredEnd = Math.min(start, recordedEnd);
         long[] revoked = StoredRevocations.readAll(view, buffer);
         return new RestoreSource(
                 new StoredStream("the cold store", geometry, segments, tail, history, start, end),

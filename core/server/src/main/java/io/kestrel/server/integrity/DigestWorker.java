@@ -56,7 +56,8 @@ public final class DigestWorker implements Worker {
             BooleanSupplier leads,
             ColdTier tier,
             ColdScrub scrub,
-            TailSchedule tail) {
+            TailSchedule tail,
+            DiskRereads rereads) {
         /** For any thread: this node has all before this, and a majority has sealed it alike. */
         public long agreedEnd() {
             long here = Math.min(writer.durable(), storage.knownCommit());
@@ -243,7 +244,10 @@ public final class DigestWorker implements Worker {
         } else if (parts.storage.terms.commit() > 0 // nothing is published while the node recovers
                 && !StreamId.differ(query.streamId(), parts.storage.terms.streamId())) {
             takeOrder(grant);
-            answer(from, mac);
+            if (!DiskRereads.isTicket(query.segment())
+                    || (grant.mayReadEverything() && parts.rereads.redeem(query.segment()))) {
+                answer(from, mac);
+            }
         }
     }
 

@@ -43,7 +43,9 @@ public final class Scrubber {
     private static final long SAVE_GAP_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final Counters counters;
-    private final ReadGate gate;
+    private final ReadGate scrubGate;
+    private final ReadGate rereadGate;
+    private final DiskRereads rereads;
     private final Supplier<Upstream> peers;
     private final Segments segments;
     private final Runnable rewriteTail;
@@ -58,7 +60,12 @@ public final class Scrubber {
     private final HintFile<Long> hintFile;
     private final RandomGenerator random;
 
+    private ReadGate entered;
     private int pieceBytes;
+    /** Where the reading for an audit has come to, or -1; and where it ends. */
+    private long rereadAt = -1;
+
+    private long rereadEnd;
     private long scrubAt;
     /** How much is left of the first round. */
     private long hurriedBytes;
@@ -82,7 +89,9 @@ public final class Scrubber {
             Host host,
             long bytesPerSecond,
             Counters counters,
-            ReadGate gate,
+            ReadGate scrubGate,
+            ReadGate rereadGate,
+            DiskRereads rereads,
             Supplier<Upstream> peers,
             Segments segments,
             TermBuffers terms,
@@ -92,7 +101,9 @@ public final class Scrubber {
             Runnable rewriteTail) {
         this.counters = counters;
         this.random = host.random();
-        this.gate = gate;
+        this.scrubGate = scrubGate;
+        this.rereadGate = rereadGate;
+        this.rereads = rereads;
         this.peers = peers;
         this.segments = segments;
         this.rewriteTail = rewriteTail;
@@ -115,6 +126,7 @@ public final class Scrubber {
 
     /** Returns when to come back at the latest. */
     public long poll(long durable, long nowNs) {
+        long rereadDueNs = reread(durable, nowNs);
         if (nowNs >= scrubDueNs) {
             try {
                 scrub(durable, nowNs);
@@ -131,7 +143,7 @@ public final class Scrubber {
         if (upstream != null) {
             mend(nowNs);
         }
-        return Math.min(scrubDueNs, upstream == null ? Long.MAX_VALUE : upstream.dueNs());
+        return Math.min(Math.min(scrubDueNs, rereadDueNs), upstream == null ? Long.MAX_VALUE : upstream.dueNs());
     }
 
     /** Only strides that are whole, committed and durable, which the writer will never touch again. */
@@ -174,6 +186,41 @@ public final class Scrubber {
         }
     }
 
+    /** Reads one stride for {@link DiskRereads}, and returns when to come back. Memory's floor only rises, so the feed reads all else. */
+    private long reread(long durable, long nowNs) {
+        if (rereadAt < 0) {
+            if (!rereads.beginIfWanted()) {
+                return Long.MAX_VALUE;
+            }
+            rereadAt = geometry.segmentStart(Math.max(0, terms.floor()));
+            rereadEnd = Long.MAX_VALUE;
+        }
+        rereadAt = Math.max(rereadAt, segments.oldest());
+        rereadEnd = Math.min(rereadEnd, Math.min(durable, reader.commit()));
+        if (rereadAt >= rereadEnd) {
+            rereadAt = -1;
+            rereads.onEnded();
+            return nowNs;
+        }
+        if (!enter(rereadGate)) {
+            return nowNs + RETRY_NS;
+        }
+        int resetsBefore = segments.resets();
+        try {
+            if (rereadAt + geometry.strideBytes() > rereadEnd) {
+                scrubTail(rereadEnd);
+            } else if (isIntact(rereadAt, scrubbed.capacity())) {
+                boolean _ = segments.admits(rereadAt, scrubbed);
+            } else if (resetsBefore == segments.resets()) {
+                segments.onDamage(rereadAt);
+            }
+        } catch (Disk.CannotOpen _) {
+            return nowNs + RETRY_NS;
+        }
+        rereadAt += geometry.strideBytes();
+        return nowNs;
+    }
+
     /** A file that cannot be opened is tried again in the next round. */
     private void skipSegment(long durable, long nowNs) {
         long next = geometry.segmentStart(scrubAt) + geometry.segmentBytes();
@@ -209,8 +256,14 @@ public final class Scrubber {
 
     /** If this returns true, {@link #isIntact} must follow. */
     private boolean enter(long nowNs) {
+        boolean isIn = enter(scrubGate);
+        scrubDueNs = isIn ? scrubDueNs : Math.min(scrubDueNs, nowNs + RETRY_NS);
+        return isIn;
+    }
+
+    private boolean enter(ReadGate gate) {
+        entered = gate;
         pieceBytes = gate.enter();
-        scrubDueNs = pieceBytes > 0 ? scrubDueNs : Math.min(scrubDueNs, nowNs + RETRY_NS);
         return pieceBytes > 0;
     }
 
@@ -223,7 +276,7 @@ public final class Scrubber {
         try {
             isWhole = bytes == 0 || segments.read(start, blocks, pieceBytes);
         } finally {
-            gate.leave();
+            entered.leave();
         }
         return isWhole && reader.verifies(start, scrubbed, bytes);
     }

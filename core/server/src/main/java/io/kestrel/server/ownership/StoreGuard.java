@@ -86,6 +86,11 @@ public final class StoreGuard {
         return stores.getFirst().identity();
     }
 
+    /** As {@link #identity()}, for one store of the list, whatever the others do. */
+    public StoreIdentity identity(int storeNumber) {
+        return stores.get(storeNumber).identity();
+    }
+
     /** For any thread: the latest that this node or a peer has seen, or 0. A store with an earlier one has been given up. */
     public long generation() {
         return record.generation();
@@ -202,6 +207,11 @@ public final class StoreGuard {
      */
     public void confirm() {
         stores.forEach(GuardedStore::check);
+    }
+
+    /** As {@link #confirm()}, for one store of the list. */
+    public void confirm(int storeNumber) {
+        stores.get(storeNumber).check();
     }
 
     /** This node's segments before that have been found in the store, and the identity after them. */

@@ -18,6 +18,7 @@ import io.kestrel.log.History;
 import io.kestrel.server.ownership.HistoryToRestore;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.ColdAccess;
+import io.kestrel.server.tiering.StoredExpiry;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +78,8 @@ final class ColdRestore {
                 return new Findings(
                         highestHistory, cold.furthestEnd(), new LogEnd(cold.lastEpoch(), cold.end()), Set.of());
             }
+            cold.requireNoStrandedPieces(StoredExpiry.readFrom(
+                    store, node.host().memory().allocate(node.geometry().strideBytes())));
             copy(cold);
         }
         Set<Long> holes = findHoles(cold);

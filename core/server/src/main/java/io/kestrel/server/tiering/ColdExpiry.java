@@ -87,6 +87,7 @@ public final class ColdExpiry {
             start.passInherited(first, copy.end());
         }
         start.review(first, oldest);
+        parts.tier().setStillOwedFrom(stillOwedFrom(names, first));
         long limit = Math.min(oldest, parts.peers().oldest());
         boolean deleted = first < limit && expire(names, limit, oldest);
         if (first != Long.MAX_VALUE) {
@@ -103,16 +104,32 @@ public final class ColdExpiry {
         return deleted;
     }
 
+    /** See {@link io.kestrel.archive.cold.ColdTier#stillOwedFrom}. */
+    private long stillOwedFrom(List<String> names, long first) {
+        long recorded = parts.recordedExpiry();
+        if (first >= recorded || ages.mayExpireBefore(recorded)) {
+            return Long.MAX_VALUE;
+        }
+        List<Long> indexed = indexedBefore(recorded, names);
+        int old = countTooOld(indexed);
+        long young = old < indexed.size() ? indexed.get(old) : cold.nextListed(indexed.getLast() + 1);
+        return young < 0 ? Long.MAX_VALUE : Math.max(young, parts.tier().start());
+    }
+
+    private static List<Long> indexedBefore(long limit, List<String> names) {
+        return names.stream()
+                .filter(Index::isName)
+                .map(Index::segmentOf)
+                .filter(segment -> segment < limit)
+                .toList();
+    }
+
     /** The node that uploads also deletes: oldest first, and only once the expiry is on record. What has no index goes when a later index is too old. */
     private boolean expire(List<String> names, long limit, long oldest) {
         if (!parts.lease().mayUpload()) {
             return false;
         }
-        List<Long> indexed = names.stream()
-                .filter(Index::isName)
-                .map(Index::segmentOf)
-                .filter(segment -> segment < limit)
-                .toList();
+        List<Long> indexed = indexedBefore(limit, names);
         List<Long> old = indexed.subList(0, countTooOld(indexed));
         if (!old.isEmpty()) {
             segments.expiry().extendTo(old.getLast() + node.geometry().segmentBytes());

@@ -33,6 +33,6 @@ final class ColdJob {
     }
 
     void backOff() {
-        dueNs = node.nowNs() + TICKS_BEFORE_RETRY * node.settings().backgroundTickNs();
+        dueNs = node.nowNs() + TICKS_BEFORE_RETRY * TieringContext.tickNs(node);
     }
 }

@@ -49,6 +49,10 @@ public final class StoreScrubber {
             pauseNs = PAUSE_IN_OUTAGE_NS;
         }
         schedule.giveBack(segment, isSound, copier.lastObjectBytes(), pauseNs);
+        if (!isSound) {
+            // The holder of the lease may just have expired it.
+            parts.tier().doubtStart();
+        }
         if (pauseNs > 0) {
             schedule.want(segment);
         }

@@ -53,6 +53,7 @@ public final class StoreSurvey {
         }
         if (node.nowNs() < dueNs
                 || !parts.lease().mayUpload()
+                || parts.tier().stillOwedFrom() < 0
                 || parts.schedule().hasWanted()) {
             return false;
         }
@@ -108,10 +109,12 @@ public final class StoreSurvey {
                     .filter(segments -> segments.contains(segment))
                     .count();
             // Nothing can mend what no store and no disk has, so one segment of such a hole is enough to report it.
-            if (copies < stores.size()
-                    && (copies > 0 || !isInHole || segment >= parts.segments().oldest())) {
+            boolean canBeCopied = copies > 0
+                    || segment >= parts.segments().oldest()
+                    || parts.peers().anyHas(segment);
+            if (copies < stores.size() && (canBeCopied || !isInHole)) {
                 parts.schedule().want(segment);
-                hasFoundLack = true;
+                hasFoundLack |= canBeCopied;
             }
             isInHole = copies == 0;
         }

@@ -4,14 +4,17 @@ import io.kestrel.log.Counter;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Decides when this node uploads the unfinished segment, and knows how far the cold tier has it.
  *
  * <p>The holder of the upload lease does so every 20 s. The lease goes by whole segments, so a node may keep it although it no longer
  * gets the stream. Therefore any voter uploads once it has had committed bytes for half a minute that no node reports as stored.
+ * Each store of a list has its own schedule, so one that is down or hangs holds up no other.
  */
 public final class TailSchedule {
     private static final long HOLDERS_GAP_NS = TimeUnit.SECONDS.toNanos(20);
@@ -28,8 +31,7 @@ public final class TailSchedule {
     private final PeerArchives peers;
     private final LongSupplier history;
 
-    /** What this node last found in every store. */
-    private volatile Mark stored;
+    private final List<OfStore> stores;
     /** The oldest commit position that is not known to be stored. */
     private volatile Mark unstored;
     /** What an operator waits for. */
@@ -38,27 +40,31 @@ public final class TailSchedule {
     /** An operator repeats the request until it is met, so one that has not come again by then has been given up. */
     private volatile long requestLapsesNs = Long.MIN_VALUE;
 
-    /** What this node last checked afresh for an operator, and when it began to. */
-    private volatile Mark confirmed;
-
-    public TailSchedule(NodeContext node, PeerArchives peers, LongSupplier history) {
+    public TailSchedule(NodeContext node, PeerArchives peers, LongSupplier history, int storeCount) {
         this.node = node;
         this.peers = peers;
         this.history = history;
-        this.stored = mark(0);
-        this.unstored = stored;
-        this.requested = stored;
-        this.confirmed = stored;
+        this.unstored = mark(0);
+        this.requested = unstored;
+        this.stores = IntStream.range(0, storeCount).mapToObj(OfStore::new).toList();
+    }
+
+    public OfStore of(int storeNumber) {
+        return stores.get(storeNumber);
     }
 
     /** For any thread: this node has seen that every store has the stream up to here, within a segment; or 0. */
     public long storedEnd() {
-        return endOf(stored);
+        long end = Long.MAX_VALUE;
+        for (int i = 0; i < stores.size(); i++) {
+            end = Math.min(end, endOf(stores.get(i).stored));
+        }
+        return end;
     }
 
     /** For the digest worker's thread: an operator waits until the cold tier has all before that offset. */
     public void request(long end) {
-        if (end > endOf(requested) || !isRequested()) {
+        if (end > endOf(requested) || stores.stream().noneMatch(OfStore::isRequested)) {
             requested = mark(end);
         }
         requestLapsesNs = node.nowNs() + REQUEST_LIFE_NS;
@@ -66,8 +72,14 @@ public final class TailSchedule {
 
     /** For any thread. */
     public ArchiveStatus.Confirmation confirmation() {
-        Mark latest = confirmed;
-        return new ArchiveStatus.Confirmation(endOf(latest), node.nowNs() - latest.atNs);
+        long end = Long.MAX_VALUE;
+        long beganNs = Long.MAX_VALUE;
+        for (OfStore store : stores) {
+            Mark latest = store.confirmed;
+            end = Math.min(end, endOf(latest));
+            beganNs = Math.min(beganNs, latest.atNs);
+        }
+        return new ArchiveStatus.Confirmation(end, node.nowNs() - beganNs);
     }
 
     /** For the digest worker's thread, which never waits for the store. {@code segmentsEnd} is as {@link io.kestrel.archive.cold.ColdTier#storedEnd}. */
@@ -80,38 +92,65 @@ public final class TailSchedule {
         node.counters().set(Counter.COLD_WAIT_NS, waitNs(unstored, known));
     }
 
-    boolean isDue(boolean holdsLease, long segmentsEnd) {
-        if (holdsLease) {
-            return isRequested() || node.nowNs() - stored.atNs >= HOLDERS_GAP_NS;
+    /** One store's part of the schedule. */
+    public final class OfStore {
+        /** Which store of the list. */
+        final int number;
+        /** What this node last found in the store. */
+        private volatile Mark stored = unstored;
+        /** What this node last checked afresh for an operator, and when it began to. */
+        private volatile Mark confirmed = unstored;
+        /** How far {@link UploadAhead} has found whole segments here. */
+        private volatile Mark ahead = unstored;
+
+        private OfStore(int number) {
+            this.number = number;
         }
-        long known = knownEnd(segmentsEnd);
-        long turnNs = (node.slot() + 1) * TURN_NS;
-        return (isRequested() && node.nowNs() - requested.atNs >= turnNs)
-                || waitNs(unstored, known) >= OTHERS_PATIENCE_NS + turnNs;
-    }
 
-    /** What was stored before a request does not meet it, as the store may have been emptied or unmounted since. */
-    boolean isRequested() {
-        return node.nowNs() < requestLapsesNs && requested.atNs >= confirmed.atNs;
-    }
+        /** While another store is down, no node reports anything as stored, so every voter then keeps to the holder's gap. */
+        boolean isDue(boolean holdsLease, long segmentsEnd) {
+            boolean hasRested = node.nowNs() - stored.atNs >= HOLDERS_GAP_NS;
+            if (holdsLease) {
+                return isRequested() || hasRested;
+            }
+            long turnNs = (node.slot() + 1) * TURN_NS;
+            return (isRequested() && node.nowNs() - requested.atNs >= turnNs)
+                    || (hasRested && waitNs(unstored, knownEnd(segmentsEnd)) >= OTHERS_PATIENCE_NS + turnNs);
+        }
 
-    /** Whether an operator waits, and for nothing beyond that offset. */
-    boolean isRequestedWithin(long end) {
-        return isRequested() && endOf(requested) <= end;
-    }
+        /** Whether an operator waits, and for nothing beyond that offset. */
+        boolean isRequestedWithin(long end) {
+            return isRequested() && endOf(requested) <= end;
+        }
 
-    void onConfirmed(long inHistory, long end, long beganNs) {
-        confirmed = new Mark(inHistory, end, beganNs);
-    }
+        void onConfirmed(long inHistory, long end, long beganNs) {
+            confirmed = new Mark(inHistory, end, beganNs);
+        }
 
-    /** @param beganNs when the commit position {@code end} was read */
-    void onStored(long inHistory, long end, long beganNs) {
-        stored = new Mark(inHistory, end, beganNs);
-    }
+        /** @param beganNs when the commit position {@code end} was read */
+        void onStored(long inHistory, long end, long beganNs) {
+            stored = new Mark(inHistory, end, beganNs);
+        }
 
-    /** The store is another than before, so the holder fills it at once. */
-    void forget() {
-        stored = new Mark(0, 0, node.nowNs() - HOLDERS_GAP_NS);
+        long aheadEnd() {
+            return endOf(ahead);
+        }
+
+        void setAheadEnd(long end) {
+            ahead = end == aheadEnd() ? ahead : mark(end);
+        }
+
+        /** The store is another than before, so the holder fills it at once. */
+        void forget() {
+            if (endOf(stored) > 0) {
+                stored = new Mark(0, 0, node.nowNs() - HOLDERS_GAP_NS);
+            }
+        }
+
+        /** What was stored before a request does not meet it, as the store may have been emptied or unmounted since. */
+        private boolean isRequested() {
+            return node.nowNs() < requestLapsesNs && requested.atNs >= confirmed.atNs;
+        }
     }
 
     private long knownEnd(long segmentsEnd) {

@@ -1,10 +1,12 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.archive.SegmentAges;
 import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
-import io.kestrel.archive.cold.Failover;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoredEnd;
 import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.log.History;
@@ -22,7 +24,7 @@ import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Gives every cold store the committed part of the unfinished segment, whenever the {@link TailSchedule} says so. Each round starts
+ * Gives one cold store the committed part of the unfinished segment, whenever the {@link TailSchedule} says so. Each round starts
  * from the store's own listing, so any node can carry on from any other, and two at once only repeat work. It belongs to one thread.
  */
 public final class TailUploader {
@@ -31,19 +33,22 @@ public final class TailUploader {
 
     private static final long SWEEP_GAP_NS = TimeUnit.SECONDS.toNanos(20);
 
-    /** One store, and the names of its pieces that this node has found equal to its own log. */
-    private record Target(Store store, StoredTail tail, Set<String> checked) {}
-
     private final NodeContext node;
     private final TieringContext parts;
-    private final TailSchedule schedule;
+    private final TailSchedule.OfStore schedule;
+    private final Store store;
+    private final ColdReader cold;
+    private final SegmentAges ages;
     private final BooleanSupplier owesComparison;
     private final StreamReader log;
     private final ColdJob job;
     private final UnsafeBuffer ours;
     private final UnsafeBuffer theirs;
 
-    private List<Target> targets = List.of();
+    /** The names of the pieces that this node has found equal to its own log. */
+    private final Set<String> checked = new HashSet<>();
+
+    private StoredTail tail;
     private StoreIdentity identity;
     private long sweepDueNs;
     private long keyId;
@@ -54,13 +59,16 @@ public final class TailUploader {
             NodeContext node,
             Network network,
             TieringContext parts,
-            TailSchedule schedule,
+            TailSchedule.OfStore schedule,
             BooleanSupplier owesComparison) {
         this.node = node;
         this.parts = parts;
         this.schedule = schedule;
         this.owesComparison = owesComparison;
         this.log = parts.readers().apply(network);
+        this.store = parts.store().copies().get(schedule.number);
+        this.cold = parts.access().newReader(store);
+        this.ages = parts.newAges(node, cold, log);
         this.job = new ColdJob(node, parts.tier(), this::uploadIfDue);
         this.ours = node.host().memory().allocate(node.geometry().strideBytes());
         this.theirs = node.host().memory().allocate(node.geometry().strideBytes());
@@ -73,8 +81,8 @@ public final class TailUploader {
 
     private boolean uploadIfDue() {
         StoreIdentity earlier = identity;
-        identity = parts.guard().identity();
-        if (schedule.storedEnd() > 0 && !Objects.equals(earlier, identity)) {
+        identity = parts.guard().identity(schedule.number);
+        if (!Objects.equals(earlier, identity)) {
             schedule.forget();
             rereadDueNs = Long.MIN_VALUE;
         }
@@ -90,58 +98,79 @@ public final class TailUploader {
                 && parts.guard().mayWrite()
                 && !owesComparison.getAsBoolean();
         // A tail is of use only behind the segment before it, so a backlog of whole segments goes first.
-        boolean mayUpload = mayWrite && parts.tier().storedEnd() == segment;
+        long segmentsEnd = Math.max(parts.tier().storedEnd(), schedule.aheadEnd());
+        boolean mayUpload = mayWrite && segmentsEnd == segment;
         if (mayUpload || !mayWrite || !parts.lease().mayUpload()) {
             sweepDueNs = beganNs + SWEEP_GAP_NS;
         } else if (beganNs >= sweepDueNs) {
+            // A busy stream may always have a backlog, and its old pieces must not outlive their segments' expiry.
             sweepDueNs = beganNs + SWEEP_GAP_NS;
-            deleteOvertakenPieces(history);
+            list(history, false);
+            deleteReplaced(history, segmentsEnd, 0);
         }
         long end = mayUpload ? commit : parts.tier().storedEnd();
         boolean isRequested = identity != null && schedule.isRequestedWithin(end);
-        if (!(mayUpload || isRequested) || !schedule.isDue(parts.lease().mayUpload(), segment)) {
+        if (!(mayUpload || isRequested)
+                || !schedule.isDue(parts.lease().mayUpload(), parts.tier().storedEnd())) {
             return false;
         }
         job.backOff();
-        parts.guard().confirm();
+        parts.guard().confirm(schedule.number);
         if (mayUpload) {
-            openTargets(isRequested);
-            new Failover<>(targets).each(target -> upload(target, history, commit));
+            upload(history, commit, isRequested);
             // A server that has come back with an empty bucket takes uploads too.
-            parts.guard().confirm();
+            parts.guard().confirm(schedule.number);
             schedule.onStored(history.id(), commit, beganNs);
         }
-        if (isRequested && parts.store().copies().stream().allMatch(store -> isFilled(store, end))) {
+        if (isRequested && isFilled(end)) {
+            requireRestorable(history, end);
             schedule.onConfirmed(history.id(), end, beganNs);
         }
         return true;
     }
 
-    /** A busy stream may always have a backlog, and its old pieces must not outlive their segments' expiry. */
-    private void deleteOvertakenPieces(History history) {
-        long segmentsEnd = parts.tier().storedEnd();
-        openTargets(false);
-        for (Target target : targets) {
-            deleteIfAllowed(() -> target.tail
-                    .list(identity.streamId(), history)
-                    .deleteReplaced(segmentsEnd, 0, identity.owner() == history.id()));
+    /** A restore goes by the store's listing, which may lack an object that can be read. */
+    private void requireRestorable(History history, long end) {
+        long lastWhole =
+                Math.max(0, node.geometry().segmentStart(end) - node.geometry().segmentBytes());
+        list(history, false);
+        long found = new StoredEnd(cold, tail, node.geometry(), lastWhole).end();
+        if (found < end) {
+            throw failure(store.location() + " was given the stream up to position " + end
+                    + ", but lists it only up to " + found + ", where a restore would end");
         }
     }
 
+    private void deleteReplaced(History history, long segment, long end) {
+        deleteIfAllowed(() -> tail.deleteReplaced(segment, end, identity.owner() == history.id(), this::needsNoPieces));
+    }
+
+    /** How far this node takes the stores to reach is no proof, as a restore may have left a hole before that. */
+    private boolean needsNoPieces(long segment) {
+        return cold.stored(segment) != null
+                || ages.mayExpireBefore(segment + node.geometry().segmentBytes());
+    }
+
     /** A store that was claimed empty takes new uploads at once, and gets the older segments only through the {@link StoreSurvey}. */
-    private boolean isFilled(Store store, long end) {
+    private boolean isFilled(long end) {
         if (store.get(StoreClaims.UNFILLED, 0, theirs, 1) == Store.MISSING) {
             return true;
         }
         // The mark may come from a claim that was made during this round.
-        parts.guard().confirm();
+        parts.guard().confirm(schedule.number);
         // The survey ended where this node then thought that the stores did, which is too early if it was behind its
         // peers.
         ColdTier.Survey survey = parts.tier().survey();
         long from = Math.max(survey.end(), parts.keptFrom());
         long to = Math.max(node.geometry().segmentStart(end), parts.peers().storedEnd());
-        boolean isFilled = survey.claim() == parts.guard().identity().claim()
-                && StoreSurvey.listsAll(store, from, to, node.geometry().segmentBytes());
+        StoreIdentity surveyed = parts.guard().identity();
+        // A peer may keep older segments than this node, and have yet to upload them.
+        long oldest = parts.segments().oldest();
+        long onPeers = parts.peers().firstUnstored(oldest, oldest);
+        boolean isFilled = surveyed != null
+                && survey.claim() == surveyed.claim()
+                && StoreSurvey.listsAll(store, from, to, node.geometry().segmentBytes())
+                && StoreSurvey.listsAll(store, onPeers, oldest, node.geometry().segmentBytes());
         if (isFilled && parts.peers().majorityAnswers()) {
             deleteIfAllowed(() -> store.delete(StoreClaims.UNFILLED));
         }
@@ -157,38 +186,38 @@ public final class TailUploader {
         }
     }
 
-    /** Forgets which pieces were found sound, if that is long ago, the key has changed, or an operator will rely on the result. */
-    private void openTargets(boolean isRequested) {
+    /** Lists the pieces. It forgets which were found sound, if that is long ago, the key has changed, or an operator will rely on the result. */
+    private void list(History history, boolean isRequested) {
         long presentKey = parts.access().newSigner().keyId();
-        if (targets.isEmpty() || presentKey != keyId) {
+        if (tail == null || presentKey != keyId) {
             keyId = presentKey;
-            targets = parts.store().copies().stream()
-                    .map(store -> new Target(store, parts.access().newTail(store), new HashSet<>()))
-                    .toList();
+            tail = parts.access().newTail(store);
+            checked.clear();
         }
         if (isRequested || node.nowNs() >= rereadDueNs) {
             rereadDueNs = node.nowNs() + REREAD_GAP_NS;
-            targets.forEach(target -> target.checked.clear());
+            checked.clear();
         }
+        tail.list(identity.streamId(), history);
     }
 
-    private void upload(Target target, History history, long commit) {
+    private void upload(History history, long commit, boolean isRequested) {
         // Without its record, no restore would look for this history's pieces.
-        new StoredHistories(target.store, node.geometry(), node.host().memory()).record(history);
-        target.tail.list(identity.streamId(), history);
+        new StoredHistories(store, node.geometry(), node.host().memory()).record(history);
+        list(history, isRequested);
         long segment = node.geometry().segmentStart(commit);
         for (long stride = segment; stride < commit; stride += ours.capacity()) {
-            uploadStride(target, history, stride, Math.min(commit, stride + ours.capacity()));
+            uploadStride(history, stride, Math.min(commit, stride + ours.capacity()));
         }
-        deleteIfAllowed(() -> target.tail.deleteReplaced(segment, commit, identity.owner() == history.id()));
+        deleteReplaced(history, segment, commit);
     }
 
     /** An earlier history's piece is not relied on, as hosts that were given up may still delete it. */
-    private void uploadStride(Target target, History history, long stride, long end) {
-        List<StoredTail.Piece> present = target.tail.piecesOf(stride).stream()
+    private void uploadStride(History history, long stride, long end) {
+        List<StoredTail.Piece> present = tail.piecesOf(stride).stream()
                 .filter(piece -> piece.history() == history.id())
                 .toList();
-        if (present.stream().anyMatch(piece -> piece.end() == end && target.checked.contains(piece.name()))) {
+        if (present.stream().anyMatch(piece -> piece.end() == end && checked.contains(piece.name()))) {
             return;
         }
         if (log.read(stride, ours) < end - stride
@@ -196,25 +225,25 @@ public final class TailUploader {
             throw failure("position " + stride + " cannot be read on this node");
         }
         for (StoredTail.Piece piece : present) {
-            boolean isEqual = target.checked.contains(piece.name())
-                    || compare(target, piece, (int) (Math.min(end, piece.end()) - stride));
+            boolean isEqual =
+                    checked.contains(piece.name()) || compare(piece, (int) (Math.min(end, piece.end()) - stride));
             if (isEqual && piece.end() <= end) {
-                target.checked.add(piece.name());
+                checked.add(piece.name());
             }
             if (isEqual && piece.end() >= end) {
                 return;
             }
         }
-        target.checked.add(target.tail.write(end, ours).name());
+        checked.add(tail.write(end, ours).name());
     }
 
     /** Returns whether the piece is sound. One that is sound and has other bytes may be all that is left of the true stream, so this throws. */
-    private boolean compare(Target target, StoredTail.Piece piece, int bytes) {
-        boolean isSound = target.tail.read(piece, theirs);
+    private boolean compare(StoredTail.Piece piece, int bytes) {
+        boolean isSound = tail.read(piece, theirs);
         if (isSound && !new UnsafeBuffer(ours, 0, bytes).equals(new UnsafeBuffer(theirs, 0, bytes))) {
             throw failure(piece.name()
                     + " holds other messages than this node's log, as when old copies of the disks have gone on;"
-                    + " keep that folder of " + target.store.location() + " aside");
+                    + " keep that folder of " + store.location() + " aside");
         }
         return isSound;
     }

@@ -43,13 +43,24 @@ public record TieringContext(
         ColdScrub scrub,
         ScrubSchedule schedule,
         ColdAccess access) {
+    /** The background tick, but so short that no {@code election_timeout} keeps a message out of the stores for a minute. */
+    public static long tickNs(NodeContext node) {
+        return Math.min(node.settings().backgroundTickNs(), PeerArchives.MAX_QUERY_GAP_NS);
+    }
+
     StoreDamage damage() {
         return schedule.damage();
     }
 
-    /** The stores need not have anything before this, as some node has recorded its expiry. */
-    long keptFrom() {
+    /** Some node has let all before this go. Under {@code expire_by_size}, others may have kept it, and uploaded it since. */
+    long recordedExpiry() {
         return Math.max(segments.expiry().end(), peers.furthest(ArchiveStatus::expiredEnd));
+    }
+
+    /** Every store must have all from here on. */
+    long keptFrom() {
+        long owedFrom = tier.stillOwedFrom();
+        return owedFrom < 0 ? recordedExpiry() : Math.min(owedFrom, recordedExpiry());
     }
 
     /** For one thread, which may wait for the disk: reports and saves what the scrub has found. Returns false, as there is never more to do. */

@@ -4,16 +4,20 @@ import io.kestrel.archive.DigestCatalog;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.Packer;
+import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoreReader;
 import io.kestrel.log.Counter;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps one store of a list up to date while another store's outage holds the {@link Uploader}s up. Otherwise adding a store would
- * put more of the stream at risk, not less. It frees no room. Failed uploads keep the lease moving, so this is done by the node
- * with the lowest ID among those that answer. It belongs to one thread.
+ * Keeps one store of a list up to date while another store's outage or slowness holds the {@link Uploader}s up. Otherwise adding a store
+ * would put more of the stream at risk, not less. It frees no room, and belongs to one thread.
+ *
+ * <p>Failed uploads keep the lease moving, so the voters take turns by watching the store. Each uploads a segment that has stayed missing
+ * for its own patience, which grows with its ID, and goes on until it finds that another node was quicker.
  */
 public final class UploadAhead {
     /** Added to the node's ID in the object's name, as one of its uploaders may be writing the same segment. */
@@ -21,11 +25,15 @@ public final class UploadAhead {
 
     private static final long STANDSTILL_NS = TimeUnit.SECONDS.toNanos(3);
 
-    /** A mount that hangs fails no call, so a standstill of this length counts as an outage too. */
-    private static final long HANG_NS = TimeUnit.SECONDS.toNanos(30);
+    /** A store that hangs or is slow fails no call, so the uploaders also count as held up once a segment has waited this long. */
+    private static final long OVERDUE_NS = TimeUnit.SECONDS.toNanos(25);
+
+    private static final long TURN_NS = TimeUnit.SECONDS.toNanos(3);
+    private static final long MAX_PATIENCE_NS = TimeUnit.SECONDS.toNanos(20);
 
     private final NodeContext node;
     private final TieringContext parts;
+    private final TailSchedule.OfStore tail;
     private final StoreReader store;
     private final StreamReader disk;
     private final DigestCatalog catalog;
@@ -38,13 +46,25 @@ public final class UploadAhead {
     private long storedNs;
     private long failuresBefore;
 
+    /** The oldest end of the agreed segments that the uploaders have yet to reach, and when it was noted. */
+    private long awaitedEnd;
+
+    private long awaitedNs;
+    private boolean wasLate;
+    private StoreIdentity identity;
+    /** The first segment that has not been found in this store, and since when it has been found missing. */
     private long next;
 
-    /** @param storeNumber which store of the list */
-    public UploadAhead(NodeContext node, Network network, TieringContext parts, int storeNumber) {
+    private long missingSinceNs = Long.MAX_VALUE;
+    /** How long this node leaves a missing segment to the others. */
+    private long patienceNs;
+
+    /** @param tail names the store, and is told how far that reaches */
+    public UploadAhead(NodeContext node, Network network, TieringContext parts, TailSchedule.OfStore tail) {
+        this.tail = tail;
         this.node = node;
         this.parts = parts;
-        this.store = parts.newColdReader(node).copies().get(storeNumber);
+        this.store = parts.newColdReader(node).copies().get(tail.number);
         this.disk = parts.readers().apply(network);
         this.catalog = parts.segments().catalog(node.host().memory());
         this.packer = parts.access().newPacker(node.slot() + OWN_NAMES, network::giveWay);
@@ -53,35 +73,77 @@ public final class UploadAhead {
 
     /** Takes a step, and returns whether there was one. */
     public boolean advance() {
-        return job.run();
+        boolean advanced = job.run();
+        tail.setAheadEnd(next);
+        return advanced;
     }
 
     private boolean isNeeded() {
-        long end = Math.max(parts.tier().storedEnd(), parts.peers().storedEnd());
-        long failures = node.counters().get(Counter.COLD_FAILURES);
-        if (end != storedEnd || end >= parts.agreedEnd().getAsLong()) {
-            storedEnd = end;
-            storedNs = node.nowNs();
-            failuresBefore = failures;
-            next = end;
+        StoreIdentity earlier = identity;
+        identity = parts.guard().identity(tail.number);
+        boolean isNeeded =
+                areUploadersHeldUp() && node.isVoter() && parts.guard().mayWrite() && Objects.equals(earlier, identity);
+        if (!isNeeded) {
+            moveTo(0);
+            patienceNs = turnNs();
         }
-        return node.nowNs() - storedNs >= (failures > failuresBefore ? STANDSTILL_NS : HANG_NS)
-                && node.isVoter()
-                && parts.guard().mayWrite()
-                && parts.peers().furthest(peer -> node.id() - peer.node()) <= 0;
+        return isNeeded;
+    }
+
+    private boolean areUploadersHeldUp() {
+        long nowNs = node.nowNs();
+        long agreedEnd = parts.agreedEnd().getAsLong();
+        long end = Math.max(0, Math.max(parts.tier().storedEnd(), parts.peers().storedEnd()));
+        long failures = node.counters().get(Counter.COLD_FAILURES);
+        if (end != storedEnd || end >= agreedEnd) {
+            storedEnd = end;
+            storedNs = nowNs;
+            failuresBefore = failures;
+        }
+        boolean isOverdue = end < agreedEnd && awaitedEnd > 0 && nowNs - awaitedNs >= OVERDUE_NS;
+        if (end >= Math.min(awaitedEnd, agreedEnd)) {
+            wasLate = isOverdue;
+            awaitedEnd = agreedEnd;
+            awaitedNs = nowNs;
+        }
+        return isOverdue || wasLate || (failures > failuresBefore && nowNs - storedNs >= STANDSTILL_NS);
     }
 
     private boolean uploadNext() {
-        long segment = Math.max(next, parts.segments().oldest());
+        long segment = Math.max(Math.max(next, storedEnd), parts.segments().oldest());
+        if (segment != next) {
+            moveTo(segment);
+        }
         SegmentDigest seal = segment < parts.agreedEnd().getAsLong() ? catalog.get(segment) : null;
         if (seal == null) {
             return false;
         }
-        if (segment >= parts.keptFrom() && store.index(segment) == null) {
+        if (segment < parts.keptFrom() || store.index(segment) != null) {
+            patienceNs = Math.max(patienceNs, turnNs());
+        } else {
+            missingSinceNs = Math.min(missingSinceNs, node.nowNs());
+            if (node.nowNs() - missingSinceNs < patienceNs) {
+                job.backOff();
+                return false;
+            }
             packer.pack(seal, disk);
-            node.counters().add(Counter.COLD_BYTES_WRITTEN, packer.store(store.store(), null, () -> {}));
+            node.counters().add(Counter.COLD_BYTES_WRITTEN, packer.store(store.store(), null, this::onWritten));
         }
-        next = seal.end();
+        moveTo(seal.end());
         return true;
+    }
+
+    /** Exponential backoff while others are quicker, so that a store which is itself slow is not given everything twice. */
+    private void onWritten() {
+        patienceNs = store.index(next) == null ? 0 : Math.min(2 * patienceNs + TURN_NS + turnNs(), MAX_PATIENCE_NS);
+    }
+
+    private void moveTo(long segment) {
+        next = segment;
+        missingSinceNs = Long.MAX_VALUE;
+    }
+
+    private long turnNs() {
+        return node.members().rankOf(node.slot()) * TURN_NS;
     }
 }

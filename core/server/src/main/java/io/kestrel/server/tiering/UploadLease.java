@@ -31,8 +31,8 @@ public final class UploadLease {
 
     private static final int TICKS_UNTIL_CUT_OFF = 5;
     private static final int TICKS_UNFIT_AFTER_FAILURE = 300;
-    /** Far longer than an upload should take. */
-    private static final int TICKS_UNTIL_HUNG = 1000;
+    /** Far longer than an upload should take, and soon enough for the next holder to store each message within a minute. */
+    private static final long HUNG_NS = TimeUnit.SECONDS.toNanos(30);
 
     private static final long PACE_WINDOW_NS = TimeUnit.SECONDS.toNanos(10);
     /** Uploads end in bursts, so fewer than this say little of their pace. */
@@ -168,7 +168,9 @@ public final class UploadLease {
             hold(0);
         }
         boolean isNext = number == 0 && rival <= 0 && isFirst;
-        claimDueNs = isNext && isFit ? Math.min(claimDueNs, nowNs + ticksNs(TICKS_BEFORE_CLAIM)) : Long.MAX_VALUE;
+        claimDueNs = isNext && isFit
+                ? Math.min(claimDueNs, nowNs + TICKS_BEFORE_CLAIM * TieringContext.tickNs(node))
+                : Long.MAX_VALUE;
         if (nowNs >= claimDueNs || takesOver) {
             int nodes = Membership.SLOTS;
             highestNumber = (highestNumber / nodes + 1) * nodes + node.slot();
@@ -245,7 +247,7 @@ public final class UploadLease {
         if (storedEnd != lastStoredEnd || !hasWork || (number == 0 && !isHung)) {
             storedNs = nowNs;
         }
-        isHung = nowNs - Math.max(storedNs, writtenNs) > ticksNs(TICKS_UNTIL_HUNG);
+        isHung = nowNs - Math.max(storedNs, writtenNs) > HUNG_NS;
         long behindBytes = peers.furthest(ArchiveStatus::agreedEnd) - agreedEnd;
         boolean isNear =
                 behindBytes <= (long) MAX_SEGMENTS_BEHIND * node.geometry().segmentBytes();

@@ -101,9 +101,7 @@ public final class Uploader {
         if (isWriting) {
             window.onEnded(false, isAlone, 0);
         }
-        dueNs = stored
-                ? Long.MIN_VALUE
-                : node.nowNs() + TICKS_BEFORE_RETRY * node.settings().backgroundTickNs();
+        dueNs = stored ? Long.MIN_VALUE : node.nowNs() + TICKS_BEFORE_RETRY * TieringContext.tickNs(node);
         return stored;
     }
 

@@ -237,6 +237,20 @@ class UploadLeaseTest {
     }
 
     @Test
+    void longElectionTimeoutDoesNotLetAHungHolderKeepTheLease() {
+        Settings slow = SETTINGS.toBuilder()
+                .electionTimeoutNs(10 * SETTINGS.electionTimeoutNs())
+                .build();
+        members = IntStream.range(0, 3).mapToObj(id -> new Member(id, slow)).toList();
+        pass(100);
+        assertThat(uploaders()).containsExactly(1);
+
+        pass(1100);
+
+        assertThat(uploaders()).containsExactly(2);
+    }
+
+    @Test
     void shortElectionTimeoutDoesNotMakeASlowUploadCountAsHung() {
         Settings quick = SETTINGS.toBuilder()
                 .electionTimeoutNs(SETTINGS.electionTimeoutNs() / 6)

@@ -43,6 +43,8 @@ public final class Bucket {
     private Predicate<Machine> isUnmounted = machine -> false;
     private Predicate<String> isHeld = name -> false;
     private Predicate<String> hangs = name -> false;
+    private Predicate<String> isRefused = name -> false;
+    private Predicate<String> isUnlisted = name -> false;
     private long hangsUntilNs;
     private long callsHangUntilNs;
     private Predicate<byte[]> isUnreadable = bytes -> false;
@@ -109,6 +111,16 @@ public final class Bucket {
     public void hangWrites(Predicate<String> names, long durationNs) {
         hangs = names;
         hangsUntilNs = world.nowNs() + durationNs;
+    }
+
+    /** From now on writes of those names fail, and others do not. */
+    public void refuseWrites(Predicate<String> names) {
+        isRefused = names;
+    }
+
+    /** From now on listings leave those names out, though their objects can be read. */
+    public void leaveOutOfListings(Predicate<String> names) {
+        isUnlisted = names;
     }
 
     /** For that long, every call hangs. */
@@ -202,6 +214,9 @@ public final class Bucket {
             if (isFull) {
                 throw new UncheckedIOException("the store is full", new IOException());
             }
+            if (isRefused.test(name)) {
+                throw new UncheckedIOException("the store refuses " + name, new IOException());
+            }
             byte[] bytes = new byte[length];
             from.getBytes(0, bytes);
             if (name.endsWith(".zst")
@@ -248,7 +263,7 @@ public final class Bucket {
         public List<String> list(String after, int limit) {
             begin();
             List<String> names = seen().keySet().stream()
-                    .filter(name -> name.compareTo(after) > 0)
+                    .filter(name -> name.compareTo(after) > 0 && !isUnlisted.test(name))
                     .limit(limit)
                     .toList();
             step();
