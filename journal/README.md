@@ -101,6 +101,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Events in the stream: gateways that go, and time](events-in-the-stream.md)
 - [The service library](the-service-library.md)
 - [The FIX gateway](fix-gateway.md)
+- [One thread for a FIX session](one-thread-for-a-fix-session.md)
 
 ## Overload and fairness
 

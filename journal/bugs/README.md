@@ -78,6 +78,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-204: an added store was not given unexpired segments, and `verify` passed](loss-204-an-added-store-lacked-unexpired-segments.md)
 - [loss-206: a healthy store got no messages while another store, or one host's mount, was down](loss-206-a-healthy-store-was-starved.md)
 - [loss-213: a backup that had lost its manifest dropped its older segments](loss-213-a-backup-without-its-manifest.md)
+- [loss-207: FIX orders were counted as received, but never entered or rejected](loss-207-fix-orders-vanished-in-a-long-outage.md)
+- [loss-208: fills and cancels after a FIX session's close were thrown away](loss-208-fix-reports-were-dropped-at-the-close.md)
+- [loss-209: after a new `format`, the FIX gateway dropped its reports](loss-209-fix-reports-were-dropped-after-a-format.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -151,6 +154,10 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-226: a SoupBinTCP reader with an expired number was sent past kept messages](wrong-226-sent-past-kept-messages.md)
 - [wrong-227: a SoupBinTCP reader resumed in another stream](wrong-227-a-session-resumed-in-another-stream.md)
 - [wrong-221: `verify` passed while a sealed segment was damaged on every disk](wrong-221-verify-passed-damaged-disks.md)
+- [wrong-228: a FIX gateway that started on a new day reported yesterday's fills again](wrong-228-fix-repeated-yesterdays-fills.md)
+- [wrong-229: a FIX connection that was reset during its logon left its orders to trade](wrong-229-a-lost-fix-connection-kept-its-order.md)
+- [wrong-230: a filled FIX order was entered again after the steps for an expired copy](wrong-230-a-fix-order-was-entered-again-after-expiry.md)
+- [wrong-231: after a reset, a resent FIX order with an old ClOrdID got no answer](wrong-231-a-resent-fix-order-got-no-answer.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -170,6 +177,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [crash-25: the store's object `history` had no checksum](crash-25-the-stores-history-had-no-checksum.md)
 - [crash-92: a rename or a start that found no room stopped its node](crash-92-a-rename-or-a-start-without-room.md)
 - [crash-105: a misdirected write passed for another cluster's ballot](crash-105-a-stray-slot-passed-for-a-ballot.md)
+- [crash-261: one broker's Logon with a reset stopped the whole FIX gateway](crash-261-a-fix-reset-stopped-the-gateway.md)
 - [access-1: replayed datagrams between nodes were believed](access-1-replayed-datagrams.md)
 - [access-2: one publish key ran leader after leader out of heap](access-2-client-ids-filled-the-heap.md)
 - [access-3: a publisher over shared memory could stop a node, or rewrite its stream](access-3-publishers-could-write-shared-memory.md)
@@ -183,6 +191,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-85: a revocation that timed out was not noted in `revoked-keys`](access-85-a-revocation-was-not-noted.md)
 - [access-251: during a change of the nodes' key, `key revoke` left a key's other ID working](access-251-revoke-missed-an-id.md)
 - [access-252: a relay went on serving a retired key](access-252-a-relay-served-a-retired-key.md)
+- [access-249: one FIX broker's password opened any other's session](access-249-one-fix-password-opened-any-session.md)
+- [access-250: the FIX gateway logged passwords](access-250-the-fix-gateway-logged-passwords.md)
 - [hang-1: one slow disk kept a majority from electing a leader, or from keeping one](hang-1-one-slow-disk.md)
 - [hang-2: a leader that served nobody led for ever](hang-2-leader-that-served-nobody.md)
 - [hang-3: readers waited for ever](hang-3-source-that-supplies-nothing.md)

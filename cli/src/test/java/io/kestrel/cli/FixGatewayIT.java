@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quickfix.field.Side.BUY;
 import static quickfix.field.Side.SELL;
 
-import io.kestrel.examples.venue.Engine;
 import io.kestrel.examples.venue.FixGateway;
-import io.kestrel.examples.venue.FixTrader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -18,16 +16,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.agrona.CloseHelper;
-import org.agrona.IoUtil;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quickfix.ConfigError;
 import quickfix.FileStore;
@@ -39,72 +28,7 @@ import quickfix.field.SendingTime;
 import quickfix.fix44.Logon;
 
 /** Real QuickFIX/J initiators trade through the example's gateway, engine and two clusters, which are all processes. */
-class FixGatewayIT {
-    private final List<AutoCloseable> opened = new CopyOnWriteArrayList<>();
-    private final int port = ProcessCluster.freePorts(1);
-    private ProcessCluster orders;
-    private ProcessCluster results;
-    private Path venue;
-    private Run gateway;
-    private Broker alice;
-    private Broker bob;
-
-    private final class Broker {
-        final List<Message> answers = new CopyOnWriteArrayList<>();
-        final FixTrader trader;
-        int checked;
-
-        Broker(String name, String password) throws ConfigError {
-            trader = open(new FixTrader(name, password, port, answers::add));
-        }
-
-        Broker awaitLogon() {
-            Run.until("a logon", trader.session()::isLoggedOn);
-            return this;
-        }
-
-        Broker send(Message message) {
-            trader.session().send(message);
-            return this;
-        }
-
-        /** Each argument gives some fields of the next answer. */
-        void expect(String... expected) {
-            for (String fields : expected) {
-                Run.until(fields, () -> answers.size() > checked);
-                Message answer = answers.get(checked++);
-                assertThat(answer.toString().split("\u0001")).contains(fields.split(" "));
-            }
-        }
-    }
-
-    @BeforeEach
-    void startVenue() throws Exception {
-        System.setProperty("org.slf4j.simpleLogger.log.quickfixj", "off");
-        System.setProperty("org.slf4j.simpleLogger.log.quickfix", "off");
-        venue = ProcessCluster.temporaryFolder();
-        opened.add(() -> IoUtil.delete(venue.toFile(), false));
-        // Most of a test's time goes into starting JVMs, so the two sites are set up at once.
-        try (ExecutorService threads = Executors.newCachedThreadPool()) {
-            Future<ProcessCluster> second =
-                    threads.submit(() -> startSite("results", "--role=subscribe", "--topic=5-6"));
-            orders = startSite("orders", "--role=publish-subscribe", "--client=5-6", "--topic=5-6");
-            results = second.get();
-        }
-        Files.writeString(
-                venue.resolve("fix.cfg"),
-                Files.readString(Path.of("../examples/fix.cfg")).replace("=9880", "=" + port));
-        start(Engine.class, "snapshots");
-        gateway = start(FixGateway.class, "fix.cfg");
-        alice = new Broker("ALICE", "alice-example").awaitLogon();
-        bob = new Broker("BOB", "bob-example").awaitLogon();
-    }
-
-    @AfterEach
-    void stopVenue() {
-        CloseHelper.closeAll(opened.reversed());
-    }
-
+class FixGatewayIT extends FixVenue {
     @Test
     void ordersAreFilledCancelledAndAuctionedAndBadOnesAreRejected() {
         alice.send(limit("a 1#é", SELL, "100.10", "10")).expect("35=8 150=0 39=0 151=10 44=100.10");
@@ -161,7 +85,7 @@ class FixGatewayIT {
         alice.send(limit("a1", SELL, "100", "10")).expect("11=a1 150=0");
         killGateway();
         uncountAlicesOrders();
-        Files.delete(venue.resolve("fix-store/client-5.position"));
+        Files.delete(venue.resolve("fix-store/client-5.reports"));
 
         gateway = start(FixGateway.class, "fix.cfg");
 
@@ -421,36 +345,6 @@ class FixGatewayIT {
         alice.send(limit("a3", SELL, "100", "10")).expect("11=a2 150=0", "11=a2 150=4", "11=a3 150=0");
     }
 
-    private static void expireAllSoFar(ProcessCluster cluster) {
-        String twoSegments = ("x".repeat(1023) + "\n").repeat(2048);
-        cluster.publish(7, twoSegments);
-        long end =
-                cluster.publish(7, twoSegments.repeat(cluster.cluster.settings().terms()));
-        cluster.run("expire", "--before", end, "--yes").succeeds();
-    }
-
-    private static Stream<Message> reports(Broker broker) {
-        return broker.answers.stream().filter(answer -> answer.isSetField(17));
-    }
-
-    private static int traded(Stream<Message> reports) {
-        return reports.mapToInt(report -> number(report, 32)).sum();
-    }
-
-    private static String field(Message message, int tag) {
-        return message.getOptionalString(tag).orElse("");
-    }
-
-    private static int number(Message message, int tag) {
-        return message.getOptionalString(tag).map(Integer::parseInt).orElse(0);
-    }
-
-    private static Message orderWith(int tag, String value) {
-        Message order = limit("with" + tag, BUY, "1", "1");
-        order.setString(tag, value);
-        return order;
-    }
-
     private void uncountAlicesOrders() throws IOException {
         SessionID id = new SessionID("FIX.4.4", "VENUE", "ALICE");
         SessionSettings settings = new SessionSettings();
@@ -458,51 +352,5 @@ class FixGatewayIT {
         try (FileStore store = (FileStore) new FileStoreFactory(settings).create(id)) {
             store.setNextTargetMsgSeqNum(2);
         }
-    }
-
-    private void killGateway() {
-        gateway.process.destroyForcibly().onExit().join();
-    }
-
-    private void restartGateway() {
-        killGateway();
-        gateway = start(FixGateway.class, "fix.cfg");
-    }
-
-    private ProcessCluster startSite(String name, String... gatewayRights) throws IOException {
-        ProcessCluster cluster = open(ProcessCluster.started(3));
-        Path site = Files.createDirectory(venue.resolve(name));
-        Files.copy(cluster.file, site.resolve("cluster.toml"));
-        cluster.run(
-                        "key",
-                        "add",
-                        "--role=publish-subscribe",
-                        "--client=900",
-                        "--read=all",
-                        "--out",
-                        site.resolve("engine.key"))
-                .succeeds();
-        cluster.run("key", "add", gatewayRights, "--out", site.resolve("fix.key"))
-                .succeeds();
-        return cluster;
-    }
-
-    private Run start(Class<?> main, String file) {
-        ProcessBuilder java = new ProcessBuilder(
-                System.getProperty("java.home") + "/bin/java",
-                "-Xmx256m",
-                "@examples/java.args",
-                "@examples/fix.args",
-                main.getName(),
-                venue.toString(),
-                venue.resolve(file).toString());
-        Run run = open(new Run(orders.folder, java.directory(Path.of("..").toFile())));
-        Run.until("it has started", () -> !run.stdout().isEmpty() || !run.process.isAlive());
-        return run;
-    }
-
-    private <T extends AutoCloseable> T open(T resource) {
-        opened.add(resource);
-        return resource;
     }
 }

@@ -8,49 +8,40 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
-import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
-import quickfix.DefaultSessionFactory;
 import quickfix.FieldConvertError;
-import quickfix.FieldNotFound;
-import quickfix.IncorrectTagValue;
-import quickfix.Message;
 import quickfix.RuntimeError;
-import quickfix.SLF4JLogFactory;
 import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.ThreadedSocketAcceptor;
-import quickfix.UnsupportedMessageType;
-import quickfix.field.HeartBtInt;
-import quickfix.mina.NetworkingOptions;
-import quickfix.mina.SessionConnector;
+import quickfix.mina.message.FIXMessageDecoder;
 
 /**
- * The venue's FIX 4.4 gateway. QuickFIX/J runs the sessions, and each session is one client ID. {@link FixOrderEntry} publishes what comes in, and
+ * The venue's FIX 4.4 gateway. Each {@link FixSession} is one session of QuickFIX/J, and one client ID. {@link FixOrderEntry} publishes what comes in, and
  * {@link FixReports} answers from the engine's results. See docs/fix.md.
  */
-public final class FixGateway extends ApplicationAdapter {
+public final class FixGateway {
     static final String SYMBOL = "KES";
 
-    private static final String CLIENT_SETTING = "KestrelClient";
-    private static final String PASSWORD_SETTING = "LogonPassword";
-    private static final int HEARTBEATS_UNTIL_LATE = 2;
-    private static final Duration LATENESS_CHECK_GAP = Duration.ofMillis(250);
+    /** The work of a thread, whose failure stops the gateway. */
+    private interface Task {
+        void run() throws IOException, InterruptedException;
+    }
 
     private final Kestrel orders;
     private final Kestrel results;
     private final Path store;
     private final Set<Integer> clients = new HashSet<>();
-    private final Map<SessionID, FixOrderEntry> entries = new ConcurrentHashMap<>();
-    private final Map<SessionID, Duration> heartbeats = new ConcurrentHashMap<>();
-    private final FixPasswordFilter passwords = new FixPasswordFilter();
+    private final Map<SessionID, FixSession> sessions = new ConcurrentHashMap<>();
+    private final List<Thread> sessionThreads = new ArrayList<>();
 
     private FixGateway(Venue venue, Path store) {
         orders = venue.orders().connect("fix");
@@ -60,8 +51,8 @@ public final class FixGateway extends ApplicationAdapter {
 
     /** The arguments are the venue's folder and a QuickFIX/J settings file. It runs until its stdin ends. */
     public static void main(String[] args) {
-        // QuickFIX/J's log of messages would show the passwords.
-        System.setProperty("org.slf4j.simpleLogger.log.quickfixj.msg", "warn");
+        // The decoder's errors quote its input, which may hold a password.
+        System.setProperty("org.slf4j.simpleLogger.log." + FIXMessageDecoder.class.getName(), "off");
         Venue venue = new Venue(Path.of(args[0]));
         Path store = venue.folder().resolve("fix-store");
         try (FileChannel lock = FileChannel.open(
@@ -70,122 +61,93 @@ public final class FixGateway extends ApplicationAdapter {
                 throw new KestrelException("Another gateway is using " + store + "; stop that one first.");
             }
             SessionSettings settings = new SessionSettings(args[1]);
-            // A report's write is held until its group is committed, so its thread must not wait for it.
-            settings.setBool(NetworkingOptions.SETTING_SOCKET_SYNCHRONOUS_WRITES, false);
-            FixGateway gateway = new FixGateway(venue, store);
-            ThreadedSocketAcceptor acceptor = new ThreadedSocketAcceptor(gateway::open, settings);
-            acceptor.setIoFilterChainBuilder(chain -> {
-                chain.addLast("passwords", gateway.passwords);
-                chain.addLast(
-                        "writes",
-                        new CommittedWriteFilter(
-                                connection -> storeOf((Session) connection.getAttribute(SessionConnector.QF_SESSION))));
-            });
-            acceptor.start();
-            startThread("lateness", gateway::disconnectLateSessions);
-            System.out.println("accepts FIX sessions");
-            var _ = IO.readln();
-            acceptor.stop();
-            gateway.entries.values().forEach(entry -> entry.pipeline.latest().join());
+            new FixGateway(venue, store).run(settings);
             System.exit(0);
-        } catch (IOException | ConfigError | RuntimeError | KestrelException e) {
+        } catch (IOException | InterruptedException | ConfigError | RuntimeError | KestrelException e) {
             stop(e);
         }
     }
 
-    @Override
-    public void onLogon(SessionID id) {
-        entries.get(id).onLogon();
-    }
-
-    @Override
-    public void onLogout(SessionID id) {
-        entries.get(id).onLogout();
-    }
-
-    /** The answer to a test request or a logout implies that all earlier orders have been entered. */
-    @Override
-    public void fromAdmin(Message message, SessionID id) throws FieldNotFound {
-        entries.get(id).pipeline.latest().join();
-        if (message.isSetField(HeartBtInt.FIELD)) {
-            heartbeats.put(id, Duration.ofSeconds(message.getInt(HeartBtInt.FIELD)));
+    private void run(SessionSettings settings) throws ConfigError, InterruptedException {
+        // The acceptor only listens and decodes. Each session takes its messages and runs its timers on its own thread.
+        ThreadedSocketAcceptor acceptor = new ThreadedSocketAcceptor(this::open, settings) {
+            @Override
+            protected void startSessionTimer() {}
+        };
+        acceptor.setIoFilterChainBuilder(chain -> chain.addLast("logons", new FixLogonFilter(sessions)));
+        acceptor.start();
+        System.out.println("accepts FIX sessions");
+        var _ = IO.readln();
+        sessions.values().forEach(FixSession::stop);
+        for (Thread thread : sessionThreads) {
+            thread.join();
         }
     }
 
-    @Override
-    public void fromApp(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
-        storeOf(Session.lookupSession(id)).countOnlyAfter(entries.get(id).onMessage(message));
-    }
-
-    /** Never returns. A disconnection cancels the session's orders, so those that have grown stale in an outage do not stay in the book. */
-    private void disconnectLateSessions() {
-        while (true) {
-            LockSupport.parkNanos(LATENESS_CHECK_GAP.toNanos());
-            heartbeats.forEach((id, heartbeat) -> {
-                Session session = Session.lookupSession(id);
-                if (session != null
-                        && session.hasResponder()
-                        && heartbeat.isPositive()
-                        && storeOf(session).longestWait().dividedBy(heartbeat) >= HEARTBEATS_UNTIL_LATE) {
-                    // This can block until the outage ends, and other sessions must not wait for that.
-                    startThread("disconnect", () -> disconnect(session));
+    private Session open(SessionID id, SessionSettings all) throws ConfigError {
+        try {
+            FixSettings settings = new FixSettings(id, all);
+            int client = settings.client;
+            if (!clients.add(client)) {
+                throw new ConfigError(
+                        "Two sessions have " + FixSettings.CLIENT + "=" + client + "; give each its own.");
+            }
+            FixOrderEntry entry = new FixOrderEntry(orders, client, fileOf(client, "orders"));
+            GroupCommitStore messages = new GroupCommitStore(store, id);
+            FixOutbox outbox = openOutbox(settings, messages);
+            FixReports reports = new FixReports(outbox::add);
+            StreamCopy outputs = new StreamCopy(results, Filter.topic(client), fileOf(client, "results"), output -> {
+                if (output.client() == Engine.CLIENT) {
+                    reports.onOutput(output);
                 }
             });
-        }
-    }
-
-    private static void disconnect(Session session) {
-        try {
-            session.disconnect("An order has waited too long for the cluster", true);
-        } catch (IOException e) {
-            stop(e);
-        }
-    }
-
-    private Session open(SessionID id, SessionSettings settings) throws ConfigError {
-        try {
-            int client = settings.getInt(id, CLIENT_SETTING);
-            if (!clients.add(client)) {
-                throw new ConfigError("Two sessions have " + CLIENT_SETTING + "=" + client + "; give each its own.");
-            }
-            passwords.add(id, settings.getString(id, PASSWORD_SETTING));
-            entries.put(id, new FixOrderEntry(orders, client, fileOf(client, "orders")));
-            startThread("publisher-" + client, entries.get(id).pipeline::run);
-            startThread("requests-" + client, entries.get(id)::followRequests);
-            GroupCommitStore messages = new GroupCommitStore(store, id);
-            Session session =
-                    new DefaultSessionFactory(this, _ -> messages, new SLF4JLogFactory(settings)).create(id, settings);
-            startReports(client, new FixOutbox(session, messages, fileOf(client, "position")));
-            return session;
+            outbox.keepToStream(outputs.streamId());
+            FixSession session = new FixSession(settings, entry, messages, outbox);
+            sessions.put(id, session);
+            startThread("publisher-" + client, entry.pipeline::run);
+            startThread("requests-" + client, entry::followRequests);
+            startThread("reports-" + client, () -> outputs.follow(session::wake));
+            sessionThreads.add(startThread("session-" + client, session::run));
+            return Session.lookupSession(id);
         } catch (IOException | FieldConvertError e) {
             throw new ConfigError(e);
         }
     }
 
-    private void startReports(int client, FixOutbox outbox) throws IOException {
-        FixReports reports = new FixReports(outbox::send);
-        StreamCopy outputs = new StreamCopy(results, Filter.topic(client), fileOf(client, "results"), output -> {
-            if (output.client() == Engine.CLIENT) {
-                reports.onOutput(output);
-            }
-        });
-        startThread("reports-" + client, () -> outputs.follow(outbox::flush));
+    private FixOutbox openOutbox(FixSettings settings, GroupCommitStore messages) throws IOException {
+        Path file = fileOf(settings.client, "reports");
+        Optional<ReportMark> saved = ReportMark.read(file);
+        if (saved.isPresent()) {
+            return new FixOutbox(messages, file, saved.get(), settings.resetsItself);
+        }
+        // Release 0.2.0 named no stream. Its positions belong to the copy of the results, and mean nothing without it.
+        boolean hasCopy = Files.exists(fileOf(settings.client, "results"));
+        ReportMark first = new ReportMark(
+                ReportMark.NONE,
+                hasCopy ? 1 : messages.getNextSenderMsgSeqNum(),
+                hasCopy ? ReportMark.readBarePosition(fileOf(settings.client, "position")) : ReportMark.NONE,
+                ReportMark.NONE);
+        FixOutbox outbox = new FixOutbox(messages, file, first, settings.resetsItself);
+        outbox.settleStored();
+        return outbox;
     }
 
     private Path fileOf(int client, String kind) {
         return store.resolve("client-" + client + "." + kind);
     }
 
-    private static GroupCommitStore storeOf(Session session) {
-        return (GroupCommitStore) session.getStore();
-    }
-
-    private static void startThread(String name, Runnable task) {
-        Thread.ofPlatform()
+    private static Thread startThread(String name, Task task) {
+        return Thread.ofPlatform()
                 .name(name)
                 .daemon()
                 .uncaughtExceptionHandler((_, e) -> stop(e))
-                .start(task);
+                .start(() -> {
+                    try {
+                        task.run();
+                    } catch (IOException | InterruptedException e) {
+                        stop(e);
+                    }
+                });
     }
 
     /** Dying is always safe, whereas a session that went on might count a message that was never published. */

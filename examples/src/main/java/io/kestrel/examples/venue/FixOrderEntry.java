@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import quickfix.FieldMap;
 import quickfix.FieldNotFound;
 import quickfix.IncorrectTagValue;
@@ -50,7 +51,7 @@ final class FixOrderEntry {
     private static final int BAD_AMOUNT = 0;
     private static final CompletableFuture<Long> NO_ORDER = CompletableFuture.completedFuture(-1L);
 
-    private record RequestId(String clOrdId, int msgSeqNum) {}
+    private record RequestId(String clOrdId, int msgSeqNum, long run) {}
 
     final RequestPipeline pipeline;
     /** The position of the first request with each ClOrdID. */
@@ -58,7 +59,6 @@ final class FixOrderEntry {
 
     private final Set<RequestId> published = new HashSet<>();
     private final StreamCopy requests;
-    private boolean isLoggedOn;
     private boolean hasStarted;
 
     /** Takes the client ID over, at which the engine cancels what an earlier gateway left in the book. */
@@ -75,33 +75,33 @@ final class FixOrderEntry {
         requests.follow(() -> {});
     }
 
-    synchronized void onLogon() {
-        isLoggedOn = true;
+    CompletableFuture<?> cancelAll() {
+        return pipeline.add(CompletableFuture.completedFuture(new Order.CancelAll().bytes()));
     }
 
-    synchronized void onLogout() {
-        isLoggedOn = false;
-        var _ = pipeline.add(new Order.CancelAll().bytes());
-    }
-
-    /** The result completes once the request is in the stream. QuickFIX/J turns each of the checked exceptions into a reject. */
-    synchronized CompletableFuture<?> onMessage(Message message)
+    /**
+     * The result completes once the request is in the stream. QuickFIX/J turns each of the checked exceptions into a reject.
+     *
+     * @param run as in {@link FixRequest}
+     */
+    CompletableFuture<?> onMessage(Message message, long run)
             throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
-        FixRequest request = read(message);
+        FixRequest request = read(message, run);
         FieldMap header = message.getHeader();
-        if ((isSet(header, PossResend.FIELD) && byClOrdId.containsKey(request.clOrdId()))
-                || (isSet(header, PossDupFlag.FIELD)
-                        && published.contains(new RequestId(request.clOrdId(), request.msgSeqNum())))) {
-            return pipeline.latest();
-        }
-        Optional<Order> order =
-                request.problem() == Problem.NONE ? Optional.of(order(request, message)) : Optional.empty();
-        remember(request, pipeline.add(new Receipt(order, request.note()).request()));
-        if (!isLoggedOn) {
-            // Another thread noticed the disconnection while this message was on its way here.
-            onLogout();
+        boolean isResent = (isSet(header, PossResend.FIELD) && byClOrdId.containsKey(request.clOrdId()))
+                || (isSet(header, PossDupFlag.FIELD) && isPublished(request));
+        if (!isResent) {
+            CompletableFuture<Optional<Order>> order = request.problem() == Problem.NONE
+                    ? order(request, message).thenApply(Optional::of)
+                    : CompletableFuture.completedFuture(Optional.empty());
+            remember(request, pipeline.add(order.thenApply(it -> new Receipt(it, request.note()).request())));
         }
         return pipeline.latest();
+    }
+
+    private boolean isPublished(FixRequest request) {
+        return LongStream.of(request.run(), FixRequest.UNKNOWN_RUN)
+                .anyMatch(run -> published.contains(new RequestId(request.clOrdId(), request.msgSeqNum(), run)));
     }
 
     /** Once the entry has started, it remembers each request as it publishes it. */
@@ -113,7 +113,7 @@ final class FixOrderEntry {
         }
     }
 
-    private FixRequest read(Message message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+    private FixRequest read(Message message, long run) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
         boolean isCancel = switch (message.getHeader().getString(MsgType.FIELD)) {
             case MsgType.ORDER_SINGLE -> false;
             case MsgType.ORDER_CANCEL_REQUEST -> true;
@@ -127,23 +127,21 @@ final class FixOrderEntry {
                 isCancel ? text(message, OrigClOrdID.FIELD) : "",
                 text(message, Symbol.FIELD),
                 message.getChar(quickfix.field.Side.FIELD),
-                byClOrdId.containsKey(clOrdId) ? Problem.DUPLICATE : problem);
+                byClOrdId.containsKey(clOrdId) ? Problem.DUPLICATE : problem,
+                run);
     }
 
     /** A cancel names its order by position, so it waits until that order is in the stream. */
-    private Order order(FixRequest request, Message message) {
+    private CompletableFuture<Order> order(FixRequest request, Message message) {
+        Side side = request.side() == quickfix.field.Side.BUY ? Side.BUY : Side.SELL;
         return request.isCancel()
-                ? new Order.Cancel(
-                        byClOrdId.getOrDefault(request.origClOrdId(), NO_ORDER).join())
-                : new Order.Limit(
-                        request.side() == quickfix.field.Side.BUY ? Side.BUY : Side.SELL,
-                        cents(message),
-                        quantity(message));
+                ? byClOrdId.getOrDefault(request.origClOrdId(), NO_ORDER).thenApply(Order.Cancel::new)
+                : CompletableFuture.completedFuture(new Order.Limit(side, cents(message), quantity(message)));
     }
 
     private void remember(FixRequest request, CompletableFuture<Long> position) {
         byClOrdId.putIfAbsent(request.clOrdId(), position);
-        published.add(new RequestId(request.clOrdId(), request.msgSeqNum()));
+        published.add(new RequestId(request.clOrdId(), request.msgSeqNum(), request.run()));
     }
 
     private static Problem problemOf(Message order) throws FieldNotFound {

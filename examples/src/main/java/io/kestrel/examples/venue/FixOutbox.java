@@ -1,93 +1,190 @@
 package io.kestrel.examples.venue;
 
-import io.kestrel.client.KestrelException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicLong;
+import quickfix.InvalidMessage;
 import quickfix.Message;
-import quickfix.MessageStore;
 import quickfix.MessageUtils;
 import quickfix.Session;
 import quickfix.field.ExecID;
-import quickfix.field.MsgSeqNum;
+import quickfix.field.PossResend;
 import quickfix.field.SecondaryOrderID;
+import quickfix.field.TestReqID;
 import quickfix.fix44.ExecutionReport;
+import quickfix.fix44.TestRequest;
 
 /**
  * Hands each report to a FIX session once, however often the gateway restarts and replays.
  *
  * <p>QuickFIX/J stores a message before it sends it, and resends from that store. Each report carries its position, so the newest in the store says
- * where to go on. A logon that resets the sequence numbers empties the store, so the position is first copied to a file.
+ * where to go on. A reset empties the store, so the position is first copied to a {@link ReportMark}.
+ *
+ * <p>A session that resets itself, as at the end of each day, cannot leave a report to the store. There a report waits here until the counterparty is logged
+ * on, and is kept until the answer to a later TestRequest confirms it. What is unconfirmed at a reset is sent again, with PossResend.
+ *
+ * <p>Once the session's thread runs, only {@link #add} and {@link #onHeartbeat} are for other threads.
  */
-final class FixOutbox {
-    private final Session session;
+final class FixOutbox implements GroupCommitStore.ResetListener {
+    private static final int MAX_GROUP_REPORTS = 500;
+    /** A TestReqID is this, and the position of the last report before it. */
+    private static final String QUESTION = "reports-";
+
+    private record Report(long position, String text) {}
+
     private final GroupCommitStore store;
-    private final Path positionFile;
+    private final Path markFile;
+    private final boolean needsConfirmations;
+    private final Deque<Report> waiting = new ConcurrentLinkedDeque<>();
+    private final Deque<Report> unconfirmed = new ArrayDeque<>();
+    private final AtomicLong confirmedPosition = new AtomicLong(ReportMark.NONE);
+
+    private volatile ReportMark mark;
+    /** Of the newest report in the store. */
     private long storedPosition;
 
-    /** Before the session accepts a logon. */
-    FixOutbox(Session session, GroupCommitStore store, Path positionFile) throws IOException {
-        this.session = session;
-        this.positionFile = positionFile;
+    private boolean mustAsk;
+
+    /** Before the session is made, as that may reset the store. The mark is of the stream that was last reported on. */
+    FixOutbox(GroupCommitStore store, Path markFile, ReportMark saved, boolean needsConfirmations) throws IOException {
         this.store = store;
-        storedPosition = savePosition();
-        store.runBeforeEachReset(this::savePosition);
+        this.markFile = markFile;
+        this.needsConfirmations = needsConfirmations;
+        // A crash may have come between a reset and its mark.
+        int firstNumber = Math.clamp(saved.firstNumber(), 1, store.getNextSenderMsgSeqNum());
+        storedPosition = newestStoredFrom(firstNumber);
+        long settled = needsConfirmations ? saved.settled() : Math.max(saved.settled(), storedPosition);
+        mark = new ReportMark(saved.streamId(), firstNumber, settled, saved.maybeSent());
+        store.listenForResets(this);
     }
 
-    /** The report leaves by the next {@link #flush}. While the counterparty is away it is only stored, and its next logon fetches it. */
-    void send(Message report, long position) {
-        if (position <= storedPosition) {
-            return;
+    /** Before the first report of that stream. Each stream uses the same positions again, so those of another are forgotten. */
+    void keepToStream(long streamId) throws IOException {
+        if (mark.streamId() != streamId && mark.streamId() != ReportMark.NONE) {
+            storedPosition = ReportMark.NONE;
+            save(new ReportMark(streamId, store.getNextSenderMsgSeqNum(), ReportMark.NONE, ReportMark.NONE), true);
+        } else {
+            save(new ReportMark(streamId, mark.firstNumber(), mark.settled(), mark.maybeSent()), true);
         }
-        // An OrderCancelReject has no ExecID.
-        report.setString(
-                report instanceof ExecutionReport ? ExecID.FIELD : SecondaryOrderID.FIELD, Long.toString(position));
-        store.groupThisThreadsMessages();
-        // The result is false both for a counterparty that is away and for a store that has failed.
-        if (!session.send(report) && !isStored(report)) {
-            throw new KestrelException(
-                    "The store of " + session.getSessionID() + " did not take a report; check its disk.");
-        }
-        storedPosition = position;
+        store.syncFolder();
     }
 
-    void flush() {
+    /** Counts all that is in the store as delivered. */
+    void settleStored() {
+        mark = withPositions(storedPosition, ReportMark.NONE);
+    }
+
+    /** Takes the reports in the order of their positions. */
+    void add(Message report, long position) {
+        if (position > mark.settled()) {
+            // An OrderCancelReject has no ExecID.
+            report.setString(
+                    report instanceof ExecutionReport ? ExecID.FIELD : SecondaryOrderID.FIELD, Long.toString(position));
+            waiting.add(new Report(position, report.toString()));
+        }
+    }
+
+    /** @param testReqId null if the Heartbeat has none */
+    void onHeartbeat(String testReqId) {
+        if (testReqId != null && testReqId.matches(QUESTION + "\\d{1,19}")) {
+            confirmedPosition.accumulateAndGet(
+                    Long.parseUnsignedLong(testReqId.substring(QUESTION.length())), Math::max);
+        }
+    }
+
+    boolean isConfirmed() {
+        return unconfirmed.isEmpty() || unconfirmed.getLast().position <= confirmedPosition.get();
+    }
+
+    /** A resend leaves out the TestRequests, so one that has not been answered by then never will be. */
+    void askAgain() {
+        mustAsk = true;
+    }
+
+    /** Stores a group of reports, which leave at the store's next commit. Returns whether more are ready. */
+    boolean handOver(Session session, boolean isCounterpartyThere) throws IOException {
+        settleConfirmed();
+        if (needsConfirmations && !isCounterpartyThere) {
+            return false;
+        }
+        for (int i = 0; i < MAX_GROUP_REPORTS && !waiting.isEmpty(); i++) {
+            Report report = waiting.remove();
+            if (report.position > storedPosition) {
+                session.send(messageOf(report));
+                storedPosition = report.position;
+            }
+            if (needsConfirmations) {
+                unconfirmed.add(report);
+                mustAsk = true;
+            }
+        }
+        if (mustAsk && !unconfirmed.isEmpty()) {
+            session.send(new TestRequest(new TestReqID(QUESTION + unconfirmed.getLast().position)));
+        }
+        mustAsk = false;
+        return !waiting.isEmpty();
+    }
+
+    @Override
+    public void beforeReset() throws IOException {
+        settleConfirmed();
+        save(withPositions(needsConfirmations ? ReportMark.NONE : storedPosition, storedPosition), true);
+        while (!unconfirmed.isEmpty()) {
+            waiting.addFirst(unconfirmed.removeLast());
+        }
+        storedPosition = ReportMark.NONE;
+    }
+
+    @Override
+    public void afterReset() throws IOException {
+        save(new ReportMark(mark.streamId(), 1, mark.settled(), mark.maybeSent()), true);
+    }
+
+    /** This mark is not synced. If a power loss sets it back, a report may come again, with PossResend. */
+    private void settleConfirmed() throws IOException {
+        long confirmed = confirmedPosition.getAndSet(ReportMark.NONE);
+        long settled = ReportMark.NONE;
+        while (!unconfirmed.isEmpty() && unconfirmed.element().position <= confirmed) {
+            settled = unconfirmed.remove().position;
+        }
+        if (settled != ReportMark.NONE) {
+            save(withPositions(settled, ReportMark.NONE), false);
+        }
+    }
+
+    /** The mark, with each position raised to at least the given one. */
+    private ReportMark withPositions(long settled, long maybeSent) {
+        return new ReportMark(
+                mark.streamId(),
+                mark.firstNumber(),
+                Math.max(mark.settled(), settled),
+                Math.max(mark.maybeSent(), maybeSent));
+    }
+
+    private void save(ReportMark newMark, boolean syncs) throws IOException {
+        newMark.write(markFile, syncs);
+        mark = newMark;
+    }
+
+    private Message messageOf(Report report) {
         try {
-            store.commit();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            Message message = new Message(report.text, false);
+            if (report.position <= mark.maybeSent()) {
+                message.getHeader().setBoolean(PossResend.FIELD, true);
+            }
+            return message;
+        } catch (InvalidMessage e) {
+            throw new IllegalStateException(e);
         }
     }
 
-    private boolean isStored(Message report) {
-        return report.getHeader()
-                .getOptionalString(MsgSeqNum.FIELD)
-                .filter(number -> Integer.parseInt(number) < session.getExpectedSenderNum())
-                .isPresent();
-    }
-
-    /** Brings the file up to the store's newest report, and returns that position. */
-    private long savePosition() {
-        try {
-            byte[] saved = Files.exists(positionFile) ? Files.readAllBytes(positionFile) : new byte[0];
-            long position =
-                    Math.max(saved.length == Long.BYTES ? ByteBuffer.wrap(saved).getLong() : -1, newestIn(store));
-            byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(position).array();
-            Files.write(
-                    positionFile, bytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
-            return position;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static long newestIn(MessageStore store) throws IOException {
-        for (int number = store.getNextSenderMsgSeqNum() - 1; number > 0; number--) {
+    private long newestStoredFrom(int firstNumber) throws IOException {
+        for (int number = store.getNextSenderMsgSeqNum() - 1; number >= firstNumber; number--) {
             List<String> found = new ArrayList<>();
             store.get(number, number, found);
             for (int tag : List.of(ExecID.FIELD, SecondaryOrderID.FIELD)) {
@@ -97,6 +194,6 @@ final class FixOutbox {
                 }
             }
         }
-        return -1;
+        return ReportMark.NONE;
     }
 }

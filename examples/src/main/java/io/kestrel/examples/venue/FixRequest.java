@@ -14,8 +14,13 @@ import quickfix.field.OrdRejReason;
  * What the gateway must remember of a FIX order or cancel in order to answer it. It travels through the engine as a {@link Receipt}'s note.
  *
  * @param origClOrdId the order to cancel, or empty for a new order
+ * @param run the time in milliseconds at which the session's numbers were last reset. A MsgSeqNum names a request only within one run.
  */
-record FixRequest(int msgSeqNum, String clOrdId, String origClOrdId, String symbol, char side, Problem problem) {
+record FixRequest(
+        int msgSeqNum, String clOrdId, String origClOrdId, String symbol, char side, Problem problem, long run) {
+    /** Of a request that release 0.2.0 published. */
+    static final long UNKNOWN_RUN = 0;
+
     /** Why the gateway rejects a request. */
     enum Problem {
         NONE(OrdRejReason.OTHER, ""),
@@ -48,7 +53,8 @@ record FixRequest(int msgSeqNum, String clOrdId, String origClOrdId, String symb
                     words.get(2),
                     words.get(3),
                     words.get(4).charAt(0),
-                    Problem.valueOf(words.get(5))));
+                    Problem.valueOf(words.get(5)),
+                    words.size() > 6 ? Long.parseLong(words.get(6)) : UNKNOWN_RUN));
         } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
             return Optional.empty();
         }
@@ -61,7 +67,8 @@ record FixRequest(int msgSeqNum, String clOrdId, String origClOrdId, String symb
                         origClOrdId,
                         symbol,
                         Character.toString(side),
-                        problem.name())
+                        problem.name(),
+                        Long.toString(run))
                 .map(word -> URLEncoder.encode(word, ISO_8859_1))
                 .collect(Collectors.joining(" "));
     }

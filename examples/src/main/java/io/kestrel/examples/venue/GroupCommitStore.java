@@ -8,9 +8,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Date;
+import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import quickfix.FileStoreFactory;
 import quickfix.FileUtil;
 import quickfix.MessageStore;
@@ -22,6 +23,8 @@ import quickfix.SessionSettings;
  *
  * <p>No message is sent before it is on disk. The messages are synced before their count is written, so a crash leaves only unsent messages
  * uncounted. The count of received messages leaves out orders that are not yet in the stream, and is synced along with them. If a power loss sets that back, {@link FixOrderEntry} recognises the resends.
+ *
+ * <p>QuickFIX/J only logs a failure of its store. So the first failure is kept, and every later commit throws it. One thread at a time may use the store.
  */
 final class GroupCommitStore implements MessageStore {
     private static final int MAX_GROUP_MESSAGES = 1000;
@@ -29,19 +32,34 @@ final class GroupCommitStore implements MessageStore {
 
     private record Unsequenced(int number, long sinceNs, CompletableFuture<?> sequenced) {}
 
+    /** Is told of each reset, whoever asks for it. */
+    interface ResetListener {
+        void beforeReset() throws IOException;
+
+        void afterReset() throws IOException;
+    }
+
+    private interface FileAction {
+        void run() throws IOException;
+    }
+
     private final MessageStore files;
     private final Path filesWithoutSuffix;
     private final Queue<Runnable> heldSends = new ArrayDeque<>();
-    private final Queue<Unsequenced> unsequenced = new LinkedBlockingQueue<>();
-    private volatile int nextTargetNumber;
-    private volatile int nextSenderNumber;
+    private final Queue<Unsequenced> unsequenced = new ArrayDeque<>();
+    /** The MsgSeqNums that the present connection has brought, and that are not yet counted. */
+    private final NavigableSet<Integer> arrived = new TreeSet<>();
+
+    private Date creationTime;
+    private int nextTargetNumber;
+    private int nextSenderNumber;
     private int committedSenderNumber;
     /** A sync that fails may have dropped its writes, so a later one that succeeds proves nothing. */
-    private boolean hasSyncFailed;
+    private IOException failure;
     /** The thread that will call {@link #commit} itself. Any other thread's message is committed at once. */
     private Thread groupingThread;
 
-    private Runnable beforeReset = () -> {};
+    private ResetListener resetListener;
 
     GroupCommitStore(Path folder, SessionID id) throws IOException {
         SessionSettings settings = new SessionSettings();
@@ -54,12 +72,23 @@ final class GroupCommitStore implements MessageStore {
         readCounts();
     }
 
-    /** Keeps the message that is being received out of the count on disk until it has been sequenced. Waits if too many have not. */
+    void noteArrival(int number) {
+        arrived.add(number);
+    }
+
+    /** At the end of a connection, whose uncounted messages must come again. */
+    void forgetArrivals() {
+        arrived.clear();
+    }
+
+    boolean hasRoomForAnOrder() {
+        forgetSequenced();
+        return unsequenced.size() < MAX_UNSEQUENCED_ORDERS;
+    }
+
+    /** Keeps the message that is being received out of the count on disk until it has been sequenced. */
     void countOnlyAfter(CompletableFuture<?> sequenced) {
         unsequenced.add(new Unsequenced(nextTargetNumber, System.nanoTime(), sequenced));
-        if (unsequenced.size() >= MAX_UNSEQUENCED_ORDERS) {
-            unsequenced.element().sequenced.join();
-        }
     }
 
     /** How long the oldest order has waited that is not yet in the stream. */
@@ -72,16 +101,24 @@ final class GroupCommitStore implements MessageStore {
     }
 
     /** From now on, what this thread stores waits for a {@link #commit}. */
-    synchronized void groupThisThreadsMessages() {
+    void groupThisThreadsMessages() {
         groupingThread = Thread.currentThread();
     }
 
-    synchronized void runBeforeEachReset(Runnable action) {
-        beforeReset = action;
+    void listenForResets(ResetListener listener) {
+        resetListener = listener;
+    }
+
+    /** Makes the folder's names last through a power loss, and the time of the last reset. */
+    void syncFolder() throws IOException {
+        sync("session");
+        try (FileChannel folder = FileChannel.open(filesWithoutSuffix.getParent())) {
+            folder.force(true);
+        }
     }
 
     /** Runs the sends in order and one at a time, each once all that was stored before it is on disk. */
-    synchronized void whenCommitted(Runnable send) throws IOException {
+    void whenCommitted(Runnable send) throws IOException {
         heldSends.add(send);
         if (uncommittedMessages() == 0) {
             commit();
@@ -89,31 +126,35 @@ final class GroupCommitStore implements MessageStore {
     }
 
     /** Syncs what has been stored, and sends what has waited for that. */
-    synchronized void commit() throws IOException {
-        if (uncommittedMessages() != 0) {
-            if (hasSyncFailed) {
-                throw new IOException(filesWithoutSuffix + " could not be synced; check its disk.");
+    void commit() throws IOException {
+        useFiles(() -> {
+            boolean hasMessages = uncommittedMessages() != 0;
+            if (hasMessages) {
+                sync("body", "header");
+                files.setNextSenderMsgSeqNum(nextSenderNumber);
+                sync("senderseqnums");
             }
-            hasSyncFailed = true;
-            sync("body", "header");
-            files.setNextSenderMsgSeqNum(nextSenderNumber);
-            sync("senderseqnums", "targetseqnums");
-            hasSyncFailed = false;
-            committedSenderNumber = nextSenderNumber;
-        }
+            // Only now, so that a rejected message is never counted without its Reject.
+            writeReceivedCount();
+            if (hasMessages) {
+                sync("targetseqnums");
+            }
+        });
+        committedSenderNumber = nextSenderNumber;
         while (!heldSends.isEmpty()) {
             heldSends.remove().run();
         }
     }
 
     @Override
-    public synchronized boolean set(int number, String message) throws IOException {
-        return files.set(number, message);
+    public boolean set(int number, String message) throws IOException {
+        useFiles(() -> files.set(number, message));
+        return true;
     }
 
     @Override
-    public synchronized void get(int first, int last, Collection<String> messages) throws IOException {
-        files.get(first, last, messages);
+    public void get(int first, int last, Collection<String> messages) throws IOException {
+        useFiles(() -> files.get(first, last, messages));
     }
 
     @Override
@@ -122,7 +163,7 @@ final class GroupCommitStore implements MessageStore {
     }
 
     @Override
-    public synchronized void setNextSenderMsgSeqNum(int next) throws IOException {
+    public void setNextSenderMsgSeqNum(int next) throws IOException {
         nextSenderNumber = next;
         if (!Thread.currentThread().equals(groupingThread) || uncommittedMessages() >= MAX_GROUP_MESSAGES) {
             commit();
@@ -130,7 +171,7 @@ final class GroupCommitStore implements MessageStore {
     }
 
     @Override
-    public synchronized void incrNextSenderMsgSeqNum() throws IOException {
+    public void incrNextSenderMsgSeqNum() throws IOException {
         setNextSenderMsgSeqNum(nextSenderNumber + 1);
     }
 
@@ -140,29 +181,34 @@ final class GroupCommitStore implements MessageStore {
     }
 
     @Override
-    public void setNextTargetMsgSeqNum(int next) throws IOException {
+    public void setNextTargetMsgSeqNum(int next) {
         nextTargetNumber = next;
-        while (!unsequenced.isEmpty() && unsequenced.element().sequenced.isDone()) {
-            unsequenced.remove();
+        arrived.headSet(next).clear();
+    }
+
+    /** QuickFIX/J also calls this when it refuses a message of a higher number, such as a Logon. That must not count the one that is still missing. */
+    @Override
+    public void incrNextTargetMsgSeqNum() {
+        if (arrived.contains(nextTargetNumber)) {
+            setNextTargetMsgSeqNum(nextTargetNumber + 1);
         }
-        files.setNextTargetMsgSeqNum(unsequenced.isEmpty() ? next : unsequenced.element().number);
+    }
+
+    /** The time of the last reset, which names the present run of sequence numbers. */
+    @Override
+    public Date getCreationTime() {
+        return creationTime;
     }
 
     @Override
-    public void incrNextTargetMsgSeqNum() throws IOException {
-        setNextTargetMsgSeqNum(nextTargetNumber + 1);
-    }
-
-    @Override
-    public Date getCreationTime() throws IOException {
-        return files.getCreationTime();
-    }
-
-    @Override
-    public synchronized void reset() throws IOException {
+    public void reset() throws IOException {
         commit();
-        beforeReset.run();
-        files.reset();
+        useFiles(() -> {
+            resetListener.beforeReset();
+            files.reset();
+            syncFolder();
+            resetListener.afterReset();
+        });
         unsequenced.clear();
         readCounts();
     }
@@ -171,7 +217,34 @@ final class GroupCommitStore implements MessageStore {
     @Override
     public void refresh() {}
 
+    private void useFiles(FileAction action) throws IOException {
+        if (failure == null) {
+            try {
+                action.run();
+                return;
+            } catch (IOException e) {
+                failure = new IOException(filesWithoutSuffix + " has failed (" + e + "); check its disk.", e);
+            }
+        }
+        throw failure;
+    }
+
+    private void writeReceivedCount() throws IOException {
+        forgetSequenced();
+        int next = unsequenced.isEmpty() ? nextTargetNumber : unsequenced.element().number;
+        if (next != files.getNextTargetMsgSeqNum()) {
+            files.setNextTargetMsgSeqNum(next);
+        }
+    }
+
+    private void forgetSequenced() {
+        while (!unsequenced.isEmpty() && unsequenced.element().sequenced.isDone()) {
+            unsequenced.remove();
+        }
+    }
+
     private void readCounts() throws IOException {
+        creationTime = files.getCreationTime();
         nextTargetNumber = files.getNextTargetMsgSeqNum();
         nextSenderNumber = files.getNextSenderMsgSeqNum();
         committedSenderNumber = nextSenderNumber;

@@ -19,8 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 final class RequestPipeline {
     private static final Duration PAUSE = Duration.ofMillis(50);
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Request(byte[] bytes, CompletableFuture<Long> position) {}
+    private record Request(CompletableFuture<byte[]> bytes, CompletableFuture<Long> position) {}
 
     private record Attempt(long seq, Request request, CompletableFuture<Outcome> outcome) {}
 
@@ -33,8 +32,8 @@ final class RequestPipeline {
         this.gateway = gateway;
     }
 
-    /** For any thread. The result gives the request's position once it is in the stream. */
-    synchronized CompletableFuture<Long> add(byte[] bytes) {
+    /** For any thread. The result gives the request's position once it is in the stream. The bytes may wait for an earlier request's position. */
+    synchronized CompletableFuture<Long> add(CompletableFuture<byte[]> bytes) {
         Request request = new Request(bytes, new CompletableFuture<>());
         waiting.add(request);
         arrivals.release();
@@ -55,16 +54,24 @@ final class RequestPipeline {
             List<Attempt> attempts = new ArrayList<>();
             for (int left = 1 + arrivals.drainPermits(); left > 0; left--, seq++) {
                 Request request = waiting.remove();
-                attempts.add(new Attempt(seq, request, gateway.publishAsync(seq, request.bytes)));
+                if (!request.bytes.isDone()) {
+                    settle(attempts);
+                }
+                attempts.add(new Attempt(seq, request, gateway.publishAsync(seq, request.bytes.join())));
             }
-            attempts.forEach(attempt -> attempt.request.position.complete(positionOf(attempt)));
+            settle(attempts);
         }
+    }
+
+    private void settle(List<Attempt> attempts) {
+        attempts.forEach(attempt -> attempt.request.position.complete(positionOf(attempt)));
+        attempts.clear();
     }
 
     private long positionOf(Attempt attempt) {
         for (Outcome outcome = attempt.outcome.join();
                 ;
-                outcome = gateway.publish(attempt.seq, attempt.request.bytes)) {
+                outcome = gateway.publish(attempt.seq, attempt.request.bytes.join())) {
             if (outcome instanceof Outcome.Sequenced done) {
                 return done.position();
             }

@@ -57,6 +57,10 @@ final class StreamCopy {
         streamId = subscription.streamId();
     }
 
+    long streamId() {
+        return streamId;
+    }
+
     /** Reads the stream until it has passed the message with that number. */
     void readThrough(long number) {
         read(number, CATCH_UP_POLL, () -> {});

@@ -3,8 +3,6 @@ package io.kestrel.examples.venue;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -20,22 +18,12 @@ import org.apache.mina.filter.codec.ProtocolCodecFilter;
 import org.apache.mina.filter.codec.ProtocolEncoderOutput;
 import org.apache.mina.filter.codec.demux.DemuxingProtocolCodecFactory;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import quickfix.SessionID;
 import quickfix.mina.message.FIXMessageEncoder;
 
 class SerialWriteFilterTest {
     @Test
     void bothOfTwoOverlappingWritesAreSent() throws InterruptedException {
         assertThat(overlapWrites(new SerialWriteFilter())).isEqualTo("resend" + "report");
-    }
-
-    @Test
-    void gatewaysFilterAlsoSendsBothOfTwoOverlappingWrites(@TempDir Path folder)
-            throws IOException, InterruptedException {
-        GroupCommitStore store = new GroupCommitStore(folder, new SessionID("FIX.4.4", "VENUE", "ALICE"));
-
-        assertThat(overlapWrites(new CommittedWriteFilter(_ -> store))).isEqualTo("resend" + "report");
     }
 
     /** If this fails after an upgrade of MINA, the filter may no longer be needed. */
