@@ -30,6 +30,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -90,6 +91,42 @@ class ServiceIT {
                 assertThatThrownBy(wrong::join)
                         .isInstanceOf(DivergenceException.class)
                         .hasMessageContaining("input at position " + input);
+            }
+        }
+    }
+
+    @Test
+    void copyStartsFromItsSnapshotWhileTheColdStoreIsAway(@TempDir Path folder) throws IOException {
+        Path store = Files.createDirectory(folder.resolve("cold"));
+        try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + store, "disk_budget=12MiB")) {
+            try (ServiceRunner _ =
+                    builder(cluster).snapshotEvery(Duration.ofMillis(100)).start(() -> new Summing(1))) {
+                Path first;
+                try (Stream<Path> files = Files.list(cluster.data(0))) {
+                    first = files.filter(file -> file.toString().endsWith(".segment"))
+                            .sorted()
+                            .findFirst()
+                            .orElseThrow()
+                            .getFileName();
+                }
+                Run.until("only the store has the first segment", () -> {
+                    cluster.pub(("x".repeat(32_000) + "\n").repeat(64), "--client=1")
+                            .exitCode();
+                    return cluster.ids().stream()
+                            .noneMatch(id -> Files.exists(cluster.data(id).resolve(first)));
+                });
+                long last = cluster.publish(1, "a\n");
+                Run.until("a snapshot has it", () -> {
+                    try (ServiceRunner probe = builder(cluster).compareOnly().start(() -> new Summing(1))) {
+                        return probe.startPosition() > last;
+                    }
+                });
+            }
+            Files.move(store, folder.resolve("away"));
+
+            try (ServiceRunner again = builder(cluster).start(() -> new Summing(1))) {
+                long input = cluster.publish(1, "b\n");
+                Run.until("its output is in the stream", () -> again.agreedPosition() > input);
             }
         }
     }

@@ -5,7 +5,6 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
 import io.kestrel.log.Filter;
-import io.kestrel.log.From;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -49,6 +48,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     private final int version;
     private final Consumer<String> alerts;
     private final SnapshotFolder snapshots;
+    private final SnapshotFolder.Mark start;
     private final OutputMatcher matcher;
     private final InputDispatcher dispatcher;
     private final Network network;
@@ -95,7 +95,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
             throw new KestrelException(
                     "A service's key must read the whole stream; make one with `kestrel key add --role publish-subscribe --client ID --read all`.");
         }
-        SnapshotFolder.Mark start = load();
+        this.start = load();
         matcher.startAfter(start.outputs());
         matchedOutputs.set(start.outputs());
         position.set(start.input().position());
@@ -198,6 +198,10 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         return startTimeNs;
     }
 
+    SnapshotFolder.Mark start() {
+        return start;
+    }
+
     private boolean wantsInputs() {
         return draft == null && matcher.computed.bytes() < MAX_QUEUE_BYTES;
     }
@@ -260,7 +264,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
 
     private SnapshotFolder.Mark load() {
         SnapshotFolder.Place first = new SnapshotFolder.Place(StreamId.UNKNOWN, setup.firstPosition);
-        SnapshotFolder.Place firstOutput = setup.inputs.equals(setup.outputs) ? first : null;
+        SnapshotFolder.Place firstOutput = setup.inputs.equals(setup.outputs) ? first : SnapshotFolder.Place.OLDEST;
         try {
             return snapshots
                     .loadNewest(dispatcher, version, alerts)
@@ -273,12 +277,15 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         }
     }
 
-    /** With no place, it starts at the oldest message that is kept. */
     private Subscriber subscribe(Access access, SnapshotFolder.Place place, Filter filter) {
-        From from = place == null ? From.START : From.position(place.position());
         Subscriber subscriber = new Subscriber(
-                access.host, network, access.cluster, access.key, from, Subscriber.Options.DEFAULTS.with(filter));
-        subscriber.keepToStream(place == null ? StreamId.UNKNOWN : place.streamId());
+                access.host,
+                network,
+                access.cluster,
+                access.key,
+                place.from(),
+                Subscriber.Options.DEFAULTS.with(filter));
+        subscriber.keepToStream(place.streamId());
         return subscriber;
     }
 

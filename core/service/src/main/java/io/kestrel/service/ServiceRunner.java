@@ -10,7 +10,6 @@ import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.os.Quantities;
 import io.kestrel.log.Filter;
-import io.kestrel.log.From;
 import io.kestrel.transport.os.WorkerThread;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -112,18 +111,9 @@ public final class ServiceRunner implements AutoCloseable {
          * Loads the newest snapshot, and starts.
          *
          * @param services must return a new instance each time, which shares no state with another
-         * @throws KestrelException if the inputs' cluster does not answer within 5 s, or either cluster turns its key away
+         * @throws KestrelException if the inputs' cluster does not answer within 5 s, no longer has what follows the snapshot, or either cluster turns its key away
          */
         public ServiceRunner start(Supplier<? extends Service> services) {
-            probe(inputs);
-            try {
-                probe(outputs);
-            } catch (TurnedAwayException e) {
-                throw e;
-            } catch (KestrelException e) {
-                alerts.accept("Service " + client + " publishes nothing until its outputs' cluster answers. "
-                        + e.getMessage());
-            }
             return new ServiceRunner(this, services);
         }
     }
@@ -156,8 +146,10 @@ public final class ServiceRunner implements AutoCloseable {
         mirror.ifPresent(SnapshotMirror::fetch);
         this.copy = new ServiceCopy(setup, service, alerts);
         this.startPosition = copy.position();
-        run(copy, setup.inputs().cluster().settings().spinNs(), end::completeExceptionally);
+        opened.push(copy);
         try {
+            probeClusters();
+            run(copy, setup.inputs().cluster().settings().spinNs(), end::completeExceptionally);
             if (!builder.onlyCompares) {
                 promote();
             }
@@ -242,6 +234,7 @@ public final class ServiceRunner implements AutoCloseable {
             throw new IllegalArgumentException("The supplier must return a new service each time.");
         }
         ServiceCopy saver = new ServiceCopy(setup, second, alerts);
+        opened.push(saver);
         saver.snapshotEvery(snapshotGap);
         run(
                 saver,
@@ -251,7 +244,6 @@ public final class ServiceRunner implements AutoCloseable {
     }
 
     private void run(ServiceCopy worker, long spinNs, Consumer<Throwable> onFailure) {
-        opened.push(worker);
         opened.push(WorkerThread.start(worker, spinNs, onFailure));
     }
 
@@ -298,11 +290,24 @@ public final class ServiceRunner implements AutoCloseable {
         return isOld;
     }
 
-    private static void probe(ServiceCopy.Access access) {
+    private void probeClusters() {
+        probe(setup.inputs(), copy.start().input());
+        try {
+            probe(setup.outputs(), copy.start().output());
+        } catch (TurnedAwayException e) {
+            throw e;
+        } catch (KestrelException e) {
+            alerts.accept("Service " + setup.client() + " publishes nothing until its outputs' cluster answers. "
+                    + e.getMessage());
+        }
+    }
+
+    /** Asks only for the place where the copy starts, as an earlier one may be in a cold store that is away. */
+    private static void probe(ServiceCopy.Access access, SnapshotFolder.Place place) {
         Cluster latest =
                 MemberDirectory.ofProgram(access.host(), access.cluster()).cluster();
         try (Kestrel client = Kestrel.connect(latest, access.key(), Kestrel.Options.DEFAULTS)) {
-            client.subscribe(From.START, Filter.NONE).close();
+            client.subscribe(place.from(), place.streamId(), Filter.NONE).close();
         }
     }
 

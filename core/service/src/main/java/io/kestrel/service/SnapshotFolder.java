@@ -1,5 +1,7 @@
 package io.kestrel.service;
 
+import io.kestrel.log.From;
+import io.kestrel.log.StreamId;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -7,9 +9,11 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.StreamCorruptedException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -31,12 +35,20 @@ final class SnapshotFolder {
     private static final int MAGIC = 0x4B53_4E31;
     private static final int MARK_BYTES = 3 * Integer.BYTES + 6 * Long.BYTES;
     static final int KEPT_OF_EACH_VERSION = 3;
+    private static final int MAX_LISTINGS = 5;
     private static final int BUFFER_BYTES = 64 << 10;
     /** A draft that has not been written to for this long was left by a copy that died. */
     private static final Duration ABANDONED = Duration.ofHours(1);
 
     /** A position, and the ID of the stream that it belongs to. */
-    record Place(long streamId, long position) {}
+    record Place(long streamId, long position) {
+        /** The oldest message that is kept, in any stream. No snapshot has this. */
+        static final Place OLDEST = new Place(StreamId.UNKNOWN, -1);
+
+        From from() {
+            return equals(OLDEST) ? From.START : From.position(position);
+        }
+    }
 
     /**
      * Where a copy that has loaded the state goes on.
@@ -47,6 +59,9 @@ final class SnapshotFolder {
     record Mark(int version, Place input, Place output, long outputs, long timeNs) {}
 
     record Snapshot(Path file, Mark mark) {}
+
+    /** A snapshot whose file is open, so that pruning cannot take it away. */
+    private record Opened(Snapshot snapshot, FileChannel file) {}
 
     private final Path folder;
     private final int client;
@@ -117,21 +132,18 @@ final class SnapshotFolder {
         prune(suffix);
     }
 
-    /** Loads the newest sound snapshot that this version can read, if there is one. Each damaged one that is passed over is reported. */
+    /** Loads the newest sound snapshot that this version can read, if there is one. Each damaged or unreadable one that is passed over is reported. */
     Optional<Mark> loadNewest(InputDispatcher state, int version, Consumer<String> alerts) throws IOException {
-        for (Path path : newestFirst(".snapshot")) {
-            try (FileChannel file = FileChannel.open(path)) {
-                Mark mark = verifiedMark(file);
-                if (mark == null) {
-                    alerts.accept("The snapshot " + path + " is damaged, and was passed over; delete it.");
-                } else if (mark.version <= version) {
-                    InputStream saved = new FilePrefixStream(file, file.size() - Integer.BYTES - MARK_BYTES);
-                    state.load(new DataInputStream(new BufferedInputStream(saved, BUFFER_BYTES)), mark.version);
-                    return Optional.of(mark);
-                }
+        Optional<Opened> newest = openNewest(version, true, alerts);
+        if (newest.isPresent()) {
+            try (FileChannel file = newest.get().file) {
+                InputStream saved = new FilePrefixStream(file, file.size() - Integer.BYTES - MARK_BYTES);
+                state.load(
+                        new DataInputStream(new BufferedInputStream(saved, BUFFER_BYTES)),
+                        newest.get().snapshot.mark.version);
             }
         }
-        return Optional.empty();
+        return newest.map(opened -> opened.snapshot.mark);
     }
 
     /** Of the newest snapshot that this version can read. Its checksum is not verified. */
@@ -145,15 +157,54 @@ final class SnapshotFolder {
     }
 
     private Optional<Snapshot> newest(int version, boolean verifies) throws IOException {
-        for (Path path : newestFirst(".snapshot")) {
-            try (FileChannel file = FileChannel.open(path)) {
-                Mark mark = verifies ? verifiedMark(file) : readMark(file);
-                if (mark != null && mark.version <= version) {
-                    return Optional.of(new Snapshot(path, mark));
+        Optional<Opened> newest = openNewest(version, verifies, _ -> {});
+        if (newest.isPresent()) {
+            newest.get().file.close();
+        }
+        return newest.map(Opened::snapshot);
+    }
+
+    /** A file that has gone was pruned for newer ones, so the folder is listed again if none of the listed ones will do. */
+    private Optional<Opened> openNewest(int version, boolean verifies, Consumer<String> alerts) throws IOException {
+        for (int listings = 0; listings < MAX_LISTINGS; listings++) {
+            boolean isOutdated = false;
+            for (Path path : newestFirst(".snapshot")) {
+                try {
+                    Optional<Opened> opened = open(path, version, verifies);
+                    if (opened.isPresent()) {
+                        return opened;
+                    }
+                } catch (NoSuchFileException _) {
+                    isOutdated = true;
+                } catch (StreamCorruptedException _) {
+                    alerts.accept("The snapshot " + path + " is damaged, and was passed over; delete it.");
+                } catch (IOException e) {
+                    alerts.accept("The snapshot " + path + " cannot be read (" + e + "), and was passed over.");
                 }
+            }
+            if (!isOutdated) {
+                break;
             }
         }
         return Optional.empty();
+    }
+
+    /** Empty if the snapshot is a later version's. */
+    private Optional<Opened> open(Path path, int version, boolean verifies) throws IOException {
+        FileChannel file = FileChannel.open(path);
+        boolean isUsable = false;
+        try {
+            Mark mark = verifies ? verifiedMark(file) : readMark(file);
+            if (mark == null) {
+                throw new StreamCorruptedException(path.toString());
+            }
+            isUsable = mark.version <= version;
+            return isUsable ? Optional.of(new Opened(new Snapshot(path, mark), file)) : Optional.empty();
+        } finally {
+            if (!isUsable) {
+                file.close();
+            }
+        }
     }
 
     @Override
