@@ -271,3 +271,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-290: a key for a topic of 19 digits opened nothing](other-290-a-long-topic-was-misread.md)
 - [crash-257: no service started while the cold store was down](crash-257-a-service-needed-the-cold-store-to-start.md)
 - [crash-263: a service failed to start while other copies pruned its snapshots](crash-263-a-service-start-raced-pruning.md)
+- [other-284: a leader whose clock had gained wrote markers without end](other-284-a-drifting-leader-wrote-markers.md)
+- [wrong-401: a twin was told that another's copy was its own](wrong-401-a-twin-was-told-of-anothers-copy.md)
+- [slow-402: replays get unequal turns](slow-402-replays-get-unequal-turns.md)
+- [Six seeds of 2467017b that the simulator misjudged](false-alarms-of-2467017b.md)
