@@ -314,7 +314,7 @@ public final class NodeCommand implements Runnable {
             return mode.withRecords(trustHistory, History.ORIGINAL);
         }
         LastLossFile note = LastLossFile.beside(options.file());
-        note.requireWritable();
+        note.requireWritable(id);
         return mode.withRecords(trustHistory, note.read());
     }
 
