@@ -38,7 +38,7 @@ class FixSessionIT extends FixVenue {
         assertRefused(asBob.replace("49=ALICE", "49=BOB 49=ALICE"), order(2, "a1"), logout(3));
         assertRefused("35=0 34=1 49=BOB 554=bob-example", asBob, order(2, "a2"), logout(3));
 
-        connect().send(logon(3)).await("35=A");
+        connect().send(logon(3)).await("35=A 34=3");
     }
 
     @Test

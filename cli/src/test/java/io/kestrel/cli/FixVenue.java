@@ -20,10 +20,12 @@ import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import quickfix.ConfigError;
 import quickfix.Message;
 
-/** The example's gateway, engine and two clusters, as processes, with two QuickFIX/J initiators logged on. */
+/** The example's gateway, engine and two clusters, as processes, with two QuickFIX/J initiators logged on. QuickFIX/J has one table of sessions for the JVM, so only one venue may run at a time. */
+@ResourceLock("quickfix.Session")
 abstract class FixVenue {
     private static final String NON_STOP = "NonStopSession=Y";
 
