@@ -158,6 +158,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-229: a FIX connection that was reset during its logon left its orders to trade](wrong-229-a-lost-fix-connection-kept-its-order.md)
 - [wrong-230: a filled FIX order was entered again after the steps for an expired copy](wrong-230-a-fix-order-was-entered-again-after-expiry.md)
 - [wrong-231: after a reset, a resent FIX order with an old ClOrdID got no answer](wrong-231-a-resent-fix-order-got-no-answer.md)
+- [wrong-246: `verify` blamed a healthy node for a revoked key](wrong-246-verify-blamed-a-node.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -193,6 +194,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-252: a relay went on serving a retired key](access-252-a-relay-served-a-retired-key.md)
 - [access-249: one FIX broker's password opened any other's session](access-249-one-fix-password-opened-any-session.md)
 - [access-250: the FIX gateway logged passwords](access-250-the-fix-gateway-logged-passwords.md)
+- [access-254: `restore` took a forged backup that a revoked reader had signed](access-254-a-revoked-reader-forged-a-backup.md)
 - [hang-1: one slow disk kept a majority from electing a leader, or from keeping one](hang-1-one-slow-disk.md)
 - [hang-2: a leader that served nobody led for ever](hang-2-leader-that-served-nobody.md)
 - [hang-3: readers waited for ever](hang-3-source-that-supplies-nothing.md)
@@ -275,3 +277,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-401: a twin was told that another's copy was its own](wrong-401-a-twin-was-told-of-anothers-copy.md)
 - [slow-402: replays get unequal turns](slow-402-replays-get-unequal-turns.md)
 - [Six seeds of 2467017b that the simulator misjudged](false-alarms-of-2467017b.md)
+- [other-287: a change of the nodes' key lifted caps](other-287-a-change-of-key-lifted-caps.md)

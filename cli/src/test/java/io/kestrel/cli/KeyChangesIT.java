@@ -264,6 +264,47 @@ class KeyChangesIT {
     }
 
     @Test
+    void capHoldsForBothIdsOfARenewedKeyUntilNoNodeAcceptsTheOld() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path key = add(cluster, "gateway", "publish");
+            Path old = Files.copy(key, cluster.folder.resolve("old.key"));
+            for (String step : List.of("start", "switch")) {
+                cluster.run("key", "rotate", step).succeeds();
+                restart(cluster, 0, 1, 2);
+            }
+            cluster.run("key", "cap", key, "1MB").succeeds();
+            cluster.run("key", "renew", key).succeeds();
+
+            cluster.run("key", "cap", old, "100KB").succeeds();
+            cluster.run("key", "rotate", "finish", "--shut-out").succeeds();
+
+            assertThat(List.of(old, key))
+                    .allSatisfy(file -> assertThat(
+                                    cluster.run("key", "cap", file).succeeds().stdout())
+                            .contains(" 100000 bytes"));
+        }
+    }
+
+    @Test
+    void restoreBelievesAReadersBackupOnlyIfThatKeyIsNamedAndNotRevoked() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path key = add(cluster, "archivist", "subscribe");
+            String id = HexFormat.of().toHexDigits(KeyFile.read(key).grant().keyId());
+            Path backup = cluster.folder.resolve("backup");
+            Path data = cluster.folder.resolve("restored");
+            cluster.pub("order\n", "--client=12").succeeds();
+            cluster.run("backup", "--to", backup, "--key", key).succeeds();
+
+            cluster.run("restore", "--from", backup, "--id=0", "--data", data).failsWith(1, "--signed-by");
+            cluster.run("restore", "--from", backup, "--id=0", "--data", data, "--signed-by", id)
+                    .succeeds();
+            cluster.run("key", "revoke", key).succeeds();
+            cluster.run("restore", "--from", backup, "--id=0", "--data", data, "--signed-by", id)
+                    .failsWith(1, "revoked");
+        }
+    }
+
+    @Test
     void keyForBothDirectionsMustSayWhatItMayRead() {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             Path key = cluster.folder.resolve("broker.key");
@@ -298,6 +339,7 @@ class KeyChangesIT {
 
             cluster.run("sub", "--from=start", "--to-end", "--key", key).failsWith(1, "has been revoked");
             cluster.run("status", "--key", key).failsWith(1, "has been revoked");
+            cluster.run("verify", "--cluster", cluster.file, "--key", key).failsWith(1, "has been revoked");
             cluster.run("top", "--key", key).failsWith(1, "has been revoked");
             cluster.run("backup", "--to", cluster.folder.resolve("backup"), "--key", key)
                     .failsWith(1, "has been revoked");

@@ -1,6 +1,7 @@
 package io.kestrel.cli.admin;
 
 import io.kestrel.cli.cluster.ClientOptions;
+import io.kestrel.cli.cluster.KeyRegister;
 import io.kestrel.cli.cluster.Operator;
 import io.kestrel.cli.process.Output;
 import io.kestrel.cli.process.SizeConverter;
@@ -11,6 +12,7 @@ import io.kestrel.client.status.AdminClient;
 import io.kestrel.client.status.NodeState;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -63,6 +65,9 @@ final class KeyCapCommand implements Runnable {
                 ? AdminChange.cap(keyId, bytesPerSecond.intValue())
                 : removes ? AdminChange.cap(keyId, 0) : AdminChange.nothing(keyId);
         int cap = commit(client.operator(), change, timeout).cap();
+        if (bytesPerSecond != null || removes) {
+            applyToOtherIds(keyId, cap);
+        }
         long inForce =
                 cap != 0 ? cap : client.cluster().settings().keyBytesPerSecond().getOrDefault(keyId, 0L);
         String id = HexFormat.of().toHexDigits(keyId);
@@ -70,6 +75,21 @@ final class KeyCapCommand implements Runnable {
         output.print(
                 "Key " + id + (inForce == 0 ? " has no cap." : " may publish " + inForce + " bytes a second" + source),
                 Output.object().put("id", id).put("bytes_per_s", inForce == 0 ? null : inForce));
+    }
+
+    /** Both IDs of a renewed key have its cap. Only an old ID's can be removed alone, which frees a place for `key renew`. */
+    private void applyToOtherIds(long keyId, int cap) {
+        KeyRegister register = new KeyRegister(client.file());
+        List<Long> ids = register.liveIdsOfSameKey(keyId);
+        for (long id : ids) {
+            boolean isOldIdFreed = removes && keyId != ids.getLast() && target.matches(NamedKey.ID_PATTERN);
+            if (cap != 0 && id != ids.getLast()) {
+                register.noteCapCopied(id);
+            }
+            if (id != keyId && !isOldIdFreed) {
+                AdminClient.Report _ = commit(client.operator(), AdminChange.cap(id, cap), timeout);
+            }
+        }
     }
 
     /** Returns what the leader says once the change is committed. */

@@ -81,15 +81,10 @@ final class KeyRotateCommand implements Runnable {
         Key key = cluster.nodeKey(nodeKeyFile);
         Operator operator = new Operator(cluster.cluster(), key.asClient());
         AdminClient answers = operator.takeStock(timeout);
+        retireOldKeys(key, operator, stragglers(answers, key.roots()));
         Roots next = step == null ? key.roots() : after(key.roots());
         if (!next.equals(key.roots())) {
             requireReached(stragglers(answers, key.roots()));
-            if (step == Step.FINISH) {
-                new KeyRegister(cluster.file())
-                        .retire(
-                                key.roots()::isOutdated,
-                                id -> KeyCapCommand.commit(operator, AdminChange.cap(id, 0), timeout));
-            }
             KeyFile.write(
                     nodeKeyFile != null ? nodeKeyFile : cluster.file().resolveSibling(KeyFile.NODE), key.with(next));
         }
@@ -98,6 +93,16 @@ final class KeyRotateCommand implements Runnable {
         output.print(
                 advice(next, left) + left.text("have yet to be restarted with this node.key", "still use old keys"),
                 left.addTo(Output.object().put("stage", stage)));
+    }
+
+    /** An old key keeps its cap for as long as any member accepts it. */
+    private void retireOldKeys(Key key, Operator operator, Stragglers left) {
+        if (key.roots().accepted().size() == 1 && left.behind().isEmpty() && absent.containsAll(left.silent())) {
+            new KeyRegister(cluster.file())
+                    .retire(
+                            key::givesSuccessorTo,
+                            id -> KeyCapCommand.commit(operator, AdminChange.cap(id, 0), timeout));
+        }
     }
 
     /** A step that has been taken already changes nothing. */

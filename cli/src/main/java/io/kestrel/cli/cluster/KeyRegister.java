@@ -88,6 +88,16 @@ public record KeyRegister(Path clusterFile) {
         return ids;
     }
 
+    /** As {@link #idsOfSameKey}, without those that are retired. */
+    public List<Long> liveIdsOfSameKey(long keyId) {
+        List<Long> ids = new ArrayList<>(idsOfSameKey(keyId));
+        ids.removeAll(read().stream()
+                .filter(line -> line.has("retired"))
+                .map(line -> HexFormat.fromHexDigitsToLong(line.path("id").asText()))
+                .toList());
+        return ids;
+    }
+
     /** The key has been renewed, and its cap takes a place in the log until the key is retired. */
     public void noteCapCopied(long keyId) {
         append(entry(keyId).put("cap_copied", true));

@@ -115,7 +115,7 @@ public final class Operator {
 
     /** As {@link #cluster}, after asking until a leader is confirmed, or for a second. */
     Cluster learnMembers() {
-        Answers _ = survey(some -> some.leader().isPresent(), Duration.ofSeconds(1));
+        survey(some -> some.leader().isPresent(), Duration.ofSeconds(1)).requireUnrevokedKey();
         return cluster;
     }
 

@@ -16,10 +16,12 @@ import io.kestrel.server.audit.Finding;
 import io.kestrel.server.audit.Head;
 import io.kestrel.server.backup.Restore;
 import io.kestrel.server.backup.RestoreSource;
+import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -85,6 +87,12 @@ public final class RestoreCommand implements Runnable {
                     "Take the source though neither a signature nor --head vouches for its end. If it is forged, the forgery is restored.")
     boolean trustUnsigned;
 
+    @Option(
+            names = "--signed-by",
+            paramLabel = "ID",
+            description = "The ID of the key that takes your backups, unless it is an admin key.")
+    String signer;
+
     @Mixin
     Output output;
 
@@ -134,7 +142,7 @@ public final class RestoreCommand implements Runnable {
             RestoreSource source =
                     RestoreSource.open(host, cluster, store, own.isPresent(), () -> options.nodeKey(keyFile));
             if (!trustUnsigned) {
-                source.requireProof(kept);
+                source.requireProof(kept, this::requireTrusted);
             }
             if (own.isEmpty()) {
                 noteRevocations(source.revokedKeys());
@@ -150,6 +158,22 @@ public final class RestoreCommand implements Runnable {
                                 new AuditProgress(line, "position"),
                                 new AuditProgress(line, "the check of position"));
             }
+        }
+    }
+
+    /** Every key that reads the whole stream can sign a backup, and so could sign a forgery. */
+    private void requireTrusted(Grant author) {
+        String id = HexFormat.of().toHexDigits(author.keyId());
+        if (Arrays.stream(RevokedKeysFile.beside(options.file()).read())
+                .anyMatch(revoked -> revoked == author.keyId())) {
+            throw new KestrelException(
+                    "The backup was signed by key " + id
+                            + ", which has been revoked, so it may be forged; give the head that `kestrel backup` printed as --head, or use another backup.");
+        }
+        if (!author.mayAdminister() && !id.equalsIgnoreCase(signer)) {
+            throw new KestrelException(
+                    "The backup was signed by key " + id
+                            + ", which is no admin key, so it may be forged; if `kestrel key list` shows that as the key which takes your backups, name it with --signed-by.");
         }
     }
 

@@ -24,10 +24,12 @@ import io.kestrel.server.ownership.HistoryToRestore;
 import io.kestrel.server.tiering.ColdAccess;
 import io.kestrel.server.tiering.StoredExpiry;
 import io.kestrel.server.tiering.StoredRevocations;
+import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -37,6 +39,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * @param head what the stream must come to; null for a cold store, whose objects the nodes have signed
  * @param expiredEnd all before this offset is known to have expired
  * @param revokedKeys the IDs of keys whose revocation the stream itself may lack
+ * @param author the key that signed a backup; null for a cold store
  * @param signatureCheck throws an {@link UnsignedException} unless the nodes' key vouches for the source's end
  */
 public record RestoreSource(
@@ -45,6 +48,7 @@ public record RestoreSource(
         Head head,
         long expiredEnd,
         List<Long> revokedKeys,
+        Grant author,
         Runnable signatureCheck) {
     /**
      * Throws if the source may be a forgery. A kept head of its very end needs no signature, as {@link Restore} holds the source to it.
@@ -52,8 +56,16 @@ public record RestoreSource(
      * @param kept may be null
      */
     public void requireProof(Head kept) {
+        requireProof(kept, _ -> {});
+    }
+
+    /** @param authorCheck throws unless the key that has signed a backup is to be believed */
+    public void requireProof(Head kept, Consumer<Grant> authorCheck) {
         if (kept == null || Audit.offsetOf(kept.position(), stream.history()) < stream.end()) {
             signatureCheck.run();
+            if (author != null) {
+                authorCheck.accept(author);
+            }
         }
     }
 
@@ -79,6 +91,7 @@ public record RestoreSource(
                 manifest.head(),
                 manifest.start(),
                 List.of(),
+                manifest.author(),
                 () -> manifest.requireSignature(nodeKey.get()));
     }
 
@@ -125,6 +138,7 @@ public record RestoreSource(
                 null,
                 expiredEnd,
                 Arrays.stream(revoked).boxed().toList(),
+                null,
                 () -> stored.requireSignatures(ColdAccess.signers(nodeKey, () -> streamId), memory));
     }
 }
