@@ -8,7 +8,7 @@
 
 **Fix.** Each step of a filtered reader now ends at the next batch that was sent, whose header has the count, or at that boundary. So the count is exact after every poll.
 
-**Test.** `FilteredCountTest` compares the count after every poll with the acknowledged positions, for a live reader and a replay, on random streams.
+**Test.** `FilteredCountTest` compares the count after every poll with the acknowledged positions, for a live reader and a replay, on random streams. Its first version passed without the fix, as its key had an empty range of topics.
 
 **Cost.** None. The wire is unchanged.
 

@@ -61,7 +61,7 @@ class FilteredCountTest {
     }
 
     private Subscriber read(SplittableRandom random) {
-        Key limited = rig.nodeKey.issue(new Grant(77, Grant.Role.SUBSCRIBE, 2, 2, new ReadLimit(OWN, OWN, true)));
+        Key limited = rig.nodeKey.issue(new Grant(77, Grant.Role.SUBSCRIBE, 2, 2, new ReadLimit(OWN, OWN + 1, true)));
         Program program = rig.outside.start("reader");
         Network network = program.host().networks().get();
         Subscriber reader =
