@@ -45,7 +45,7 @@ while True:
                 elif kind == b"S":
                     if body:
                         show(number, body)
-                    else:  # It stands for a message that no packet can hold.
+                    elif why:  # No packet can hold this message. Without a reason, the key may not read it.
                         print(why, file=sys.stderr, flush=True)
                     number += 1
                 elif kind == b"J":

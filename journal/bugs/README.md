@@ -159,6 +159,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-230: a filled FIX order was entered again after the steps for an expired copy](wrong-230-a-fix-order-was-entered-again-after-expiry.md)
 - [wrong-231: after a reset, a resent FIX order with an old ClOrdID got no answer](wrong-231-a-resent-fix-order-got-no-answer.md)
 - [wrong-246: `verify` blamed a healthy node for a revoked key](wrong-246-verify-blamed-a-node.md)
+- [wrong-247: a twin on a full cluster was told that it skips ahead](wrong-247-a-twin-was-told-it-skips-ahead.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -266,6 +267,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-190: a restarted node's rehearsal held the last descriptors for good](hang-190-a-rehearsal-held-the-last-descriptors.md)
 - [hang-266: after the founders were replaced, a running program could open nothing new](hang-266-a-program-forgot-the-members.md)
 - [hang-272: after a store was lost, no `seal` succeeded](hang-272-seal-waited-for-a-hole.md)
+- [hang-282: a publisher that was revoked while cut off never ended](hang-282-a-revoked-publisher-never-ended.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)
@@ -278,3 +280,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [slow-402: replays get unequal turns](slow-402-replays-get-unequal-turns.md)
 - [Six seeds of 2467017b that the simulator misjudged](false-alarms-of-2467017b.md)
 - [other-287: a change of the nodes' key lifted caps](other-287-a-change-of-key-lifted-caps.md)
+- [other-299: the Python reader printed `None` for each filtered message](other-299-python-printed-none.md)

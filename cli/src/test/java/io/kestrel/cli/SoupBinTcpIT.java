@@ -143,6 +143,19 @@ class SoupBinTcpIT {
         }
     }
 
+    @Test
+    void thePythonReaderSaysNothingOfMessagesThatItsKeyMayNotRead() throws IOException {
+        addUser("copy", "--role=subscribe", "--topic=17");
+        try (SoupClient next = logInAtNext("copy");
+                Run python = python("subscribe.py", "copy", next.first)) {
+            cluster.pub("other\n", "--client=171").succeeds();
+            cluster.pub("own\n", "--client=171", "--topic=17").succeeds();
+            Run.until("its own message", () -> python.stdout().contains("own"));
+
+            assertThat(python.stderr()).doesNotContain("None");
+        }
+    }
+
     /** A login at number 0 counts them. */
     @Test
     void countingTheMessagesKeepsNone() {

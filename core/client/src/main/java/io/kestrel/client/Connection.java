@@ -187,7 +187,7 @@ public final class Connection implements AutoCloseable {
         if (hasMetOtherStream) {
             requests.endAll(Failure.OTHER_STREAM);
         }
-        if (requests.outbox.deadlineNs() <= atNs) {
+        if (requests.outbox.deadlineNs() <= atNs || requests.outbox.firstWasGivenUp()) {
             endPublishersIfRevoked();
         }
         work += requests.expire(atNs);
@@ -310,7 +310,7 @@ public final class Connection implements AutoCloseable {
         return members.isRefusedAPlace(nowNs);
     }
 
-    /** Called when a request times out. Only a node can say that the key is revoked, and it does so only once that is committed. */
+    /** Called while a request is past its timeout. Only a node can say that the key is revoked, and it does so only once that is committed. */
     void endPublishersIfRevoked() {
         if (rejection().orElse(null) == Rejection.REVOKED) {
             requests.endAll(Failure.REVOKED);

@@ -119,8 +119,7 @@ final class MessageSettler {
                 yield onlyCopy ? Failure.FULL : isHeldBack ? Failure.HELD_BACK : Failure.UNSETTLED;
             }
             case GAP -> {
-                boolean waitsForRoom =
-                        !publisher.twin && !outbox.has(at, Outbox.BEYOND_RESENDS) && publisher.resends.has(value + 1);
+                boolean waitsForRoom = !outbox.has(at, Outbox.BEYOND_RESENDS) && publisher.resends.has(value + 1);
                 if (onlyCopy) {
                     yield waitsForRoom ? Failure.FULL : Failure.AFTER_GAP;
                 }

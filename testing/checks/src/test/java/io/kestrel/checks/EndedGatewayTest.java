@@ -7,6 +7,7 @@ import io.kestrel.client.Failure;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.client.Publisher;
+import io.kestrel.sim.world.Machine;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +77,19 @@ class EndedGatewayTest {
 
         assertThat(sender.publish(1).publisher.endedBy()).contains(Failure.REVOKED);
         assertThat(sender.publisher.state()).isEqualTo(Publisher.State.REFUSED);
+    }
+
+    @Test
+    void publisherWhoseKeyIsRevokedAfterItsMessagesHaveTimedOutEnds() {
+        Machine host = rig.fabric.addMachine();
+        Sender sender = new Sender(rig, host, 2).awaitOpen();
+        rig.hosts.forEach(node -> rig.fabric.cut(host, node));
+        assertThat(sender.publish(1).failures).containsExactly(Failure.TIMED_OUT);
+        rig.revoke(sender.key);
+        rig.hosts.forEach(node -> rig.fabric.mend(host, node));
+        rig.world.runFor(10 * SECOND);
+
+        assertThat(sender.publisher.endedBy()).contains(Failure.REVOKED);
     }
 
     @Test
