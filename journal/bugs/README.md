@@ -160,6 +160,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-231: after a reset, a resent FIX order with an old ClOrdID got no answer](wrong-231-a-resent-fix-order-got-no-answer.md)
 - [wrong-246: `verify` blamed a healthy node for a revoked key](wrong-246-verify-blamed-a-node.md)
 - [wrong-247: a twin on a full cluster was told that it skips ahead](wrong-247-a-twin-was-told-it-skips-ahead.md)
+- [wrong-248: a SoupBinTCP reader was told to log in at a byte position](wrong-248-told-a-byte-position.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -276,6 +277,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [crash-257: no service started while the cold store was down](crash-257-a-service-needed-the-cold-store-to-start.md)
 - [crash-263: a service failed to start while other copies pruned its snapshots](crash-263-a-service-start-raced-pruning.md)
 - [other-284: a leader whose clock had gained wrote markers without end](other-284-a-drifting-leader-wrote-markers.md)
+- [other-286: a fenced gateway forgot the bytes of its unknown messages](other-286-a-fenced-gateway-forgot-its-bytes.md)
 - [wrong-401: a twin was told that another's copy was its own](wrong-401-a-twin-was-told-of-anothers-copy.md)
 - [slow-402: replays get unequal turns](slow-402-replays-get-unequal-turns.md)
 - [Six seeds of 2467017b that the simulator misjudged](false-alarms-of-2467017b.md)
