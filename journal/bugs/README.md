@@ -81,6 +81,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-207: FIX orders were counted as received, but never entered or rejected](loss-207-fix-orders-vanished-in-a-long-outage.md)
 - [loss-208: fills and cancels after a FIX session's close were thrown away](loss-208-fix-reports-were-dropped-at-the-close.md)
 - [loss-209: after a new `format`, the FIX gateway dropped its reports](loss-209-fix-reports-were-dropped-after-a-format.md)
+- [loss-219: an orderly stop left the last messages out of the cold store](loss-219-an-orderly-stop-left-the-tail-out.md)
+- [loss-220: a folder and a link to it passed for two cold stores](loss-220-one-store-passed-for-two.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)

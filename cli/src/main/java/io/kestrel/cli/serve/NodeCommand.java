@@ -17,7 +17,6 @@ import io.kestrel.cli.metrics.StageCollector;
 import io.kestrel.cli.metrics.TraceFile;
 import io.kestrel.cli.metrics.TraceOptions;
 import io.kestrel.cli.metrics.Watchdog;
-import io.kestrel.cli.process.Deadline;
 import io.kestrel.cli.process.Errors;
 import io.kestrel.cli.process.Output;
 import io.kestrel.cli.process.Termination;
@@ -45,7 +44,6 @@ import io.kestrel.transport.os.LifelineWatcher;
 import io.kestrel.transport.os.WorkerThread;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -70,8 +68,8 @@ import picocli.CommandLine.Option;
             "  kestrel node --cluster venue/cluster.toml --id 0 --data /data/kestrel"
         })
 public final class NodeCommand implements Runnable {
-    private static final Duration HAND_OVER_PATIENCE = Duration.ofSeconds(1);
-    private static final long HAND_OVER_POLL_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long HISTORY_POLL_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long CATCH_UP_POLL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int NO_LEADER = -1;
 
@@ -274,7 +272,10 @@ public final class NodeCommand implements Runnable {
                 Shortage.runWithoutWaiting(() -> Rehearsal.run(cluster, id, end::isDone));
             }
             end.join();
-            handOver(node);
+            OrderlyStop.handOver(node, id);
+            if (stop.isDone()) {
+                OrderlyStop.flushToColdTier(node, id);
+            }
         }
         return !stop.isDone();
     }
@@ -321,7 +322,7 @@ public final class NodeCommand implements Runnable {
     /** Waits until the cluster has gone on, in a new history or without one. */
     private void noteHistory(Node node, History noted, CompletableFuture<?> end) {
         while (!end.isDone() && (node.state().leader() == NO_LEADER || node.begunHistory() == null)) {
-            LockSupport.parkNanos(HAND_OVER_POLL_NS);
+            LockSupport.parkNanos(HISTORY_POLL_NS);
         }
         History begun = node.begunHistory();
         if (begun != null && begun.id() > noted.id()) {
@@ -403,18 +404,5 @@ public final class NodeCommand implements Runnable {
         return file.isEmpty() && bytesPerSecond == 0 && syncNs == 0
                 ? disk
                 : new SlowDisk(disk, delayNs, bytesPerSecond);
-    }
-
-    /** A leader gives up its role before its successor has won, and may be needed for the vote. */
-    private void handOver(Node node) {
-        boolean led = node.state().role() == NodeState.Role.LEADER;
-        node.retire();
-        for (Deadline deadline = new Deadline(HAND_OVER_PATIENCE); led && !deadline.hasPassed(); ) {
-            NodeState state = node.state();
-            if (state.leader() != NO_LEADER && state.leader() != id) {
-                return;
-            }
-            LockSupport.parkNanos(HAND_OVER_POLL_NS);
-        }
     }
 }

@@ -70,6 +70,7 @@ final class ArchiveServices implements Retention.Custody {
     private final ColdScrub scrub;
     private final ScrubSchedule schedule;
     private final ColdAccess access;
+    private final TailSchedule tail;
     private final Network digestNetwork;
 
     ArchiveServices(
@@ -91,6 +92,11 @@ final class ArchiveServices implements Retention.Custody {
         this.skip = new CatchUpSkip(node.geometry().segmentBytes());
         this.schedule = new ScrubSchedule(node, storage.segments.smallFiles());
         this.scrub = new ColdScrub(node, peers, schedule.damage());
+        this.tail = new TailSchedule(
+                node,
+                peers,
+                () -> storage.history().id(),
+                store == null ? 1 : store.copies().size());
         this.digestNetwork = resources.network();
         ReadGate gate = storage.scheduler.gate(ReadClass.RECLAIM, digestNetwork);
         StreamReader reader = storage.ownReader(gate);
@@ -109,11 +115,7 @@ final class ArchiveServices implements Retention.Custody {
         UploadWindow window = new UploadWindow(
                 node.settings().cold().streams(), node.settings().backgroundTickNs());
         UploadLease lease = new UploadLease(node, peers, retention::isShort, window::isUploading);
-        TailSchedule tail = new TailSchedule(
-                node,
-                peers,
-                () -> storage.history().id(),
-                store == null ? 1 : store.copies().size());
+
         DigestWorker.Parts parts = new DigestWorker.Parts(
                 storage, writer, digester, digestQuorum, peers, expiryRule, lease, leads, tier, scrub, tail, rereads);
         List<Worker> workers = new ArrayList<>(List.of(new DigestWorker(node, digestNetwork, parts)));
@@ -174,6 +176,9 @@ final class ArchiveServices implements Retention.Custody {
                         network -> new TailUploader(node, network, tiering, ofStore, storage.witness::owesComparison)
                                 ::advance));
             }
+            if (store.copies().size() > 1) {
+                workers.add(worker("disk-cold-alias", _ -> storage.guard::reviewAliases));
+            }
             workers.add(worker("disk-cold-damage", _ -> tiering::reviewScrub));
             workers.add(worker("disk-cold-survey", _ -> new StoreSurvey(node, tiering)::advance));
             for (int i = 0; i < Math.ceilDiv(node.settings().cold().streams(), 2); i++) {
@@ -200,6 +205,17 @@ final class ArchiveServices implements Retention.Custody {
     /** For any thread: as {@link PeerArchives#expiredEnd}. */
     long expiredEnd(long oldest) {
         return peers.expiredEnd(storage.segments.expiry().end(), oldest);
+    }
+
+    /** See {@link Node#flushToColdTier}. */
+    void flush() {
+        if (node.isVoter()) {
+            tail.flush(storage.terms.commit());
+        }
+    }
+
+    boolean isFlushed() {
+        return tier == null || tail.isFlushed(tier.storedEnd());
     }
 
     private boolean askPeersForSeal(long segment) {

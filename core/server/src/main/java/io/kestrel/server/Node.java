@@ -93,6 +93,7 @@ public final class Node implements AutoCloseable {
 
     private ConsensusWorker consensusWorker;
     private NodeStatus nodeStatus;
+    private ArchiveServices archiveServices;
     private Chain chain;
     private ReplicatedState replicatedState;
     private CommitDater dater;
@@ -204,6 +205,16 @@ public final class Node implements AutoCloseable {
         consensusWorker.retire();
     }
 
+    /** For any thread, before a stop: starts to give the cold tier all that is committed by now. */
+    public void flushToColdTier() {
+        archiveServices.flush();
+    }
+
+    /** For any thread: whether the last {@link #flushToColdTier} has finished. */
+    public boolean isFlushedToColdTier() {
+        return archiveServices.isFlushed();
+    }
+
     /** After the workers have stopped. The witness stays behind. */
     @Override
     public void close() {
@@ -244,8 +255,7 @@ public final class Node implements AutoCloseable {
         PeerArchives archives = new PeerArchives(node);
         ClockFile clockFile = new ClockFile(node, segments, resources.network());
         workers.add(clockFile.worker());
-        ArchiveServices archiveServices =
-                new ArchiveServices(node, resources, storage, archives, clockFile.clock, nodeStatus::leads);
+        archiveServices = new ArchiveServices(node, resources, storage, archives, clockFile.clock, nodeStatus::leads);
         ArchiveReader archive = new ArchiveReader(
                 host,
                 terms,
@@ -312,7 +322,7 @@ public final class Node implements AutoCloseable {
         PeerRetryLookup peerRetryLookup = new PeerRetryLookup(node, pool, resources.network(), terms, archives);
         resources.add(peerRetryLookup::close);
         workers.add(peerRetryLookup);
-        Retention retention = addHousekeeping(node, disk, storage, writer, archiveServices, archives);
+        Retention retention = addHousekeeping(node, disk, storage, writer, archives);
         workers.addAll(archiveServices.workers(writer, retention));
         SequencerPipe[] sequencerPipes = addLanes(node, coreNetwork, storage.replicatedState);
         clients = new ClientCensus(
@@ -337,12 +347,7 @@ public final class Node implements AutoCloseable {
     }
 
     private Retention addHousekeeping(
-            NodeContext node,
-            Disk disk,
-            NodeStorage storage,
-            DiskWriter writer,
-            ArchiveServices archiveServices,
-            PeerArchives archives) {
+            NodeContext node, Disk disk, NodeStorage storage, DiskWriter writer, PeerArchives archives) {
         Host host = node.host();
         Settings settings = node.settings();
         Retention.Policy policy = new Retention.Policy(

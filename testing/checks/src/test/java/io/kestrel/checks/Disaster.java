@@ -236,6 +236,14 @@ final class Disaster {
             }
         }
 
+        /** As on SIGTERM. */
+        void stop() {
+            node.retire();
+            node.flushToColdTier();
+            world.runUntil(node::isFlushedToColdTier, 10 * World.SECOND);
+            kill();
+        }
+
         void restartWithRetentionConfirmed() {
             kill();
             Program operator = host.start("touch");

@@ -98,6 +98,27 @@ class IndependentStoresTest extends ColdScenario {
                 .contains(0L);
     }
 
+    @Test
+    void oneStoreUnderTwoNamesCannotBeClaimed() {
+        begin(new Disaster(4, 3, true));
+        StoreClaims commands = cluster.storeCommands(cluster.fileWithStores("bucket", "link"));
+        assertThatThrownBy(() -> commands.claim(true, StoreClaims.Heir.NONE))
+                .hasMessageContaining("is the same place as");
+    }
+
+    @Test
+    void nodesThatAreGivenOneStoreUnderTwoNamesSaySoAndConfirmNoSeal() {
+        begin(new Disaster(4, 3, true));
+        publish(100);
+        for (Site site : cluster.sites) {
+            site.start(cluster.fileWithStores("bucket", "link"), StartMode.NORMAL);
+            cluster.awaitHealthy();
+        }
+        publish(100);
+        assertThatThrownBy(new Recoveries(cluster)::seal).hasMessageContaining("does not yet have the stream");
+        assertThat(cluster.trace).anyMatch(line -> line.contains("is the same place as"));
+    }
+
     private Cluster moveTo(String... stores) {
         Settings.Cold cold = new Settings.Cold(
                 cluster.fileWithStores(stores).settings().cold().stores(), 2, 0);

@@ -265,6 +265,20 @@ class StoredTailTest {
         assertThat(pieces().keySet()).doesNotContainAnyElementsOf(old.keySet());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 100})
+    void coldTierAloneHasEveryMessageAfterAnOrderlyStop(int messages) {
+        begin(messages).publish(60);
+        operator.seal();
+        writer.publish(messages);
+        cluster.world.runFor(SECOND / 2);
+        site(0).kill();
+        site(1).kill();
+        site(2).stop();
+        operator.loseEveryDiskAndGoOn();
+        assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
+    }
+
     private Writer begin(long seed) {
         return begin(new Disaster(seed, 3, true));
     }

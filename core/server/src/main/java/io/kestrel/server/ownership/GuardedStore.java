@@ -50,6 +50,7 @@ final class GuardedStore implements Store {
     private volatile StoreIdentity pendingClaim;
     private volatile long trustedClaim;
     private volatile String otherStream;
+    private volatile String lastingObjection;
 
     GuardedStore(NodeContext node, Store store, StoreGuard guard, StoreRecord record, Segments segments) {
         this.node = node;
@@ -73,6 +74,12 @@ final class GuardedStore implements Store {
     /** Why the node must stop, if the store has turned out to hold another stream's segments; or null. */
     String otherStream() {
         return otherStream;
+    }
+
+    /** From now on every check fails, for that reason. */
+    void refuseForGood(String objection) {
+        lastingObjection = objection;
+        passedLastCheck = false;
     }
 
     boolean isRecognised() {
@@ -103,6 +110,9 @@ final class GuardedStore implements Store {
 
     /** Returns false if the store has no identity and none is expected yet. Throws if it is not this stream's present store. */
     boolean check() {
+        if (lastingObjection != null) {
+            throw refusal(lastingObjection);
+        }
         // Read first, or another thread's adoption between the two would make the store seem to have lost its identity.
         long knownGeneration = record.generation();
         StoreIdentity found = readIdentity();

@@ -86,6 +86,7 @@ public final class StoreClaims {
                 .filter(store -> StoreIdentity.readFrom(store, host.memory()) == null)
                 .forEach(store ->
                         StoreProbe.writeIfAbsent(store, host.memory().allocate(StoreProbe.BYTES), host.random()));
+        requireDistinct();
     }
 
     /** Marks the stores, so that no loss is accepted on them until they are claimed again. Running nodes go on using them. */
@@ -113,6 +114,7 @@ public final class StoreClaims {
                                 + " or correct cold_store, and only if it is meant to be empty, add --empty.");
             }
         }
+        requireDistinct();
         // A store that is put back on the list, or has lost its identity, must not undo the last hand-over.
         Store source = stores.stream()
                 .filter(StoreClaims::holdsMessages)
@@ -133,6 +135,12 @@ public final class StoreClaims {
             store.delete(LEFT);
         }
         return claim.owner();
+    }
+
+    private void requireDistinct() {
+        StoreAliases.find(stores, host).forEach((index, objection) -> {
+            throw new KestrelException("The cold store " + stores.get(index).location() + " " + objection + ".");
+        });
     }
 
     /** One that is missing or another cluster's counts as damaged. */

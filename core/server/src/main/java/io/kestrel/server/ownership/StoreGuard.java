@@ -15,6 +15,7 @@ import io.kestrel.server.runtime.NodeContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -29,6 +30,7 @@ import java.util.function.Supplier;
  */
 public final class StoreGuard {
     private static final long NO_HISTORY = -1;
+    private static final long ALIAS_CHECK_RETRY_NS = TimeUnit.MINUTES.toNanos(1);
 
     private final NodeContext node;
     private final Supplier<History> history;
@@ -40,6 +42,7 @@ public final class StoreGuard {
 
     private StoreInUseCheck inUseCheck;
     private long rollCallHistory = NO_HISTORY;
+    private long aliasCheckDueNs = Long.MIN_VALUE;
 
     private volatile long foundedHistory = NO_HISTORY;
     private volatile boolean isRunning;
@@ -141,6 +144,23 @@ public final class StoreGuard {
         if (!isSuperseded && stores.stream().allMatch(GuardedStore::isRecognised)) {
             inUseCheck().review(hasLeader);
         }
+    }
+
+    /**
+     * For one thread, which may wait for the stores: refuses each that is an earlier one under another name. Such an entry shows the right
+     * identity with no {@code claim-store}, so each process checks once. Returns false, as there is never more to do.
+     */
+    public boolean reviewAliases() {
+        if (node.nowNs() >= aliasCheckDueNs && node.isVoter() && identity() != null && mayWrite()) {
+            try {
+                StoreAliases.find(stores.stream().map(guarded -> guarded.store).toList(), node.host())
+                        .forEach((index, objection) -> stores.get(index).refuseForGood(objection));
+                aliasCheckDueNs = Long.MAX_VALUE;
+            } catch (UncheckedIOException _) {
+                aliasCheckDueNs = node.nowNs() + ALIAS_CHECK_RETRY_NS;
+            }
+        }
+        return false;
     }
 
     /** For the digest worker's thread. */

@@ -39,6 +39,8 @@ public final class TailSchedule {
 
     /** An operator repeats the request until it is met, so one that has not come again by then has been given up. */
     private volatile long requestLapsesNs = Long.MIN_VALUE;
+    /** What this node wants stored before it stops. */
+    private volatile Mark flushed;
 
     public TailSchedule(NodeContext node, PeerArchives peers, LongSupplier history, int storeCount) {
         this.node = node;
@@ -46,6 +48,7 @@ public final class TailSchedule {
         this.history = history;
         this.unstored = mark(0);
         this.requested = unstored;
+        this.flushed = unstored;
         this.stores = IntStream.range(0, storeCount).mapToObj(OfStore::new).toList();
     }
 
@@ -68,6 +71,16 @@ public final class TailSchedule {
             requested = mark(end);
         }
         requestLapsesNs = node.nowNs() + REQUEST_LIFE_NS;
+    }
+
+    /** For any thread: this node is about to stop, so it uploads all before that offset at once, unless a peer has. */
+    public void flush(long end) {
+        flushed = mark(end);
+    }
+
+    /** For any thread: whether every store is known to have what {@link #flush} asked for. */
+    public boolean isFlushed(long segmentsEnd) {
+        return endOf(flushed) <= knownEnd(segmentsEnd);
     }
 
     /** For any thread. */
@@ -109,6 +122,9 @@ public final class TailSchedule {
 
         /** While another store is down, no node reports anything as stored, so every voter then keeps to the holder's gap. */
         boolean isDue(boolean holdsLease, long segmentsEnd) {
+            if (endOf(flushed) > endOf(stored) && !isFlushed(segmentsEnd)) {
+                return true;
+            }
             boolean hasRested = node.nowNs() - stored.atNs >= HOLDERS_GAP_NS;
             if (holdsLease) {
                 return isRequested() || hasRested;
