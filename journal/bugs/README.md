@@ -285,3 +285,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [Six seeds of 2467017b that the simulator misjudged](false-alarms-of-2467017b.md)
 - [other-287: a change of the nodes' key lifted caps](other-287-a-change-of-key-lifted-caps.md)
 - [other-299: the Python reader printed `None` for each filtered message](other-299-python-printed-none.md)
+- [other-285: an idle forwarding relay had a healthy leader voted out](other-285-an-idle-relay-unseated-a-leader.md)
+- [hang-274: with no cold tier, a new distant standby never outran expiry](hang-274-a-distant-copy-never-outran-expiry.md)

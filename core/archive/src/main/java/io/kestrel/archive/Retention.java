@@ -97,6 +97,7 @@ public final class Retention {
     private final AsideExpiry asideExpiry;
     private final DamagedStart damagedStart;
     private final RoomGauge gauge;
+    private final CopyHold copyHold = new CopyHold();
     /** When the last few segments went, oldest first. */
     private final Deque<Long> recycledNs = new ArrayDeque<>();
 
@@ -241,7 +242,7 @@ public final class Retention {
                 : next <= Math.min(dueEnd, custody.heldEnd());
         boolean expires = next <= mayGoEnd
                 && (next <= custody.sealedEnd() || isBeyondRepair)
-                && (makesRoom || ages.mayExpireBefore(next));
+                && (makesRoom || expiresByAge(next, durable, nowNs));
         boolean isStored = makesRoom && !policy.expireBySize();
         if (expires && !isStored && next > custody.checkedEnd()) {
             segments.expiry().extendTo(next);
@@ -276,6 +277,17 @@ public final class Retention {
                 && (wantedBytes + segments.aside().bytesBefore(NEVER) > sizeLimitBytes()
                         || wantedBytes > gauge.capacityBytes());
         return asideExpiry.releaseOne(isOverBudget, settled, resets) || expires;
+    }
+
+    private boolean expiresByAge(long end, long durable, long nowNs) {
+        boolean isTooOld = ages.mayExpireBefore(end);
+        boolean isHeld = copyHold.holds(end, isTooOld, nowNs) && hasRoomToSpare(durable);
+        return isTooOld && !isHeld;
+    }
+
+    /** For any thread: a member has yet to copy the log from that position, or none if it is {@link Long#MAX_VALUE}. See {@link CopyHold}. */
+    public void holdForCopyFrom(long position) {
+        copyHold.setNeededFrom(position);
     }
 
     /** Whether the node would keep the segment that ends at its log's start, were it there. */

@@ -96,6 +96,25 @@ class ForwardingTest {
     }
 
     @Test
+    void relayWithNoGatewaysUnseatsNoLeaderThatItHasNeverLinkedTo() {
+        sender(1, false).program.kill();
+        rig.world.runFor(SECOND);
+        int restarted = rig.follower();
+        rig.programs[restarted].kill();
+        rig.start(restarted);
+        rig.world.runFor(30 * SECOND);
+        Sender operator = new Sender(rig, rig.cluster, rig.outside, rig.key(Grant.Role.ADMIN, 2), 2, false).awaitOpen();
+
+        var _ = operator.connection.stepDown(rig.nodes[restarted].state().epoch(), restarted);
+        rig.await("it leads", () -> rig.leader() == restarted);
+        operator.program.kill();
+        int epoch = rig.nodes[restarted].state().epoch();
+        rig.world.runFor(8 * SECOND);
+
+        assertThat(rig.nodes[rig.leader()].state().epoch()).isEqualTo(epoch);
+    }
+
+    @Test
     void relayRepairsLossesWithoutItsGatewaysLeaving() {
         Flow.Socket socket = relayed(socket(1));
         Flow flow = socket.steady(1, 3000, 20 * MS);

@@ -6,8 +6,10 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Settings;
 import io.kestrel.client.Subscriber;
+import io.kestrel.client.status.MemberChangeClient;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.From;
+import io.kestrel.log.MemberChange;
 import io.kestrel.log.Memory;
 import io.kestrel.server.Node;
 import io.kestrel.server.replica.StartMode;
@@ -117,6 +119,23 @@ final class Rig {
         Host host = memory == null ? own : own.with(memory);
         nodes[id] = new Node(host, file, nodeKey, id, drives.get(id).mount(programs[id]), null, mode);
         nodes[id].workers().forEach(programs[id]::run);
+    }
+
+    /** Adds the first member after the founders, and runs it in that program. */
+    Node addStandby(Machine host, Program program) {
+        Program tool = outside.start("member");
+        MemberChangeClient client = new MemberChangeClient(
+                tool.host(),
+                tool.host().networks().get(),
+                cluster,
+                key(Grant.Role.ADMIN, 0),
+                MemberChange.add(Address.toString(host.address(7000))));
+        await("the standby is a member", () -> client.poll() >= 0 && client.isDone());
+        Drive drive = new Drive(world, 100 * World.US, 0);
+        Node standby = new Node(
+                program.host(), client.cluster(), nodeKey, nodes.length, drive.mount(program), null, StartMode.NORMAL);
+        standby.workers().forEach(program::run);
+        return standby;
     }
 
     /** Negative if there is none. */

@@ -4,16 +4,10 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.client.status.MemberChangeClient;
-import io.kestrel.log.MemberChange;
 import io.kestrel.server.Node;
 import io.kestrel.server.relay.Relay;
-import io.kestrel.server.replica.StartMode;
-import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
-import io.kestrel.sim.world.World;
-import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import java.util.List;
 import java.util.Map;
@@ -82,18 +76,7 @@ class SecondSiteTest {
     }
 
     private LongSupplier startStandby() {
-        Program tool = rig.outside.start("member");
-        MemberChangeClient client = new MemberChangeClient(
-                tool.host(),
-                tool.host().networks().get(),
-                rig.cluster,
-                rig.key(Grant.Role.ADMIN, 0),
-                MemberChange.add(Address.toString(far.address(7000))));
-        rig.await("the standby is a member", () -> client.poll() >= 0 && client.isDone());
-        Drive drive = new Drive(rig.world, 100 * World.US, 0);
-        Node standby = new Node(
-                program.host(), client.cluster(), rig.nodeKey, 3, drive.mount(program), null, StartMode.NORMAL);
-        standby.workers().forEach(program::run);
+        Node standby = rig.addStandby(far, program);
         return () -> standby.state().durable();
     }
 

@@ -245,10 +245,13 @@ final class PublisherSessions implements Acceptor.Sessions {
         publishRoom();
     }
 
+    /** A relay's key is left out. It links to a node only when a gateway asks, so its absence says nothing of that node. */
     void noteKeysInTouch(ConnectedKeys keys, long nowNs) {
         for (int slot = 0; slot < slots.size(); slot++) {
             PublisherSession publisherSession = slots.get(slot);
-            if (publisherSession != null && publisherSession.udp.inTouchNs() > nowNs - ConnectedKeys.WINDOW_NS) {
+            if (publisherSession != null
+                    && publisherSession.session.grant().mayPublish()
+                    && publisherSession.udp.inTouchNs() > nowNs - ConnectedKeys.WINDOW_NS) {
                 keys.add(publisherSession.keyId());
             }
         }

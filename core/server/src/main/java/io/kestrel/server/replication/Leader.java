@@ -50,6 +50,7 @@ final class Leader implements StatusService.ReadIndex {
     private static final long MAX_HEARTBEAT_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final long STAMP_GAP_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long IN_TOUCH_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(1);
 
     final LeaderMembers members;
@@ -167,6 +168,7 @@ final class Leader implements StatusService.ReadIndex {
         node.counters().set(Counter.BOTTLENECK, Bottleneck.NONE.ordinal());
         node.counters().set(Counter.AWAITING_COLD_CHECK, 0);
         node.counters().set(Counter.STANDBY_LAG_MILLISECONDS, 0);
+        retention.holdForCopyFrom(Long.MAX_VALUE);
         sequencer.close();
         announce(null);
         warningDueNs = Long.MIN_VALUE;
@@ -419,12 +421,17 @@ final class Leader implements StatusService.ReadIndex {
         room.review(replica.end(), nowNs);
         int keysInTouch = ConnectedKeys.count(sequencerPipes, nowNs);
         node.counters().set(Counter.BOTTLENECK, sequencer.bottleneck(nowNs).ordinal());
+        long neededFrom = Long.MAX_VALUE;
         for (int peer = 0; peer < Membership.SLOTS; peer++) {
             if (peer != node.slot() && node.members().isMember(peer)) {
                 checkWhatIsAwaitedBy(peer, nowNs);
                 sendHeartbeat(peer, keysInTouch, nowNs);
+                FollowerProgress progress = quorum.progress(peer);
+                neededFrom =
+                        progress.echoNs() > nowNs - IN_TOUCH_NS ? Math.min(neededFrom, progress.durable()) : neededFrom;
             }
         }
+        retention.holdForCopyFrom(neededFrom);
     }
 
     private void sendHeartbeat(int follower, int keysInTouch, long nowNs) {

@@ -1,0 +1,16 @@
+# hang-274: with no cold tier, a new distant standby never outran expiry
+
+**Found by** an independent check of 2467017b.
+
+**How it showed.** With four segments expiring each second, a standby 80 ms away began its copy afresh three times a second, for good.
+
+**Cause.** Only a cluster with a cold tier gave a fresh copy [a head start](../copying-against-recycling.md). Otherwise it began at the next segment to expire, which lived for less time than a new session takes to get up to speed.
+
+**What failed.** We gave such a copy the head start once expiry had overtaken it, and left the rest to `Backfill`. The case held, but 13 of 400 seeds failed, and 6 when only standbys skipped.
+A node gained its standing without segments that the others then kept after all. `Backfill` came later, and under `expire_by_size` it leaves a third of the limit unfilled.
+
+**Fix.** The leader lets expiry by age wait for a member that is in touch and still needs the oldest segment (`CopyHold`). That keeps more, and never less. It waits for 10 s at most, and only while a third of its room is free.
+
+**What is left.** Expiry by size has no room to wait in, so the bug stays open for `expire_by_size`.
+
+**Test.** `CopyAgainstExpiryTest`. Its case by age failed before, and its case by size is expected to fail.
