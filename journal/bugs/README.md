@@ -83,6 +83,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-209: after a new `format`, the FIX gateway dropped its reports](loss-209-fix-reports-were-dropped-after-a-format.md)
 - [loss-219: an orderly stop left the last messages out of the cold store](loss-219-an-orderly-stop-left-the-tail-out.md)
 - [loss-220: a folder and a link to it passed for two cold stores](loss-220-one-store-passed-for-two.md)
+- [loss-409: `status` advised expiring messages within the retention](loss-409-status-advised-expiring-young-messages.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -160,6 +161,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-229: a FIX connection that was reset during its logon left its orders to trade](wrong-229-a-lost-fix-connection-kept-its-order.md)
 - [wrong-230: a filled FIX order was entered again after the steps for an expired copy](wrong-230-a-fix-order-was-entered-again-after-expiry.md)
 - [wrong-231: after a reset, a resent FIX order with an old ClOrdID got no answer](wrong-231-a-resent-fix-order-got-no-answer.md)
+- [wrong-243: with half of the disks lost, `status` said that the election should end soon](wrong-243-status-awaited-an-impossible-election.md)
+- [wrong-244: `member add` called a voter a standby](wrong-244-member-add-called-a-voter-a-standby.md)
 - [wrong-246: `verify` blamed a healthy node for a revoked key](wrong-246-verify-blamed-a-node.md)
 - [wrong-247: a twin on a full cluster was told that it skips ahead](wrong-247-a-twin-was-told-it-skips-ahead.md)
 - [wrong-248: a SoupBinTCP reader was told to log in at a byte position](wrong-248-told-a-byte-position.md)
@@ -198,6 +201,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-252: a relay went on serving a retired key](access-252-a-relay-served-a-retired-key.md)
 - [access-249: one FIX broker's password opened any other's session](access-249-one-fix-password-opened-any-session.md)
 - [access-250: the FIX gateway logged passwords](access-250-the-fix-gateway-logged-passwords.md)
+- [access-253: a `publish-subscribe` key for one client read every client's messages](access-253-a-role-read-everything.md)
 - [access-254: `restore` took a forged backup that a revoked reader had signed](access-254-a-revoked-reader-forged-a-backup.md)
 - [hang-1: one slow disk kept a majority from electing a leader, or from keeping one](hang-1-one-slow-disk.md)
 - [hang-2: a leader that served nobody led for ever](hang-2-leader-that-served-nobody.md)
@@ -277,7 +281,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [slow-13: syncs that stall for another cause starve replays](slow-13-stalled-syncs-starve-replays.md)
 - [other-290: a key for a topic of 19 digits opened nothing](other-290-a-long-topic-was-misread.md)
 - [crash-257: no service started while the cold store was down](crash-257-a-service-needed-the-cold-store-to-start.md)
+- [crash-262: commands damaged the files that they rewrote](crash-262-commands-damaged-their-files.md)
 - [crash-263: a service failed to start while other copies pruned its snapshots](crash-263-a-service-start-raced-pruning.md)
+- [crash-265: `dev` ended in an internal error if an added member led](crash-265-dev-knew-only-the-founders.md)
 - [other-284: a leader whose clock had gained wrote markers without end](other-284-a-drifting-leader-wrote-markers.md)
 - [other-286: a fenced gateway forgot the bytes of its unknown messages](other-286-a-fenced-gateway-forgot-its-bytes.md)
 - [wrong-401: a twin was told that another's copy was its own](wrong-401-a-twin-was-told-of-anothers-copy.md)
@@ -287,3 +293,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-299: the Python reader printed `None` for each filtered message](other-299-python-printed-none.md)
 - [other-285: an idle forwarding relay had a healthy leader voted out](other-285-an-idle-relay-unseated-a-leader.md)
 - [hang-274: with no cold tier, a new distant standby never outran expiry](hang-274-a-distant-copy-never-outran-expiry.md)
+- [other-289: `key revoke NAME` failed for every renewed key](other-289-a-renewed-key-had-no-name.md)

@@ -8,7 +8,7 @@
 
 **Fix.** A `Host` holds `KnownMembers`: the latest list that the program has learned, for each cluster ID and list of founders. `MemberDirectory.ofProgram` starts from it and adds to it. A SoupBinTCP session has a host of its own, and so is given the relay's latest `Cluster`.
 
-**Test.** `ProgramMembersTest`.
+**Test.** `ProgramMembersTest`. At first it passed without the fix, as its client was given the simulator's cluster file, which follows each change.
 
 **Cost.** One volatile read in a subscriber's look at its sources. A program that has learned of a move no longer turns to the founders for what it opens, so restart it if the cluster is then formatted on the founders' hosts. A client with nothing open still learns nothing.
 

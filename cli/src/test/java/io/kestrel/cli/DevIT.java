@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,6 +67,31 @@ class DevIT {
         Run.until(
                 "the nodes have ended",
                 () -> nodes.stream().allMatch(node -> node.info().command().isEmpty()));
+    }
+
+    @Test
+    void devCarriesOnWhenAFounderHasBeenReplacedByAMemberThatLeadsOrIsDown() throws IOException {
+        Run dev = awaitReady(run("dev", "--port", port));
+        String address = "127.0.0.1:" + (port + 3 * Cluster.PORTS);
+        run("member", "add", address).succeeds();
+        Run added = run("node", "--id=3", "--data", home.resolve("node-3"));
+        run("member", "promote", 3).succeeds();
+        assertThat(run("member", "add", address).succeeds().stdout())
+                .contains("is a voter")
+                .doesNotContain("empty folder");
+        run("member", "remove", 0).succeeds();
+        Run.until("dev tells of the founder's end", () -> dev.stderr().contains("Node 0"));
+        dev.terminate().succeeds();
+
+        // The added member keeps its short timeout, and so stands first.
+        Path file = home.resolve(".kestrel/dev").resolve(ClusterFile.NAME);
+        Files.writeString(
+                file, Files.readString(file).replace("election_timeout = \"100ms\"", "election_timeout = \"1s\""));
+        awaitReady(run("dev")).terminate().succeeds();
+        added.terminate().succeeds();
+
+        assertThat(awaitReady(run("dev")).stdout()).doesNotContain("node 0");
+        assertThat(dev.stderr()).doesNotContain("To restart it");
     }
 
     private Run run(Object... arguments) {

@@ -7,6 +7,8 @@ import static io.kestrel.cli.Archives.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -48,6 +50,19 @@ class ExpireIT {
             publish(cluster, 2, 3);
             assertThat(cluster.replay().getFirst().position()).isBetween(5 * SEGMENT, 5 * SEGMENT + 1000);
             assertThat(verify(cluster).get("start").asLong()).isEqualTo(5 * SEGMENT);
+        }
+    }
+
+    @Test
+    void previewWarnsByTheNodesRetentionThoughTheOperatorsFileHasAShorterOne() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "retention=2h")) {
+            publish(cluster, 1, 7);
+            Files.writeString(cluster.file, Files.readString(cluster.file).replace("\"2h\"", "\"1s\""));
+
+            assertThat(cluster.run("expire", "--before", Instant.now())
+                            .succeeds()
+                            .stdout())
+                    .contains("younger than the retention of 2h");
         }
     }
 

@@ -18,7 +18,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,8 +44,8 @@ final class MemberChangeOptions {
     @Mixin
     Output output;
 
-    /** @param success says what has been done to the member with an ID */
-    void make(MemberChange change, IntFunction<String> success) {
+    /** @param success says what has been done to the member with an ID, given the list that came of it */
+    void make(MemberChange change, BiFunction<Integer, MemberList, String> success) {
         Operator operator = client.operator();
         NodeState _ = operator.requireLeader(timeout);
         if (change.kind() == MemberChange.Kind.ADD
@@ -64,7 +64,7 @@ final class MemberChangeOptions {
         String warning = voters.size() % 2 == 0
                 ? " An even number survives no more failures than one fewer, so promote or remove another."
                 : "";
-        output.print(success.apply(change.subjectIn(list)) + " The voters are " + voters + "." + warning, json);
+        output.print(success.apply(change.subjectIn(list), list) + " The voters are " + voters + "." + warning, json);
     }
 
     private void awaitCommit(Operator operator, MemberChange change) {

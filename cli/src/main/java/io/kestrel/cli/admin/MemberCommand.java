@@ -88,8 +88,11 @@ public final class MemberCommand {
         public void run() {
             options.make(
                     MemberChange.add(endpoint.toString()),
-                    id -> "Node " + id + " is a standby. Start it on an empty folder, with `kestrel node --id " + id
-                            + " --data D`.");
+                    (id, list) -> list.isVoter(id)
+                            ? "Node " + id + " has that address, and is a voter already; nothing was changed."
+                            : "Node " + id
+                                    + " is a standby. If it has never run, start it on an empty folder, with `kestrel node --id "
+                                    + id + " --data D`.");
         }
     }
 
@@ -106,7 +109,7 @@ public final class MemberCommand {
 
         @Override
         public void run() {
-            options.make(MemberChange.promote(id), _ -> "Node " + id + " is a voter.");
+            options.make(MemberChange.promote(id), (_, _) -> "Node " + id + " is a voter.");
         }
     }
 
@@ -124,7 +127,7 @@ public final class MemberCommand {
 
         @Override
         public void run() {
-            options.make(MemberChange.remove(id), _ -> "Node " + id + " is removed.");
+            options.make(MemberChange.remove(id), (_, _) -> "Node " + id + " is removed.");
         }
     }
 }

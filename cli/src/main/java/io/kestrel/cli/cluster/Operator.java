@@ -10,6 +10,8 @@ import io.kestrel.client.status.AdminClient;
 import io.kestrel.client.status.MemberChangeClient;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.client.status.StatusClient;
+import io.kestrel.consensus.Membership;
+import io.kestrel.log.Counter;
 import io.kestrel.log.MemberChange;
 import io.kestrel.log.MemberChange.Verdict;
 import io.kestrel.log.MemberList;
@@ -18,9 +20,11 @@ import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.VersionRange;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -92,6 +96,21 @@ public final class Operator {
                                 .orElse(
                                         "No node answered; check that the cluster runs, that this cluster file is its own, and that this key is still valid."));
             }
+        }
+
+        /**
+         * The longest retention among the voters, once a majority has told theirs. The operator's own cluster file may have any other.
+         * A node of 0.2.0 tells none.
+         */
+        public OptionalLong retentionNs() {
+            long[] told = members.voterIds().stream()
+                    .flatMap(id -> of(id).stream())
+                    .mapToLong(state -> state.counters().getOrDefault(Counter.RETENTION_NS, 0L))
+                    .filter(retentionNs -> retentionNs > 0)
+                    .toArray();
+            return told.length < new Membership(members).majoritySize()
+                    ? OptionalLong.empty()
+                    : Arrays.stream(told).max();
         }
 
         public List<NodeState> inGoodStanding() {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,6 +32,8 @@ import picocli.CommandLine.Option;
             "  kestrel expire --before 671088640 --yes"
         })
 public final class ExpireCommand implements Runnable {
+    private static final Duration STRAGGLER_WAIT = Duration.ofSeconds(1);
+
     @Mixin
     ClientOptions client;
 
@@ -66,6 +69,8 @@ public final class ExpireCommand implements Runnable {
         try (ManualExpiry expiry = new ManualExpiry(
                 Hosts.of(client.cluster()), client.learnMembers(client.key()), client.key(), timeout.toNanos())) {
             ManualExpiry.Plan plan = expiry.plan(before);
+            OptionalLong retentionNs =
+                    client.operator().surveyAll(STRAGGLER_WAIT).retentionNs();
             boolean deletes = yes && plan.bytes() > 0;
             List<Integer> pending = deletes ? expiry.carryOut(plan) : List.of();
             ObjectNode json = Output.object()
@@ -74,14 +79,14 @@ public final class ExpireCommand implements Runnable {
                     .put("bytes", plan.bytes())
                     .put("from", plan.from().map(Instant::toString).orElse(null))
                     .put("until", plan.until().map(Instant::toString).orElse(null))
-                    .put("within_retention", isWithinRetention(plan))
+                    .put("within_retention", isWithinRetention(plan, retentionNs))
                     .put("deleted", deletes);
             pending.forEach(json.putArray("pending_nodes")::add);
-            output.print(describe(plan, pending), json);
+            output.print(describe(plan, retentionNs, pending), json);
         }
     }
 
-    private String describe(ManualExpiry.Plan plan, List<Integer> pending) {
+    private String describe(ManualExpiry.Plan plan, OptionalLong retentionNs, List<Integer> pending) {
         if (plan.bytes() == 0) {
             return "There is nothing to expire. The stream starts at position " + plan.start()
                     + ", only whole segments go, and the newest five stay.";
@@ -96,9 +101,11 @@ public final class ExpireCommand implements Runnable {
                 plan.bytes() / 1e6,
                 describe(plan.from()),
                 describe(plan.until())));
-        if (!yes && isWithinRetention(plan)) {
-            lines.add("WARNING: some of that may be younger than the retention of "
-                    + Quantities.formatDuration(client.cluster().settings().retentionNs()) + ".");
+        if (!yes && isWithinRetention(plan, retentionNs)) {
+            lines.add("WARNING: some of that may be younger than the retention"
+                    + (retentionNs.isPresent()
+                            ? " of " + Quantities.formatDuration(retentionNs.getAsLong()) + "."
+                            : ", which too few nodes have told."));
         }
         if (!yes) {
             lines.add("Nothing has been deleted. To delete it for good, run this again with `--before " + plan.end()
@@ -111,8 +118,8 @@ public final class ExpireCommand implements Runnable {
         return String.join("\n", lines);
     }
 
-    private boolean isWithinRetention(ManualExpiry.Plan plan) {
-        Instant keptFrom = Instant.now().minusNanos(client.cluster().settings().retentionNs());
+    private static boolean isWithinRetention(ManualExpiry.Plan plan, OptionalLong retentionNs) {
+        Instant keptFrom = Instant.now().minusNanos(retentionNs.orElse(Long.MAX_VALUE));
         return plan.bytes() > 0 && plan.until().filter(keptFrom::isAfter).isEmpty();
     }
 

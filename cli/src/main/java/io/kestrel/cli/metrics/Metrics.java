@@ -46,6 +46,7 @@ public final class Metrics {
             Counter.CLUSTER_VERSION,
             Counter.NODE_VERSION,
             Counter.UNPROVEN_BYTES,
+            Counter.RETENTION_NS,
             Counter.VOTERS,
             Counter.STANDBYS,
             Counter.STANDBY_LAG_MILLISECONDS,

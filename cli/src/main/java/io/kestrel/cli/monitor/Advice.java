@@ -90,7 +90,7 @@ record Advice(Cluster cluster, Operator.Answers answers) {
                         Duration.ofSeconds(count(state, Counter.EXPIRY_DELAY_SECONDS)),
                         Duration.ofSeconds(count(state, Counter.EXPIRY_OVERDUE_SECONDS)),
                         Instant.now(),
-                        cluster.settings().retentionNs()));
+                        answers.retentionNs()));
     }
 
     private Optional<String> onSegment() {
@@ -174,7 +174,7 @@ record Advice(Cluster cluster, Operator.Answers answers) {
                     + ", start it on an empty one,"
                     + " and give a node `--accept-loss=" + latest + "`; whatever only that folder holds is then lost.");
         }
-        if (lost().size() < majority() && lost().size() + copied().size() >= majority()) {
+        if (leavesMajority(lost().size()) && !leavesMajority(lost().size() + copied().size())) {
             return Optional.of(
                     "The data folder of " + names(copied()) + " is a copy, which may be an old one, and too few"
                             + " originals are left to show that nothing is missing, so nothing starts by itself. If each was"
@@ -182,14 +182,14 @@ record Advice(Cluster cluster, Operator.Answers answers) {
                             + " lost, and positions go on as they were. If any is an older backup, put back the latest folders if"
                             + " you can. Otherwise " + acceptLoss());
         }
-        if (lost().size() >= majority()) {
-            return Optional.of(
-                    "The disks of " + names(lost()) + " are empty or old, and they are a majority, so acknowledged"
-                            + " messages may be missing and nothing starts by itself. Put back their own folders if you can."
-                            + (states().allMatch(state -> state.epoch() == 0)
-                                    ? " If this is a new cluster, stop the nodes and `kestrel format` a new folder for each."
-                                    : "")
-                            + " Otherwise " + acceptLoss());
+        if (!leavesMajority(lost().size())) {
+            return Optional.of("The disks of " + names(lost()) + " are empty or old, and they are "
+                    + (lost().size() < majority() ? "half of the voters" : "a majority") + ", so acknowledged"
+                    + " messages may be missing and nothing starts by itself. Put back their own folders if you can."
+                    + (states().allMatch(state -> state.epoch() == 0)
+                            ? " If this is a new cluster, stop the nodes and `kestrel format` a new folder for each."
+                            : "")
+                    + " Otherwise " + acceptLoss());
         }
         long longest = states().mapToLong(NodeState::durable).max().orElse(0);
         List<Integer> cutOff = those(state -> state.durable() + count(state, Counter.CUT_OFF_BYTES) > longest);
@@ -230,7 +230,7 @@ record Advice(Cluster cluster, Operator.Answers answers) {
         }
         String waits = "The cluster waits for " + names(awaited) + ": it needs " + missing
                 + " more in good standing, or every node. ";
-        if (lost().size() + copied().size() + awaited.size() < majority()) {
+        if (leavesMajority(lost().size() + copied().size() + awaited.size())) {
             return waits + "Restart what is down, on an empty folder if its own is lost." + onTrust(missing);
         }
         if (lost().isEmpty()) {
@@ -267,6 +267,11 @@ record Advice(Cluster cluster, Operator.Answers answers) {
 
     private static long count(NodeState state, Counter counter) {
         return state.counters().getOrDefault(counter, 0L);
+    }
+
+    /** The rule of a unanimous election: the disks that remain credible must be a majority. With an even number, half is too few. */
+    private boolean leavesMajority(int doubtedDisks) {
+        return cluster.memberList().voterIds().size() - doubtedDisks >= majority();
     }
 
     private int majority() {

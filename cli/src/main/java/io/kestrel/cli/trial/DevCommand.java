@@ -20,6 +20,7 @@ import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.os.OperatorFile;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.DiskState;
+import io.kestrel.log.MemberList;
 import io.kestrel.transport.Address;
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -107,7 +108,7 @@ public final class DevCommand implements Callable<Integer> {
                 nodes.start(id);
             }
             Operator operator = new Operator(cluster, KeyFile.read(file.resolveSibling(KeyFile.OPERATOR)));
-            awaitReady(operator, nodes, stop).ifPresent(leader -> announce(file, cluster, nodes, leader));
+            awaitReady(operator, nodes, stop).ifPresent(leader -> announce(file, operator.cluster(), nodes, leader));
             nodes.reportDeathsUntil(stop);
         }
         return 0;
@@ -168,45 +169,64 @@ public final class DevCommand implements Callable<Integer> {
 
     /** Returns the leader, or nothing if asked to stop first. */
     private static Optional<NodeState> awaitReady(Operator operator, DevNodes nodes, CompletableFuture<Void> stop) {
+        int founders = operator.cluster().size();
         for (Deadline deadline = new Deadline(START_PATIENCE); !stop.isDone(); ) {
             nodes.requireAllAlive();
-            Operator.Answers answers = operator.survey(Operator.Answers::isHealthy, LOOK_AROUND);
-            if (answers.isHealthy()) {
+            Operator.Answers answers = operator.survey(some -> isReady(some, founders), LOOK_AROUND);
+            if (isReady(answers, founders)) {
                 return answers.leader();
             }
-            if (answers.nodes().stream()
-                    .allMatch(node -> node.isPresent() && node.get().disk() == DiskState.COPIED)) {
+            List<Integer> own = ownVoters(answers.members(), founders);
+            if (!own.isEmpty()
+                    && own.stream()
+                            .map(answers::of)
+                            .allMatch(node -> node.isPresent() && node.get().disk() == DiskState.COPIED)) {
                 throw new KestrelException(
                         "This folder is a copy, and may be an old one; add --moved to carry on from it all the same.");
             }
             if (deadline.hasPassed()) {
-                throw new KestrelException("The nodes did not become ready in time; see their logs in the folder.");
+                throw new KestrelException(
+                        "The nodes did not become ready in time; see their logs in the folder, and start any member that you have added.");
             }
         }
         return Optional.empty();
     }
 
+    private static boolean isReady(Operator.Answers answers, int founders) {
+        return answers.leader().isPresent()
+                && answers.inGoodStanding().stream()
+                        .map(NodeState::node)
+                        .toList()
+                        .containsAll(ownVoters(answers.members(), founders));
+    }
+
+    /** The founders that are still members. Whoever has added another member runs that one. */
+    private static List<Integer> ownVoters(MemberList members, int founders) {
+        return members.voterIds().stream().filter(id -> id < founders).toList();
+    }
+
     private void announce(Path file, Cluster cluster, DevNodes nodes, NodeState leader) {
         ObjectNode json = Output.object().put("event", "ready").put("cluster", file.toString());
         ArrayNode members = json.put("leader", leader.node()).putArray("nodes");
-        StringBuilder text = new StringBuilder("ready: %d nodes, led by node %d; the cluster file is %s\n"
-                .formatted(cluster.size(), leader.node(), file));
-        for (int id = 0; id < cluster.size(); id++) {
+        List<Integer> own = ownVoters(cluster.memberList(), cluster.size());
+        StringBuilder text = new StringBuilder(
+                "ready: %d nodes, led by node %d; the cluster file is %s\n".formatted(own.size(), leader.node(), file));
+        for (int id : own) {
             String address = Address.toString(cluster.peerAddress(id));
             members.addObject().put("id", id).put("pid", nodes.pid(id)).put("address", address);
             text.append("  node %d  pid %d  %s  log %s\n".formatted(id, nodes.pid(id), address, nodes.log(id)));
         }
         String flag = file.equals(ClusterOption.defaultFile()) ? "" : " --cluster " + Launcher.quote(file.toString());
+        String kill = own.contains(leader.node()) ? "\n  kill -9 " + nodes.pid(leader.node()) + "    # the leader" : "";
         text.append("""
 
                 Try these in another terminal:
                   echo hello | %1$s pub --client 1%2$s
                   %1$s sub --from start%2$s
-                  %1$s status%2$s
-                  kill -9 %3$d    # the leader
+                  %1$s status%2$s%3$s
 
                 Ctrl-C stops the cluster.\
-                """.formatted(Launcher.asTyped(), flag, nodes.pid(leader.node())));
+                """.formatted(Launcher.asTyped(), flag, kill));
         output.print(text.toString(), json);
     }
 }

@@ -59,7 +59,7 @@ final class DevNodes implements AutoCloseable {
 
     void requireAllAlive() {
         for (int id = 0; id < processes.size(); id++) {
-            if (!processes.get(id).isAlive()) {
+            if (!processes.get(id).isAlive() && !wasRemoved(id)) {
                 throw new KestrelException("Node " + id + " did not start: " + lastWords(id));
             }
         }
@@ -93,7 +93,16 @@ final class DevNodes implements AutoCloseable {
         }
     }
 
+    /** Only the node itself can tell before the others answer. */
+    private boolean wasRemoved(int id) {
+        return lastWords(id).contains("has been removed from the cluster");
+    }
+
     private void reportDeath(int id) {
+        if (wasRemoved(id)) {
+            System.err.printf("Node %d has stopped, as it is no member any more.%n", id);
+            return;
+        }
         String restart = arguments(id).map(Launcher::quote).collect(Collectors.joining(" "));
         System.err.printf(
                 "Node %d (pid %d) ended with exit code %d. The others carry on. To restart it:%n  %s %s%n",

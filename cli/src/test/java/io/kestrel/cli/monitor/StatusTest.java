@@ -1,6 +1,7 @@
 package io.kestrel.cli.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.cli.cluster.Operator;
@@ -10,8 +11,12 @@ import io.kestrel.client.Settings;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
+import io.kestrel.log.MemberList;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.VersionRange;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -161,6 +166,65 @@ class StatusTest {
                 .contains("node 1 speaks wire version 6")
                 .doesNotContain("no leader", "Restart", "--accept-loss");
         assertThat(status.json().at("/nodes/2/other_wire_version").asInt()).isEqualTo(6);
+    }
+
+    @Test
+    void halfOfTheDisksLostOrCopiedIsTooManyForAnElection() {
+        assertThat(adviceToFourVoters(DiskState.LOST)).contains("--accept-loss").doesNotContain("should end soon");
+        assertThat(adviceToFourVoters(DiskState.COPIED)).contains("--moved");
+        assertThat(adviceToFourVoters(null)).contains("each on its own data folder");
+    }
+
+    /** Two have intact disks. The others have that one, or are down if it is null. */
+    private static String adviceToFourVoters(DiskState ofTwo) {
+        MemberList four = CLUSTER.memberList().with(new MemberList.Member(3, true, "10.0.0.4:100"));
+        List<Optional<NodeState>> nodes = four.ids().stream()
+                .map(id ->
+                        Optional.ofNullable(id < 2 ? DiskState.INTACT : ofTwo).map(disk -> recovering(id, disk, 0)))
+                .toList();
+        Operator.Answers answers =
+                new Operator.Answers(nodes, Optional.empty(), new TreeMap<>(), four, Map.of(), false);
+        return new Advice(CLUSTER.with(four, Address::parse), answers).withoutLeader();
+    }
+
+    @Test
+    void adviceToExpireGoesByTheLongestRetentionThatAMajorityOfNodesTell() {
+        NodeState leader = state(0, NodeState.Role.LEADER, 2, 500, 0, 0);
+        NodeState follower = state(1, NodeState.Role.FOLLOWER, 2, 500, 0, 0);
+        for (NodeState node : List.of(leader, follower)) {
+            node.counters().put(Counter.EXPIRY_DELAY_SECONDS, 7200L);
+            node.counters().put(Counter.EXPIRY_OVERDUE_SECONDS, 3600L);
+        }
+        Duration longest = Duration.ofDays(900);
+        leader.counters().put(Counter.RETENTION_NS, longest.toNanos() / 2);
+        assertThat(status(leader, leader, follower, null).text())
+                .contains("Expiry is")
+                .doesNotContain("--before");
+
+        follower.counters().put(Counter.RETENTION_NS, longest.toNanos());
+
+        String time = status(leader, leader, follower, null).text().replaceFirst("(?s).*--before (\\S+)`.*", "$1");
+        assertThat(Instant.parse(time)).isCloseTo(Instant.now().minus(longest), within(1, ChronoUnit.HOURS));
+    }
+
+    private static NodeState recovering(int id, DiskState disk, long history) {
+        return new NodeState(
+                id,
+                NodeState.Role.RECOVERING,
+                2,
+                -1,
+                0,
+                0,
+                0,
+                0,
+                0,
+                false,
+                disk,
+                CLUSTER.membersChecksum(),
+                0,
+                history,
+                List.of(),
+                Map.of());
     }
 
     private static NodeState follower(long behindBytes, long history) {

@@ -113,6 +113,8 @@ public enum Counter {
             "How long the oldest committed bytes that the cold tier lacks have been due for upload on this node; or 0."),
     UNPROVEN_BYTES(
             "How much of the log that this node loaded it has yet to compare with its peers. Until then it could commit nothing as leader."),
+    RETENTION_NS(
+            "The retention that this node has in force; or its setting, while it has no record of an earlier one."),
     ;
 
     private final String help;

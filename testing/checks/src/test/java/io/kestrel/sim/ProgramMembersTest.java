@@ -1,5 +1,6 @@
 package io.kestrel.sim;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
@@ -61,23 +62,28 @@ class ProgramMembersTest {
 
     private static final class Client extends Actor implements Publisher.Listener {
         private final Key key;
+        /** The venue updates its own file, as an operator would. */
+        private final Cluster foundersFile;
+
         private final List<Runnable> polls = new ArrayList<>();
 
         Client(Venue venue) {
             super(venue, venue.fabric.addMachine(), "client");
             this.key = venue.nodeKey.issue(new Grant(CLIENT, Grant.Role.PUBLISH_SUBSCRIBE, CLIENT, CLIENT));
+            this.foundersFile = venue.cluster;
             program.run(this);
         }
 
         Publisher openPublisher() {
-            Connection connection = connect(key);
+            Connection connection =
+                    new Connection(program.host(), network(), foundersFile, key, Connection.Options.DEFAULTS);
             polls.add(connection::poll);
             return connection.twin(CLIENT, this);
         }
 
         Subscriber subscribe() {
             Subscriber subscriber = new Subscriber(
-                    program.host(), network(), venue.cluster, key, From.LIVE, Subscriber.Options.DEFAULTS);
+                    program.host(), network(), foundersFile, key, From.LIVE, Subscriber.Options.DEFAULTS);
             polls.add(() -> subscriber.poll(_ -> {}));
             return subscriber;
         }

@@ -7,6 +7,7 @@ import io.kestrel.server.runtime.NodeContext;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -33,7 +34,6 @@ public final class ExpiryDelay {
 
     private final NodeContext node;
     private final ClusterExpiryRule rule;
-    private final long retentionNs;
     private final long notableNs;
 
     private long lastProvenAgeNs;
@@ -46,20 +46,22 @@ public final class ExpiryDelay {
         this.node = node;
         this.rule = rule;
         this.reviewDueNs = node.nowNs() + REVIEW_NS;
-        this.retentionNs = node.settings().retentionNs();
-        this.notableNs = Math.clamp(retentionNs / RETENTION_DIVISOR, MIN_NOTABLE_NS, MAX_NOTABLE_NS);
+        this.notableNs = Math.clamp(node.settings().retentionNs() / RETENTION_DIVISOR, MIN_NOTABLE_NS, MAX_NOTABLE_NS);
     }
 
-    /** What the log and {@code kestrel status} say. */
-    public static String advice(Duration delay, Duration overdue, Instant now, long retentionNs) {
+    /** What the log and {@code kestrel status} say. It names no time unless the nodes' retention is known. */
+    public static String advice(Duration delay, Duration overdue, Instant now, OptionalLong retentionNs) {
+        String command = retentionNs.isPresent()
+                ? "`kestrel expire --before "
+                        + now.minusNanos(retentionNs.getAsLong()).truncatedTo(ChronoUnit.SECONDS) + "`"
+                : "the `kestrel expire` command that the leader's log gives";
         return "Expiry is " + Forecast.roughly(delay)
                 + " late, because time before an upgrade, or while the hosts were off, does not count"
                 + " toward retention. "
                 + (overdue.isPositive()
                         ? "The oldest messages are " + Forecast.roughly(overdue)
                                 + " past it by their timestamps, and still take room. If the"
-                                + " clocks are right, run `kestrel expire --before "
-                                + now.minusNanos(retentionNs).truncatedTo(ChronoUnit.SECONDS) + "`."
+                                + " clocks are right, run " + command + "."
                         : "Nothing is overdue yet. Leave room for that much more of the stream, or run `kestrel expire --before"
                                 + " TIME` once messages are past the retention.");
     }
@@ -80,6 +82,7 @@ public final class ExpiryDelay {
             return;
         }
         long wallNs = node.host().wallClock().nanoTime();
+        long retentionNs = node.counters().get(Counter.RETENTION_NS);
         long labelledAgeNs = oldest == null ? 0 : wallNs - oldest.timestampNs();
         lateReviews = labelledAgeNs - provenAgeNs >= notableNs ? lateReviews + 1 : 0;
         boolean isDelayed = lateReviews > SETTLING_REVIEWS;
@@ -96,7 +99,7 @@ public final class ExpiryDelay {
                             Duration.ofSeconds(delaySeconds),
                             Duration.ofSeconds(overdueSeconds),
                             Instant.EPOCH.plusNanos(wallNs),
-                            retentionNs));
+                            OptionalLong.of(retentionNs)));
         }
     }
 }

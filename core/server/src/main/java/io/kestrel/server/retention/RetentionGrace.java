@@ -4,6 +4,7 @@ import io.kestrel.archive.Disk;
 import io.kestrel.archive.HintFile;
 import io.kestrel.archive.RecordType;
 import io.kestrel.archive.Segments;
+import io.kestrel.log.Counter;
 import io.kestrel.server.runtime.NodeContext;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -65,6 +66,7 @@ public final class RetentionGrace {
             retentionNs = wantedNs;
         }
         peers.setRetentionInForce(retentionNs);
+        node.counters().set(Counter.RETENTION_NS, record.get() > 0 ? retentionNs : wantedNs);
         if (retentionNs == wantedNs && wantedNs != record.get()) {
             record.save(wantedNs);
         }
