@@ -84,6 +84,13 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-219: an orderly stop left the last messages out of the cold store](loss-219-an-orderly-stop-left-the-tail-out.md)
 - [loss-220: a folder and a link to it passed for two cold stores](loss-220-one-store-passed-for-two.md)
 - [loss-409: `status` advised expiring messages within the retention](loss-409-status-advised-expiring-young-messages.md)
+- [loss-201: a rehearsed restore led its clients to the real cluster](loss-201-a-drill-reached-the-real-cluster.md)
+- [loss-205: `claim-store` silenced the running cluster's answer to the roll call](loss-205-a-claim-silenced-the-roll-call.md)
+- [loss-210: an uncommitted tail hid what a standby held](loss-210-a-tail-hid-a-standbys-messages.md)
+- [loss-211: `--accept-loss` did not wait for added members](loss-211-a-loss-did-not-wait-for-added-members.md)
+- [loss-212: a take-over's new IDs hid a live leader](loss-212-new-ids-hid-a-live-leader.md)
+- [loss-215: a forgotten `--accept-loss` gave up a node that was only rebooting](loss-215-a-forgotten-flag-accepted-a-loss.md)
+- [loss-217: an accepted loss preferred an earlier stream's longer backup](loss-217-a-loss-chose-an-earlier-stream.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -166,6 +173,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-246: `verify` blamed a healthy node for a revoked key](wrong-246-verify-blamed-a-node.md)
 - [wrong-247: a twin on a full cluster was told that it skips ahead](wrong-247-a-twin-was-told-it-skips-ahead.md)
 - [wrong-248: a SoupBinTCP reader was told to log in at a byte position](wrong-248-told-a-byte-position.md)
+- [wrong-240: a new stream inherited an earlier one's record of expiry](wrong-240-a-new-stream-inherited-expiry.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -186,6 +194,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [crash-92: a rename or a start that found no room stopped its node](crash-92-a-rename-or-a-start-without-room.md)
 - [crash-105: a misdirected write passed for another cluster's ballot](crash-105-a-stray-slot-passed-for-a-ballot.md)
 - [crash-261: one broker's Logon with a reset stopped the whole FIX gateway](crash-261-a-fix-reset-stopped-the-gateway.md)
+- [crash-256: a rehearsed restore stopped every real voter](crash-256-a-drill-stopped-the-real-voters.md)
 - [access-1: replayed datagrams between nodes were believed](access-1-replayed-datagrams.md)
 - [access-2: one publish key ran leader after leader out of heap](access-2-client-ids-filled-the-heap.md)
 - [access-3: a publisher over shared memory could stop a node, or rewrite its stream](access-3-publishers-could-write-shared-memory.md)
@@ -275,6 +284,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-266: after the founders were replaced, a running program could open nothing new](hang-266-a-program-forgot-the-members.md)
 - [hang-272: after a store was lost, no `seal` succeeded](hang-272-seal-waited-for-a-hole.md)
 - [hang-282: a publisher that was revoked while cut off never ended](hang-282-a-revoked-publisher-never-ended.md)
+- [hang-267: after a restore, running clients kept a lost list of members](hang-267-clients-kept-a-lost-list.md)
+- [hang-268: new founders took in an earlier stream's members or store](hang-268-founders-took-an-earlier-streams-members.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)

@@ -205,6 +205,11 @@ public final class NodeCommand implements Runnable {
                 .ofNode(id, cluster.peerAddress(id))
                 .require();
         mode = mode.acceptsLoss() ? withOperatorsRecords(mode, cluster) : mode;
+        if (!mode.acceptsLoss()) {
+            usedFlagMark().clear();
+        } else if (usedFlagMark().isSetFor(lostHistory)) {
+            mode = mode.withFlagLeftOver();
+        }
         HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         Key key = options.nodeKey(keyFile);
         CompletableFuture<Void> stop = Termination.interceptInServer();
@@ -264,8 +269,8 @@ public final class NodeCommand implements Runnable {
                             .put("id", id)
                             .put("pid", ProcessHandle.current().pid())
                             .put("metrics", metrics.url()));
-            if (mode.acceptsLoss() && store == null) {
-                noteHistory(node, mode.lastLoss(), end);
+            if (mode.acceptsLoss()) {
+                noteOutcome(node, store == null, mode.lastLoss(), end);
             }
             if (rehearses) {
                 awaitCatchUp(node, cluster, end);
@@ -320,14 +325,21 @@ public final class NodeCommand implements Runnable {
     }
 
     /** Waits until the cluster has gone on, in a new history or without one. */
-    private void noteHistory(Node node, History noted, CompletableFuture<?> end) {
+    private void noteOutcome(Node node, boolean keepsLastLoss, History noted, CompletableFuture<?> end) {
         while (!end.isDone() && (node.state().leader() == NO_LEADER || node.begunHistory() == null)) {
             LockSupport.parkNanos(HISTORY_POLL_NS);
         }
         History begun = node.begunHistory();
-        if (begun != null && begun.id() > noted.id()) {
+        if (!end.isDone()) {
+            usedFlagMark().set(lostHistory);
+        }
+        if (keepsLastLoss && begun != null && begun.id() > noted.id()) {
             LastLossFile.beside(options.file()).write(begun);
         }
+    }
+
+    private UsedFlagMark usedFlagMark() {
+        return new UsedFlagMark(options.file(), data, id);
     }
 
     private static List<Worker> workers(Node node, long[] revoked) {

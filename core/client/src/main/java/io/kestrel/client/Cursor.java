@@ -201,7 +201,9 @@ final class Cursor {
         }
         requireReadable(record);
         if (record.type() == Frame.MEMBERS) {
-            directory.learn(MemberList.read(record.buffer(), record.payloadOffset(), record.payloadBytes()));
+            MemberList list = MemberList.read(record.buffer(), record.payloadOffset(), record.payloadBytes());
+            // A list from before an accepted loss may name the hosts of the cluster from which this one was restored.
+            directory.learn(list != null && list.isMadeSince(history.id()) ? list : null);
         }
         message.isTimeUncertain |= record.type() == Frame.UNCERTAIN_TIMESTAMP;
         if (filter.passesEvents() && Frame.isEvent(record.type()) && record.framePosition() >= position && !tooEarly) {

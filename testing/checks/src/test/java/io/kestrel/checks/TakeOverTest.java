@@ -4,37 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
-import io.kestrel.checks.Disaster.Writer;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Failure;
-import io.kestrel.client.status.MemberChangeClient;
 import io.kestrel.client.status.NodeState.Role;
 import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
-import io.kestrel.log.MemberList;
 import io.kestrel.server.replica.StartMode;
-import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
-import io.kestrel.transport.Address;
-import io.kestrel.transport.Grant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Accepted losses in a cluster that has a standby. Its clients and its relay know only the founders' cluster file. */
-class TakeOverTest {
-    private static final StartMode TAKE_OVER = StartMode.ACCEPT_LOSS.withVoters(List.of(3, 4, 5));
-
-    private Disaster cluster;
-    private Writer writer;
-
-    /** The first is the standby. The others are empty hosts that only {@link #secondFile} names. */
-    private List<Site> secondSite;
-
-    private Cluster secondFile;
-
+/** Accepted losses in a cluster that has a standby. */
+class TakeOverTest extends StandbyScenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void oneStandbyAndTwoEmptyHostsTakeOverAndRunningClientsFollow(boolean hasColdTier) {
@@ -113,32 +97,134 @@ class TakeOverTest {
         assertThat(cluster.reader(From.START).awaitOrError(end).delivered).hasSizeGreaterThan(1000);
     }
 
-    private void begin(boolean hasColdTier) {
-        cluster = new Disaster(1, 3, hasColdTier);
-        secondSite = Stream.of(3, 4, 5)
-                .map(id -> cluster.new Site(id, cluster.fabric.addMachine()))
+    @Test
+    void takeOverChangesNothingBesideALeaderThoughTheNewIdsShareItsVotersSlots() {
+        begin(false);
+        cluster.sites.get(2).kill();
+        List<Site> named = Stream.concat(Stream.of(secondSite.getFirst()), newHosts(8, 9).stream())
                 .toList();
-        MemberList listed = cluster.cluster.memberList();
-        for (Site site : secondSite) {
-            listed = listed.withListed(site.id, Address.toString(site.host.address(7000)));
-        }
-        secondFile = cluster.cluster.with(listed, Address::parse);
-        writer = cluster.writer(1).publish(50);
-        make(MemberChange.add(secondFile.endpoint(3)));
-        Site standby = secondSite.getFirst();
-        standby.start(secondFile, StartMode.NORMAL);
-        long last = writer.publish(50).acknowledged.lastKey();
-        cluster.await(
-                "the standby is level",
-                () -> standby.is(Role.STANDBY) && standby.state().commit() > last);
-        cluster.world.runFor(World.SECOND);
+        Cluster file = listing(cluster.cluster, named);
+
+        named.forEach(site -> site.start(file, StartMode.ACCEPT_LOSS.withVoters(List.of(3, 8, 9))));
+        cluster.world.runFor(25 * World.SECOND);
+
+        assertThat(named).allMatch(site -> site.state().history() == 0);
+        assertThat(writer.publish(10).failures).isEmpty();
     }
 
-    private void make(MemberChange change) {
-        Program tool = cluster.outside.start("member");
-        MemberChangeClient client = new MemberChangeClient(
-                tool.host(), tool.host().networks().get(), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), change);
-        cluster.await(change + " is committed", () -> client.poll() >= 0 && client.isDone());
-        tool.kill();
+    @Test
+    void newIdsMayTakeTheSlotsOfEveryLostVoter() {
+        begin(false);
+        cluster.sites.forEach(Site::kill);
+        List<Site> named = Stream.concat(Stream.of(secondSite.getFirst()), newHosts(8, 9, 10).stream())
+                .toList();
+        Cluster file = listing(cluster.cluster, named);
+
+        named.forEach(site -> site.start(file, StartMode.ACCEPT_LOSS.withVoters(List.of(3, 8, 9, 10))));
+
+        cluster.await("one of them leads", () -> named.stream().anyMatch(site -> site.is(Role.LEADER)));
+    }
+
+    @Test
+    void longerUncommittedTailDoesNotHideWhatTheStandbyHolds() {
+        begin(false);
+        Site old = leader();
+        List<Site> others = cluster.sites.stream().filter(site -> site != old).toList();
+        Site standby = secondSite.getFirst();
+        standby.kill();
+        others.forEach(Site::kill);
+        writer.send(10, 500);
+        cluster.world.runFor(20 * World.MS);
+        old.kill();
+        writer.program.kill();
+        others.forEach(Site::start);
+        standby.start(secondFile, StartMode.NORMAL);
+        cluster.awaitHealthy();
+        cluster.writer(2).publish(2);
+        cluster.world.runFor(World.SECOND);
+        assertThat(old.state().durable()).isGreaterThan(standby.state().commit());
+
+        others.forEach(Site::wipe);
+        others.forEach(Site::start);
+        old.start(cluster.cluster, StartMode.ACCEPT_LOSS);
+
+        requireRefusal(old, standby);
+    }
+
+    @Test
+    void emptyFoldersWaitForTheAddedMembersThatTheClusterFileLists() {
+        begin(false);
+        make(MemberChange.promote(3));
+        secondSite.getFirst().kill();
+        cluster.sites.forEach(Site::wipe);
+        cluster.sites.forEach(Site::start);
+        Cluster file = listing(cluster.cluster, secondSite.subList(0, 1));
+
+        cluster.sites.getFirst().start(file, StartMode.ACCEPT_LOSS);
+        cluster.world.runFor(30 * World.SECOND);
+        assertThat(cluster.historyId()).isZero();
+
+        secondSite.getFirst().start(file, StartMode.NORMAL);
+        cluster.await("the loss is accepted", () -> cluster.historyId() != 0);
+        assertThat(cluster.new Reader(cluster.outside, From.START, List.of(file.feedAddress(0)))
+                        .awaitOrError(writer.acknowledged.lastKey())
+                        .delivered)
+                .isEqualTo(writer.acknowledged);
+    }
+
+    /** The founder of the history would be node 0, whose own cluster file lists no standby unless it has the flag. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void lossWaitsForAListedStandbyThatWasAddedAfterTheSurvivingLogEnds(int flagged) {
+        begin(false);
+        make(MemberChange.remove(3));
+        cluster.world.runFor(World.SECOND);
+        cluster.sites.getFirst().kill();
+        Site standby = secondSite.get(1);
+        addStandby(standby);
+        standby.pause();
+        cluster.sites.subList(1, 3).forEach(Site::wipe);
+        cluster.sites.forEach(Site::start);
+
+        cluster.sites.get(flagged).start(listing(cluster.cluster, List.of(standby)), StartMode.ACCEPT_LOSS);
+        cluster.world.runFor(6 * World.SECOND);
+        standby.resume();
+
+        requireRefusal(cluster.sites.get(flagged), standby);
+    }
+
+    @Test
+    void listAfterALossOutranksALostOneThoughOnlyTheFoundersAreLeft() {
+        begin(false);
+        Cluster lost = membersToldTo(cluster.cluster);
+        secondSite.getFirst().kill();
+        cluster.sites.forEach(Site::wipe);
+
+        cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.ACCEPT_LOSS));
+        cluster.awaitHealthy();
+
+        assertThat(lost.ids()).contains(3);
+        assertThat(membersToldTo(lost).ids()).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void formattedFoundersIgnoreTheStandbyOfAnEarlierStream() {
+        begin(false);
+        cluster.sites.forEach(Site::wipe);
+        cluster.sites.forEach(Site::format);
+
+        cluster.sites.subList(0, 2).forEach(Site::start);
+        cluster.world.runFor(2 * World.SECOND);
+        cluster.sites.getLast().start();
+
+        cluster.awaitHealthy();
+        assertThat(membersToldTo(cluster.cluster).ids()).containsExactly(0, 1, 2);
+    }
+
+    private void requireRefusal(Site flagged, Site standby) {
+        cluster.await("it refuses", () -> !flagged.runs());
+        assertThat(flagged.lastWords).contains("Node " + standby.id + " holds committed messages");
+        cluster.world.runFor(15 * World.SECOND);
+        assertThat(cluster.historyId()).isZero();
     }
 }

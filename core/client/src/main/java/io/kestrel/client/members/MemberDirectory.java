@@ -54,22 +54,25 @@ public final class MemberDirectory {
     public boolean learn(MemberList list) {
         boolean isLater = list != null && list.version() > committed.version();
         if (isLater) {
-            replace(list, list);
+            replace(list, list, list);
             shared.updateAndGet(known -> known == null || list.version() > known.version() ? list : known);
         }
         return isLater;
     }
 
-    /** For a node, whose latest list goes back when its log is cut. */
-    public void replace(MemberList latest, MemberList latestCommitted) {
+    /** For a node, whose latest list goes back when its log is cut, and which may know a later list than it passes on. */
+    public void replace(MemberList latest, MemberList latestCommitted, MemberList toPassOn) {
         Cluster next = cluster.with(latestCommitted, host.locator()).with(latest, host.locator());
         cluster = next;
-        committed = latestCommitted;
+        committed = toPassOn;
     }
 
     /** Begins a datagram with the committed list. */
     public MembersEncoder beginDatagram(Wire wire, long session) {
-        MemberList list = committed;
+        return beginDatagram(wire, session, committed);
+    }
+
+    public static MembersEncoder beginDatagram(Wire wire, long session, MemberList list) {
         MembersEncoder out = wire.begin(new MembersEncoder()).session(session);
         list.write(wire.out(), wire.extend(list.bytes()));
         return out;

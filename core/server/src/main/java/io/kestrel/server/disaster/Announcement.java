@@ -38,6 +38,10 @@ record Announcement(
         boolean owesForkCheck,
         long highestHistory,
         int namedVoters) {
+    long committedEnd() {
+        return Math.min(commit.position(), log.position());
+    }
+
     int slot() {
         return MemberList.slotOf(node);
     }

@@ -1,6 +1,8 @@
 package io.kestrel.server.disaster;
 
+import io.kestrel.client.status.NodeState;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.log.History;
 import io.kestrel.server.peer.PeerHandshake;
 import io.kestrel.server.replica.ForkCheck;
 import io.kestrel.server.replica.MemberTracker;
@@ -8,9 +10,11 @@ import io.kestrel.server.replica.Replica;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.runtime.NodeContext;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +33,7 @@ final class FounderChoice {
     private final Replica replica;
     private final MemberTracker members;
     private final Announcer announcer;
+    private final MemberSurvey survey;
     private final ForkCheck forkCheck;
     private final LossRefusals refusals;
     private final StartMode mode;
@@ -46,6 +51,7 @@ final class FounderChoice {
             Replica replica,
             MemberTracker members,
             Announcer announcer,
+            MemberSurvey survey,
             ForkCheck forkCheck,
             LossRefusals refusals,
             StartMode mode) {
@@ -53,6 +59,7 @@ final class FounderChoice {
         this.replica = replica;
         this.members = members;
         this.announcer = announcer;
+        this.survey = survey;
         this.forkCheck = forkCheck;
         this.refusals = refusals;
         this.mode = mode;
@@ -80,14 +87,11 @@ final class FounderChoice {
             replica.truncateTo(replica.commit());
             return false;
         }
-        if (stuckSinceNs == NOT_YET && !absent(survivors.nonces()).isEmpty()) {
-            LOG.warn("Waiting a moment for nodes {}, which may have a longer copy", absent(survivors.nonces()));
+        if (stuckSinceNs == NOT_YET && !absentMembers(survivors).isEmpty()) {
+            LOG.warn("Waiting a moment for nodes {}, which may have a longer copy", absentMembers(survivors));
         }
         stuckSinceNs = Math.min(stuckSinceNs, nowNs);
-        long waitNs = mode.imports()
-                ? waitAfterImportNs
-                : WAIT_FOR_ABSENT_NS - (survivors.areBehindTheStore() ? waitAfterImportNs : 0);
-        boolean isTime = hasHeardEveryMember(survivors, nowNs) || nowNs - stuckSinceNs >= waitNs;
+        boolean isTime = hasHeardEveryMember(survivors, nowNs) || hasWaited(survivors, nowNs);
         if (survivors.areBehindTheStore()) {
             if (isTime && survivors.seesMoreInStore(own.get())) {
                 LOG.warn(
@@ -96,6 +100,10 @@ final class FounderChoice {
                 throw new ImportNeededException();
             }
             return false;
+        }
+        Optional<Integer> leftOut = leftOut(survivors);
+        if (isTime && leftOut.isPresent() && accepts) {
+            throw refusals.refusalToLeaveOut(leftOut.get());
         }
         if (survivors.awaitForkChecks()) {
             if (accepts && !hasToldOfForkChecks && nowNs - stuckSinceNs > announcer.absentAfterNs()) {
@@ -110,22 +118,59 @@ final class FounderChoice {
         if (isTime && damaged != null && accepts) {
             throw refusals.refusalOf(damaged);
         }
-        Announcement leftOut = survivors.uncountedWithMore().orElse(null);
-        if (isTime && leftOut != null && accepts) {
-            throw refusals.refusalToLeaveOut(leftOut);
-        }
         return isTime
                 && damaged == null
-                && leftOut == null
+                && leftOut.isEmpty()
                 && longest.node() == node.id()
                 && replica.durable() == replica.end();
+    }
+
+    /** Whether this node may let a peer found the history. That peer does not wait for members that only this node knows of, or hear them. */
+    boolean hasCountedForPeers(Survivors survivors, long nowNs) {
+        return (survey.silent().stream().allMatch(members::isKnownToPeers) || hasWaited(survivors, nowNs))
+                && leftOut(survivors).isEmpty();
+    }
+
+    private boolean hasWaited(Survivors survivors, long nowNs) {
+        long waitNs = mode.imports()
+                ? waitAfterImportNs
+                : WAIT_FOR_ABSENT_NS - (survivors.areBehindTheStore() ? waitAfterImportNs : 0);
+        return stuckSinceNs != NOT_YET && nowNs - stuckSinceNs >= waitNs;
+    }
+
+    /**
+     * The ID of a node that is none of the next voters, and may hold more than they do. A survey's answer has no epochs, so an
+     * uncommitted tail is no proof that a voter has what that node has committed.
+     */
+    private Optional<Integer> leftOut(Survivors survivors) {
+        History history = replica.history();
+        long committed = history.positionOf(survivors.committedEnd());
+        long end = history.positionOf(survivors.longest().log().position());
+        return survivors
+                .uncountedWithMore()
+                .map(Announcement::node)
+                .or(() -> survey.ofThisHistory()
+                        .filter(state -> !survivors.accountsFor(state.node())
+                                && (state.commit() > committed || state.durable() > end))
+                        .map(NodeState::node)
+                        .findFirst());
     }
 
     /** Voters that have lost their disks know of no standby until it greets them, and it may hold all that they have lost. */
     private boolean hasHeardEveryMember(Survivors survivors, long nowNs) {
         return survivors.present().size() + survivors.others().size()
                         >= members.latest().members().size()
+                && survey.silent().isEmpty()
                 && nowNs >= greetedByNs;
+    }
+
+    /** The IDs of the absent voters, and of every other node that is silent though a log or the cluster file names it. */
+    List<Integer> absentMembers(Survivors survivors) {
+        return Stream.concat(
+                        absent(survivors.nonces()).stream(),
+                        survey.silent().stream().filter(id -> !survivors.accountsFor(id)))
+                .distinct()
+                .toList();
     }
 
     /** The IDs of the voters whose slots have no nonce. */

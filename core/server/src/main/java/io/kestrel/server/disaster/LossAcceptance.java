@@ -1,6 +1,7 @@
 package io.kestrel.server.disaster;
 
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Membership;
@@ -47,6 +48,7 @@ public final class LossAcceptance {
     private final Election election;
     private final PeerChannel peers;
     private final Announcer announcer;
+    private final MemberSurvey survey;
     private final LossRefusals refusals;
     private final OtherHistories otherHistories;
     private final FounderChoice founderChoice;
@@ -61,7 +63,7 @@ public final class LossAcceptance {
     /** Whether it tells its peers so, which with nodes absent takes more than a flag that may have been forgotten. */
     private boolean offersToAccept;
 
-    private boolean hasAskedForHistory;
+    private String lastReasonToWait;
     /** Its ballot file was missing or damaged, so nothing says which history its log is of. */
     private boolean hasLostBallot;
 
@@ -102,7 +104,8 @@ public final class LossAcceptance {
                 Math.max(storage.highestStoredHistory(), mode.lastLoss().id());
         this.refusals = new LossRefusals(node, storage, replica, mode.lastLoss());
         this.otherHistories = new OtherHistories(node, replica, election, announcer);
-        this.founderChoice = new FounderChoice(node, replica, members, announcer, forkCheck, refusals, mode);
+        this.survey = new MemberSurvey(node, peers.network, replica, members, announcer.absentAfterNs());
+        this.founderChoice = new FounderChoice(node, replica, members, announcer, survey, forkCheck, refusals, mode);
         this.awaitsRollCall = storage::awaitsRollCall;
         this.stop = stop;
         this.hasLostBallot = storage.identity.found() == null;
@@ -128,6 +131,7 @@ public final class LossAcceptance {
 
     /** A leader of this node's history has committed that far. */
     public void onLeader(long commit) {
+        members.onLeader();
         hasLostBallot = false;
         hasHadLeader = true;
         knownEnd = Math.max(knownEnd, commit);
@@ -139,7 +143,13 @@ public final class LossAcceptance {
     }
 
     public void poll(long nowNs) {
-        hasHadLeader |= election.phase() == Election.Phase.LEADER;
+        if (election.phase() == Election.Phase.LEADER) {
+            members.onLeader();
+            hasHadLeader = true;
+        }
+        if (accepts) {
+            survey.poll(nowNs);
+        }
         if (!replica.isSettled()) {
             return;
         }
@@ -227,7 +237,9 @@ public final class LossAcceptance {
 
     private void review(Survivors survivors, boolean canGoOn, long nowNs) {
         // One heartbeat alone shows no leader: it may have been on its way since before the loss.
-        if (canGoOn && accepts && (survivors.present().size() > 1 || hasKeptLeader)) {
+        boolean isNeedless = (canGoOn && (survivors.present().size() > 1 || hasKeptLeader))
+                || survey.ofThisHistory().anyMatch(NodeState::confirmed);
+        if (accepts && isNeedless) {
             LOG.warn(
                     "The cluster can go on as it is, so --accept-loss changes nothing; leave it out of the next start");
             setAccepts(false);
@@ -238,14 +250,21 @@ public final class LossAcceptance {
         if (accepts && !canGoOn) {
             survivors.present().forEach(refusals::requireNothingGivenUp);
         }
-        offersToAccept = accepts && !awaitsRollCall.getAsBoolean() && mayGiveUpAbsent(survivors);
+        boolean isForbidden = !canGoOn && survey.forbidsLoss();
+        boolean isWilling = accepts && !isForbidden && !awaitsRollCall.getAsBoolean() && mayGiveUpAbsent(survivors);
+        offersToAccept = isWilling && founderChoice.hasCountedForPeers(survivors, nowNs);
         boolean areEnough = survivors.members().isVoter(node.slot())
                 && (namesVoters() ? survivors.areEveryone() : survivors.areAMajority());
-        if (canGoOn || !survivors.anyAcceptsLoss() || !areEnough || otherHistories.hearsOfLaterHistory(nowNs)) {
+        if (canGoOn
+                || isForbidden
+                || !(isWilling || survivors.anyAcceptsLoss())
+                || !areEnough
+                || otherHistories.hearsOfLaterHistory(nowNs)) {
             founderChoice.cancel();
             return;
         }
-        if (founderChoice.fallsOnThisNode(survivors, accepts, () -> announcement(nowNs), nowNs)) {
+        if (founderChoice.fallsOnThisNode(survivors, accepts, () -> announcement(nowNs), nowNs)
+                && survivors.anyAcceptsLoss()) {
             if (otherHistories.hasForgottenItsHistory()) {
                 throw new KestrelException(
                         "This log goes on past an earlier loss, and without its own file named ballot its"
@@ -258,19 +277,38 @@ public final class LossAcceptance {
     }
 
     private boolean mayGiveUpAbsent(Survivors survivors) {
-        boolean may = founderChoice.absent(survivors.nonces()).isEmpty()
-                || isCompletingFounding
-                || (mode.lostHistory() == replica.history().id() && survivors.knowTheirHistory());
-        if (!may && survivors.areAMajority() && !hasAskedForHistory) {
-            hasAskedForHistory = true;
-            LOG.warn(
-                    survivors.knowTheirHistory()
-                            ? "A loss has been accepted before, so this one waits for nodes {}; to give them up, start with --accept-loss="
-                                    + replica.history().id()
-                            : "Every folder within reach was empty, so this waits for nodes {}; if their disks are gone too, start them on empty folders",
-                    founderChoice.absent(survivors.nonces()));
+        List<Integer> absent =
+                namesVoters() ? founderChoice.absent(survivors.nonces()) : founderChoice.absentMembers(survivors);
+        String reason = absent.isEmpty() || isCompletingFounding ? null : reasonToWaitFor(absent, survivors);
+        if (reason != null && survivors.areAMajority() && !reason.equals(lastReasonToWait)) {
+            lastReasonToWait = reason;
+            LOG.warn("{}", reason);
         }
-        return may;
+        return reason == null;
+    }
+
+    /** Null if those nodes may be given up. */
+    private String reasonToWaitFor(List<Integer> absent, Survivors survivors) {
+        if (!survivors.knowTheirHistory()) {
+            return "Every folder within reach was empty, so this waits for nodes " + absent
+                    + "; if their disks are gone too, start them on empty folders";
+        }
+        if (mode.lostHistory() == StartMode.LEFT_OVER) {
+            return "--accept-loss is left over from an earlier start, so this waits for nodes " + absent
+                    + "; to give them up, start this node once without the flag, and then with it";
+        }
+        if (mode.lostHistory() != replica.history().id()) {
+            return "A loss has been accepted before, so this one waits for nodes " + absent
+                    + "; to give them up, start with --accept-loss="
+                    + replica.history().id();
+        }
+        List<Integer> unlisted = absent.stream()
+                .filter(id -> !namesVoters() && members.latest().isVoter(id) && members.isOnlyInLog(id))
+                .toList();
+        return unlisted.isEmpty()
+                ? null
+                : "This waits for the voters " + unlisted + ", whose addresses are only in the log, and may be another"
+                        + " cluster's; name the next voters with --voters, or, to keep those, list them under `added`";
     }
 
     private void join(History next, Founding how, Survivors survivors, long nowNs) {
@@ -279,11 +317,12 @@ public final class LossAcceptance {
         if (isFounder) {
             report(next, how, survivors.knownEnd());
             MemberList list = namesVoters() ? members.proposed().nextVersionIn(next.id()) : null;
-            members.onFounding(list);
+            Founding withList = new Founding(how.founders(), how.fromStore(), list);
+            members.onFounding(withList);
             setAccepts(false);
-            replica.saveFounding(next, new Founding(how.founders(), how.fromStore(), list));
+            replica.saveFounding(next, withList);
         } else {
-            members.onFounding(null);
+            members.onFounding(Founding.UNSEEN);
             LOG.info("Node {} joins the history that starts at position {}", node.id(), next.id());
         }
         boolean hasTheCopy =
@@ -344,6 +383,7 @@ public final class LossAcceptance {
         election.voter().abstain(doesAccept);
         if (!doesAccept) {
             members.withdrawProposal();
+            survey.close();
         }
     }
 }

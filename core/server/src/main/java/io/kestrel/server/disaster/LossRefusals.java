@@ -87,10 +87,10 @@ final class LossRefusals {
         }
     }
 
-    KestrelException refusalToLeaveOut(Announcement longer) {
+    KestrelException refusalToLeaveOut(int id) {
         return new KestrelException(
-                "Node " + longer.node()
-                        + " holds committed messages that none of the next voters has; accept the loss with --voters and name it there, or stop it to give those messages up.");
+                "Node " + id
+                        + " holds committed messages, or ones that may be, that none of the next voters has; accept the loss with --voters and name it there, or stop it to give those messages up.");
     }
 
     KestrelException refusalOf(Announcement damaged) {

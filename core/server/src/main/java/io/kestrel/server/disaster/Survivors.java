@@ -27,12 +27,23 @@ record Survivors(List<Announcement> present, List<Announcement> others, Membersh
         return new Survivors(parts.get(true), parts.get(false), members);
     }
 
-    /** A node that is not counted, and holds committed bytes that no counted one does. */
+    /** A node that is not counted, and holds bytes that no counted one does, which are committed or may be. */
     Optional<Announcement> uncountedWithMore() {
-        long end = longest().log().position();
+        LogEnd longest = longest().log();
         return others.stream()
-                .filter(it -> Math.min(it.commit().position(), it.log().position()) > end)
+                .filter(it -> it.committedEnd() > longest.position()
+                        || (longest.isBehind(it.log()) && it.log().position() > committedEnd()))
                 .findFirst();
+    }
+
+    /** How far a counted node knows its own log to be committed. */
+    long committedEnd() {
+        return present.stream().mapToLong(Announcement::committedEnd).max().orElseThrow();
+    }
+
+    /** Whether the node with that ID is one of the next voters, or has announced its log. */
+    boolean accountsFor(int id) {
+        return members.isVoter(members.slotOfId(id)) || others.stream().anyMatch(it -> it.node() == id);
     }
 
     boolean areAMajority() {
@@ -117,10 +128,7 @@ record Survivors(List<Announcement> present, List<Announcement> others, Membersh
      * a log that ends before what another node knows to be committed.
      */
     Announcement longest() {
-        long committedEnd = present.stream()
-                .mapToLong(it -> Math.min(it.commit().position(), it.log().position()))
-                .max()
-                .orElseThrow();
+        long committedEnd = committedEnd();
         Announcement best = null;
         for (Announcement other : present) {
             boolean isBetter = best == null || best.log().isBehind(other.log());
@@ -133,9 +141,11 @@ record Survivors(List<Announcement> present, List<Announcement> others, Membersh
         return best;
     }
 
-    /** How far each knows its own log, or the cold tier's, to be committed. */
+    /** How far each node that answers knows its own log, or the cold tier's, to be committed. */
     Stream<LogEnd> commits() {
-        return present.stream().flatMap(it -> Stream.of(it.commit(), it.stored()));
+        return Stream.concat(
+                present.stream().flatMap(it -> Stream.of(it.commit(), it.stored())),
+                others.stream().map(Announcement::commit));
     }
 
     /** How far any of them has evidence that the stream once reached. */

@@ -141,6 +141,7 @@ final class DigestVote {
         SegmentDigest seal = heard.imprint();
         if (seal == null
                 || seal.segment() < heard.asked()
+                || !node.greetedBy().contains(heard.node())
                 || heard.history() != storage.history().id()) {
             return;
         }

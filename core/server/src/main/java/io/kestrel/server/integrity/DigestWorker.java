@@ -12,6 +12,7 @@ import io.kestrel.server.retention.ClusterExpiryRule;
 import io.kestrel.server.retention.ExpiryOrder;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.retention.UnconfirmedOrders;
+import io.kestrel.server.runtime.Identity;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.ColdScrub;
 import io.kestrel.server.tiering.TailSchedule;
@@ -188,12 +189,17 @@ public final class DigestWorker implements Worker {
     }
 
     private void onAccount(ArchiveStatus heard) {
-        if (heard.history() != history) {
+        Identity.Match match = node.greetedBy().contains(heard.node())
+                ? node.identity(parts.storage.replicatedState.streamId(), history)
+                        .compare(node.identity(heard.expiryOrder().streamId(), heard.history()))
+                : Identity.Match.OTHER_FOUNDERS;
+        if (match == Identity.Match.SAME) {
+            parts.storage.segments.expiry().extendTo(heard.expiredEnd());
+            if (parts.storage.guard != null) {
+                parts.storage.guard.onAccount(heard);
+            }
+        } else if (match != Identity.Match.NOT_YET_KNOWN) {
             return;
-        }
-        parts.storage.segments.expiry().extendTo(heard.expiredEnd());
-        if (parts.storage.guard != null) {
-            parts.storage.guard.onAccount(heard);
         }
         parts.peers.onAccount(heard);
         parts.expiryRule.onPeersOrder(heard.expiryOrder(), heard.leads());

@@ -51,6 +51,7 @@ final class GuardedStore implements Store {
     private volatile long trustedClaim;
     private volatile String otherStream;
     private volatile String lastingObjection;
+    private volatile long ownerForOtherFounders;
 
     GuardedStore(NodeContext node, Store store, StoreGuard guard, StoreRecord record, Segments segments) {
         this.node = node;
@@ -80,6 +81,17 @@ final class GuardedStore implements Store {
     void refuseForGood(String objection) {
         lastingObjection = objection;
         passedLastCheck = false;
+    }
+
+    /** The history that owns the store, if that was last seen to be claimed for this stream on other hosts; otherwise 0. */
+    long ownerForOtherFounders() {
+        return ownerForOtherFounders;
+    }
+
+    /** The way to answer a roll call: without the checks, if the store has been claimed for this stream on other hosts. */
+    Store forRollCall() {
+        StoreIdentity found = passedLastCheck ? null : readIdentity();
+        return found != null && isClaimedForOtherFounders(found) ? store : this;
     }
 
     boolean isRecognised() {
@@ -203,7 +215,9 @@ final class GuardedStore implements Store {
         UnsafeBuffer buffer = buffers.poll();
         buffer = buffer != null ? buffer : memory.allocate(StoreIdentity.BYTES);
         try {
-            return StoreIdentity.readFrom(store, buffer);
+            StoreIdentity found = StoreIdentity.readFrom(store, buffer);
+            ownerForOtherFounders = found != null && isClaimedForOtherFounders(found) ? found.owner() : 0;
+            return found;
         } finally {
             buffers.add(buffer);
         }
@@ -247,6 +261,13 @@ final class GuardedStore implements Store {
                     + " claim-store`, but give a copy of the cluster, as for a drill, a copy of the store";
         }
         return null;
+    }
+
+    /** As when this stream is being restored on other hosts. */
+    private boolean isClaimedForOtherFounders(StoreIdentity found) {
+        return found.clusterId() == node.cluster().id()
+                && found.members() != node.cluster().membersChecksum()
+                && !isOfOtherStream(found);
     }
 
     private boolean isOfOtherStream(StoreIdentity found) {

@@ -141,7 +141,7 @@ public final class StoreGuard {
     public void reviewRollCall(boolean hasLeader) {
         StoreIdentity identity = identity();
         boolean isSuperseded = identity != null && identity.owner() > history().id();
-        if (!isSuperseded && stores.stream().allMatch(GuardedStore::isRecognised)) {
+        if (!isSuperseded && (mayWrite() || stores.stream().allMatch(GuardedStore::isRecognised))) {
             inUseCheck().review(hasLeader);
         }
     }
@@ -161,6 +161,15 @@ public final class StoreGuard {
             }
         }
         return false;
+    }
+
+    /** For any thread: the latest history of this stream that has been handed a store for other founders; or 0. */
+    public long latestOwnerElsewhere() {
+        long latest = 0;
+        for (int i = 0; i < stores.size(); i++) {
+            latest = Math.max(latest, stores.get(i).ownerForOtherFounders());
+        }
+        return latest;
     }
 
     /** For the digest worker's thread. */
@@ -282,7 +291,7 @@ public final class StoreGuard {
         long own = history().id();
         if (rollCallHistory != own) {
             rollCallHistory = own;
-            inUseCheck = new StoreInUseCheck(node, MirroredStore.of(List.copyOf(stores)), own);
+            inUseCheck = new StoreInUseCheck(node, stores, own);
             if (own == foundedHistory) {
                 inUseCheck.clear();
             }

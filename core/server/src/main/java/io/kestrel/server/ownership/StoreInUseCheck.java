@@ -2,6 +2,7 @@ package io.kestrel.server.ownership;
 
 import io.kestrel.archive.cold.Failover;
 import io.kestrel.archive.cold.HistoryStore;
+import io.kestrel.archive.cold.MirroredStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.server.runtime.NodeContext;
 import java.io.UncheckedIOException;
@@ -38,7 +39,7 @@ public final class StoreInUseCheck {
 
     private final NodeContext node;
     private final Store store;
-    private final Failover<Store> stores;
+    private final Failover<GuardedStore> stores;
     private final String name;
     private final UnsafeBuffer buffer;
 
@@ -57,11 +58,11 @@ public final class StoreInUseCheck {
     private long warningDueNs = Long.MIN_VALUE;
     private int failedLooks;
 
-    StoreInUseCheck(NodeContext node, Store store, long history) {
+    StoreInUseCheck(NodeContext node, List<GuardedStore> guarded, long history) {
         this.name = HistoryStore.nameIn(history, NAME);
         this.node = node;
-        this.store = store;
-        this.stores = new Failover<>(store.copies());
+        this.store = MirroredStore.of(List.copyOf(guarded));
+        this.stores = new Failover<>(guarded);
         this.buffer = node.host().memory().allocate(Long.BYTES);
     }
 
@@ -105,12 +106,16 @@ public final class StoreInUseCheck {
         dueNs = node.nowNs() + gapNs;
     }
 
-    /** The caller may share only one store of a list, so a store that is down keeps no other from being answered. */
+    /**
+     * The caller may share only one store of a list, so a store that is down keeps no other from being answered. A caller on other
+     * hosts has claimed the store for those, so the answer is the one change that a node makes to a store which names other founders.
+     */
     private void answer(boolean isUnreadable) {
         failedLooks++;
         stores.each(copy -> {
-            if (isUnreadable || readFrom(copy) != NONE) {
-                copy.delete(name);
+            Store answered = copy.forRollCall();
+            if (isUnreadable || readFrom(answered) != NONE) {
+                answered.delete(name);
             }
         });
         failedLooks = 0;

@@ -28,6 +28,7 @@ import java.util.Arrays;
  * receiver's {@link PeerChallenges}, so that a replayed one is dropped before any message is read from it.
  */
 public final class PeerChannel {
+    public final Network network;
     public final Socket socket;
     public final Wire wire;
     public final PeerChallenges challenges;
@@ -52,6 +53,7 @@ public final class PeerChannel {
         this.node = node;
         this.id = node.id();
 
+        this.network = network;
         this.socket = node.open(network, cluster.peerAddress(node.id()));
         this.wire = new Wire(node.settings().datagramBytes());
         this.challenges = new PeerChallenges(node);

@@ -15,8 +15,9 @@ import io.kestrel.transport.wire.GreetingEncoder;
 import io.kestrel.transport.wire.MembersDecoder;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +47,8 @@ public final class PeerHandshake {
     private final PeerChallenges challenges;
     private final Listener listener;
     private final LongSupplier streamId;
-    private final Consumer<MemberList> onMembers;
+    private final Supplier<MemberList> committed;
+    private final ObjIntConsumer<MemberList> onMembers;
     private final PacketMac mac;
     private final long members;
     private final SettingDigests digests;
@@ -69,12 +71,15 @@ public final class PeerHandshake {
         boolean onDifferences(int peer, long bits);
     }
 
+    /** {@code onMembers} takes a later list than {@code committed}, and the ID of the node that has sent it. */
     public PeerHandshake(
             NodeContext node,
             PeerChannel peers,
             Listener listener,
             LongSupplier streamId,
-            Consumer<MemberList> onMembers) {
+            Supplier<MemberList> committed,
+            ObjIntConsumer<MemberList> onMembers) {
+        this.committed = committed;
         this.onMembers = onMembers;
         this.streamId = streamId;
         long tickNs = node.settings().backgroundTickNs();
@@ -157,15 +162,14 @@ public final class PeerHandshake {
         MemberList list =
                 wire.bears(mac) && wire.readTrailer() ? MemberDirectory.readDatagram(wire, new MembersDecoder()) : null;
         if (list != null && challenges.isCurrent(wire.echo(), nowNs)) {
-            onMembers.accept(list);
+            onMembers.accept(list, (int) wire.session());
         }
         return list != null;
     }
 
     private void tellMembers(long address) {
-        if (in.membersVersion() < node.directory().committed().version()
-                && !StreamId.differ(in.streamId(), streamId.getAsLong())) {
-            node.directory().beginDatagram(peers.wire, node.id());
+        if (in.membersVersion() < committed.get().version() && !StreamId.differ(in.streamId(), streamId.getAsLong())) {
+            MemberDirectory.beginDatagram(peers.wire, node.id(), committed.get());
             peers.send(address, mac, in.challenge());
         }
     }
@@ -179,6 +183,7 @@ public final class PeerHandshake {
         heardNs[sender] = nowNs;
         askDueNs[sender] = nowNs + renewalNs;
         if (StreamId.differ(in.streamId(), streamId.getAsLong())) {
+            node.greetedBy().remove(in.sender());
             // Without the peer's challenge, nothing else that this node sends it is fresh. The peer does the same.
             if (mayComplain(nowNs)) {
                 LOG.error(
@@ -190,6 +195,7 @@ public final class PeerHandshake {
             }
             return;
         }
+        node.greetedBy().add(in.sender());
         challenges.hold(sender, in.challenge());
         peers.agreeOnVersion(sender);
 
@@ -237,7 +243,7 @@ public final class PeerHandshake {
                 .sender(node.id())
                 .segmentBytes(node.settings().segmentBytes())
                 .members(members)
-                .membersVersion(node.directory().committed().version())
+                .membersVersion(committed.get().version())
                 .streamId(streamId.getAsLong())
                 .challenge(challenges.issue(nowNs))
                 .step(step);

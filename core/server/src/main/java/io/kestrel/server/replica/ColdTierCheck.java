@@ -150,6 +150,10 @@ public final class ColdTierCheck {
         if (storage.guard.otherStream() != null) {
             throw new KestrelException("Node " + node.id() + " stops, as " + storage.guard.otherStream() + ".");
         }
+        long present = storage.history().id();
+        if (storage.guard.latestOwnerElsewhere() > present) {
+            note(present, Long.MAX_VALUE);
+        }
         StoreIdentity earlier = identity;
         identity = storage.guard.identity();
         if (earlier != null && !earlier.equals(identity)) {

@@ -3,11 +3,13 @@ package io.kestrel.server.replica;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.LoggedMembers;
 import io.kestrel.log.Counter;
+import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.log.MemberList;
 import io.kestrel.server.runtime.NodeContext;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +19,9 @@ import org.slf4j.LoggerFactory;
  * <p>Majorities are counted by the latest list in the node's own log. A peer may tell of a later, committed list. The node then talks
  * to those members, but cannot lead until its log has that list too. After an accepted loss, the voters that the operator named hold
  * until the new history's log has a list of its own.
+ *
+ * <p>A restored log names the hosts of the cluster that it came from, which may still run. So clients are told of no list from before the
+ * present history, and of none at all by a node that may have been restored, until it has had a leader.
  */
 public final class MemberTracker {
     private static final Logger LOG = LoggerFactory.getLogger(MemberTracker.class);
@@ -30,8 +35,13 @@ public final class MemberTracker {
     /** The latest list that is known to be committed and final, from the log or from a peer. */
     private MemberList committed;
 
-    /** The list with which the present history began, if the operator named its voters; otherwise null. */
-    private MemberList imposed;
+    /** How the present history began. */
+    private Founding founding;
+
+    private boolean mayBeRestored;
+
+    /** {@link #latest}, but without the named voters, each of which may have taken another member's slot. */
+    private MemberList known;
 
     /** The voters that the operator has named, for as long as the loss is neither accepted nor found needless. */
     private List<Integer> namedVoters;
@@ -50,7 +60,8 @@ public final class MemberTracker {
         this.atStart = node.cluster().memberList();
         this.committed = atStart;
         this.latest = atStart;
-        this.imposed = Founding.of(storage.founders.read(), storage.history()).members();
+        this.founding = Founding.of(storage.founders.read(), storage.history());
+        this.mayBeRestored = storage.mode.acceptsLoss() || storage.state().disk() != DiskState.INTACT;
         this.namedVoters = storage.mode.namedVoters();
         update();
     }
@@ -60,11 +71,61 @@ public final class MemberTracker {
         return latest;
     }
 
-    /** Whether {@link #latest} is in the log of the present history, or is the founders' own. */
+    /** The list that peers are told of. */
+    public MemberList committed() {
+        return committed;
+    }
+
+    /** Every node that the log, a peer or the cluster file names, unless it is known to be removed. An ID may come with two addresses. */
+    public List<MemberList.Member> everyKnownMember() {
+        Stream<MemberList.Member> listed = atStart.members().stream().filter(member -> !known.hasRemoved(member.id()));
+        return Stream.concat(known.members().stream(), listed).toList();
+    }
+
+    /** Whether the peers know of that member too, whatever their cluster files list. */
+    public boolean isKnownToPeers(int id) {
+        return latest.contains(id) && (latest.version() > 0 || founders.contains(id));
+    }
+
+    /** Whether the cluster file has that member under {@code added}, with that address. */
+    public boolean isAddedInClusterFile(MemberList.Member member) {
+        return !founders.contains(member.id())
+                && atStart.find(member.id())
+                        .filter(listed -> listed.endpoint().equals(member.endpoint()))
+                        .isPresent();
+    }
+
+    /** Whether that member has an address in {@link #latest} that the cluster file does not give it. */
+    public boolean isOnlyInLog(int id) {
+        return !founders.contains(id)
+                && latest.find(id)
+                        .filter(member -> !isAddedInClusterFile(member))
+                        .isPresent();
+    }
+
+    /**
+     * The list with which a new history's log begins. A standby that was absent when the loss was accepted is left out, as it may
+     * still serve the history that was given up. So is one that only the cluster file names.
+     */
+    public MemberList firstOfHistory() {
+        MemberList list = latest.version() == 0 ? founders : latest;
+        for (int id : list.standbyIds()) {
+            list = founding.founder(MemberList.slotOf(id)) == 0 ? list.without(id) : list;
+        }
+        return list;
+    }
+
+    /** The node leads or follows, so its cluster has gone on with this log. */
+    public void onLeader() {
+        if (mayBeRestored) {
+            mayBeRestored = false;
+            update();
+        }
+    }
+
+    /** Whether {@link #latest} is in the log of the present history, or is the founders' own in the first. */
     public boolean isRecorded() {
-        return !isImposed()
-                && (latest.version() == 0
-                        || latest.isMadeSince(storage.history().id()));
+        return !isImposed() && isOfThisHistory(latest);
     }
 
     /** Whether the log holds a list that is not {@linkplain LoggedMembers final} yet. */
@@ -121,9 +182,9 @@ public final class MemberTracker {
         update();
     }
 
-    /** The node enters a history, which begins with that list unless it is null. */
-    public void onFounding(MemberList list) {
-        imposed = list;
+    /** The node enters a history that began so. */
+    public void onFounding(Founding how) {
+        founding = how;
         update();
     }
 
@@ -142,10 +203,11 @@ public final class MemberTracker {
         }
         MemberList next = unlessOutdated(inLog);
         boolean isInLog = next.version() == inLog.version() && next.voterIds().equals(inLog.voterIds());
-        next = withNamedVoters(isImposed() ? imposed : next);
+        known = isImposed() ? founding.members() : next;
+        next = withNamedVoters(known);
         boolean isOverruled = isImposed() || !namedVoters.isEmpty();
         requirePortsFor(next);
-        node.directory().replace(next, committed);
+        node.directory().replace(next, committed, !mayBeRestored && isOfThisHistory(committed) ? committed : founders);
         node.members().set(next, isOverruled ? next : unlessOutdated(committedInLog), isImposed() || isInLog);
         node.counters().set(Counter.VOTERS, next.voterIds().size());
         node.counters().set(Counter.STANDBYS, next.standbyIds().size());
@@ -160,7 +222,12 @@ public final class MemberTracker {
     }
 
     private boolean isImposed() {
-        return imposed != null && committed.version() < imposed.version();
+        return founding.members() != null
+                && committed.version() < founding.members().version();
+    }
+
+    private boolean isOfThisHistory(MemberList list) {
+        return storage.history().id() == 0 || list.isMadeSince(storage.history().id());
     }
 
     /** A new member copies lists from before its time, in which another node may have its slot. */
@@ -183,7 +250,7 @@ public final class MemberTracker {
                     .orElseThrow(() -> new KestrelException("--voters names node " + id
                             + ", which is no member; list it under `added` in the cluster file, or leave it out."))
                     .endpoint();
-            list = list.with(new MemberList.Member(id, known.isVoter(id), endpoint));
+            list = list.withListed(id, endpoint);
         }
         return list;
     }

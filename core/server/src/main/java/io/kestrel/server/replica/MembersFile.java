@@ -27,8 +27,7 @@ public final class MembersFile {
         return Optional.ofNullable(saved).map(list -> cluster.with(list, host.locator()));
     }
 
-    static void save(NodeContext node, SmallFiles files) {
-        MemberList list = node.directory().committed();
+    static void save(NodeContext node, SmallFiles files, MemberList list) {
         if (node.id() >= node.cluster().size() && list.contains(node.id())) {
             files.hintFile(TYPE).save(list);
         }

@@ -99,7 +99,7 @@ public final class NodeStorage implements AutoCloseable {
         try {
             this.cold = open();
             this.members = new MemberTracker(node, this);
-            MembersFile.save(node, files);
+            MembersFile.save(node, files, members.committed());
         } catch (RuntimeException e) {
             close();
             throw e;

@@ -34,6 +34,9 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
         MOVED
     }
 
+    /** As the lost history: the flag has served at an earlier start, so it names none. */
+    public static final long LEFT_OVER = -1;
+
     /** The node recovers unless its witness shows the disk to be current. */
     public static final StartMode NORMAL = new StartMode(Set.of(), Origin.UNSTATED, 0, History.ORIGINAL, List.of());
 
@@ -105,6 +108,10 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
     public StartMode withRecords(boolean trustsStoredHistory, History notedLoss) {
         Set<Flag> stated = trustsStoredHistory ? with(Flag.TRUSTS_HISTORY).flags : flags;
         return new StartMode(stated, origin, lostHistory, notedLoss, namedVoters);
+    }
+
+    public StartMode withFlagLeftOver() {
+        return new StartMode(flags, origin, LEFT_OVER, lastLoss, namedVoters);
     }
 
     public StartMode withVoters(List<Integer> ids) {

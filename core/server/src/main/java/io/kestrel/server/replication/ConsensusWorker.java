@@ -4,6 +4,7 @@ import io.kestrel.archive.Retention;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.Membership;
+import io.kestrel.log.DiskState;
 import io.kestrel.log.MemberList;
 import io.kestrel.server.dedup.RetryLookups;
 import io.kestrel.server.ingress.SequencerPipe;
@@ -80,7 +81,12 @@ public final class ConsensusWorker implements Worker {
         this.replica = parts.replica;
         this.peers = peers;
         this.peerHandshake = new PeerHandshake(
-                node, peers, parts.nodeStatus::setDifferences, replica.replicatedState::streamId, this::onMembers);
+                node,
+                peers,
+                parts.nodeStatus::setDifferences,
+                replica.replicatedState::streamId,
+                parts.members::committed,
+                this::onMembers);
         this.catchUp = new CatchUp(node, replica, archives, network);
         this.statusService = new StatusService(node, peers, parts.nodeStatus, replica.replicatedState);
         this.nowNs = node.nowNs();
@@ -164,9 +170,18 @@ public final class ConsensusWorker implements Worker {
         return election.silenceLimitNs(nowNs) / 4;
     }
 
-    private void onMembers(MemberList committed) {
-        parts.members.learn(committed);
-        roles.followMembers();
+    /**
+     * A node that is no member may be of a restored copy of the cluster, so it is believed only while there is no leader to ask. Beside
+     * a newly formatted founder, a node that is no founder is of an earlier stream.
+     */
+    private void onMembers(MemberList committed, int senderId) {
+        boolean isBelieved = election.voter().state().disk() == DiskState.FORMATTED
+                ? senderId < node.cluster().size()
+                : node.members().slotOfId(senderId) >= 0 || !election.hasLiveLeader(nowNs);
+        if (isBelieved) {
+            parts.members.learn(committed);
+            roles.followMembers();
+        }
     }
 
     private void attendToOperator() {

@@ -58,7 +58,7 @@ final class LeaderMembers implements StatusService.MemberAdmin {
     /** With each heartbeat. After an accepted loss the list is recorded again, so that it outranks any that was given up. */
     void review(long nowNs) {
         if (!tracker.isRecorded() && mayChange()) {
-            append(tracker.latest());
+            append(tracker.firstOfHistory());
         }
         ages.sample(leadership.commit(), nowNs);
         long worstNs = 0;

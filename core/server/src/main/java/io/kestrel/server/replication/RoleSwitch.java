@@ -160,7 +160,7 @@ final class RoleSwitch implements Election.Member {
                     DiskState.LOST,
                     "Node " + node.id() + " has been removed from the cluster, whose voters are now "
                             + parts.members().latest().voterIds()
-                            + "; do not start it again. To use this host, give it a new ID with `kestrel member add`, and an empty folder.");
+                            + "; do not start it again. If a loss has been accepted without it, keep its folder, which may hold messages that were given up. To use this host, give it a new ID with `kestrel member add`, and an empty folder.");
         } else if (leader != null && !node.members().mayLead(node.slot())) {
             election.resign(nowNs);
         }

@@ -17,11 +17,15 @@ import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * What all the parts of one node share.
  *
  * @param id the name by which people and datagrams know this node; arrays by node go by its {@link #slot}
+ * @param greetedBy the IDs of the members whose last greeting showed this node's founders, and no other stream. Whoever else answers
+ *     at a member's address may be of the cluster from which this node's log was restored
  */
 public record NodeContext(
         Host host,
@@ -31,7 +35,8 @@ public record NodeContext(
         int id,
         Counters counters,
         LinkScheduler link,
-        OutdatedClients outdatedClients) {
+        OutdatedClients outdatedClients,
+        Set<Integer> greetedBy) {
     public NodeContext(Host host, Cluster cluster, Key key, int id, Counters counters) {
         this(
                 host,
@@ -45,12 +50,18 @@ public record NodeContext(
                         cluster.settings().catchUpPriority(),
                         counters,
                         host.clock().nanoTime()),
-                new OutdatedClients(key));
+                new OutdatedClients(key),
+                ConcurrentHashMap.newKeySet());
     }
 
     /** With the members as they are now. */
     public Cluster cluster() {
         return directory.cluster();
+    }
+
+    /** That of a node with this one's founders. */
+    public Identity identity(long stream, long history) {
+        return new Identity(cluster().membersChecksum(), stream, history);
     }
 
     public int slot() {

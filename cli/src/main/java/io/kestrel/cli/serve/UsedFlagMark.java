@@ -1,0 +1,69 @@
+package io.kestrel.cli.serve;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records that a node's {@code --accept-loss} has served, so that a flag which was left in a service's file is not taken for a new
+ * decision. A start without the flag removes the mark. It is kept in the data folder, and also beside the cluster file, as the flag may
+ * outlive the disk.
+ */
+final class UsedFlagMark {
+    private static final Logger LOG = LoggerFactory.getLogger(UsedFlagMark.class);
+
+    private final List<Path> copies;
+
+    UsedFlagMark(Path clusterFile, Path data, int node) {
+        String name = "accept-loss-used-" + node;
+        this.copies = List.of(data.resolve(name), clusterFile.resolveSibling(name));
+    }
+
+    /** Whether the flag has served with that history as its value. */
+    boolean isSetFor(long history) {
+        return copies.stream().anyMatch(copy -> holds(copy, history));
+    }
+
+    void set(long history) {
+        for (Path copy : copies) {
+            try {
+                if (!holds(copy, history)) {
+                    Files.deleteIfExists(copy);
+                    Files.writeString(copy, history + "\n", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+                }
+            } catch (IOException e) {
+                LOG.warn(
+                        "Cannot note in {} that --accept-loss has served ({}); be sure to take the flag out",
+                        copy,
+                        e.toString());
+            }
+        }
+    }
+
+    void clear() {
+        for (Path copy : copies) {
+            try {
+                if (Files.exists(copy)) {
+                    Files.delete(copy);
+                }
+            } catch (IOException e) {
+                LOG.warn(
+                        "Cannot delete {} ({}); delete it, or the next --accept-loss will wait for every node",
+                        copy,
+                        e.toString());
+            }
+        }
+    }
+
+    private static boolean holds(Path copy, long history) {
+        try {
+            return Files.readString(copy).strip().equals(Long.toString(history));
+        } catch (IOException _) {
+            return Files.exists(copy);
+        }
+    }
+}
