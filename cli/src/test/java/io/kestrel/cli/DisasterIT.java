@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.cli.cluster.LastLossFile;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
@@ -14,6 +15,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.log.From;
+import io.kestrel.log.History;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Address;
 import java.io.IOException;
@@ -96,12 +98,25 @@ class DisasterIT {
     void lossThatCouldNotBeNotedIsNotAccepted() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             cluster.loseEveryDisk();
-            // Permissions would not stop a test that runs as root, but a folder in the draft's place does.
-            Files.createDirectories(cluster.file.resolveSibling("last-loss.0.new/obstacle"));
+            // Permissions would not stop a test that runs as root. This sound file has no room for a draft's name
+            // beside it.
+            LastLossFile note = LastLossFile.beside(cluster.file);
+            note.write(History.ORIGINAL);
+            Files.createSymbolicLink(note.path(), Files.move(note.path(), longestPathIn(cluster.file.getParent())));
+            assertThat(note.read()).isEqualTo(History.ORIGINAL);
 
             cluster.run("node", "--id=0", "--data", cluster.data(0), "--accept-loss")
                     .failsWith(1, "could not be noted", "last-loss");
         }
+    }
+
+    private static Path longestPathIn(Path folder) throws IOException {
+        int longestPathBytes = 4095;
+        Path path = folder.toRealPath();
+        for (int room; (room = longestPathBytes - path.resolve("f").toString().length()) > 1; ) {
+            path = Files.createDirectory(path.resolve("d".repeat(Math.min(200, room - 1))));
+        }
+        return path.resolve("f");
     }
 
     @Test

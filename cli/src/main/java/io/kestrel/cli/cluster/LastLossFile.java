@@ -39,10 +39,8 @@ public record LastLossFile(Path path) {
     }
 
     /** Before a loss is accepted, since one that is not noted could be undone by the next. */
-    public void requireWritable(int node) {
+    public void requireWritable() {
         try {
-            // Release 0.2.0 may have left this draft.
-            Files.deleteIfExists(path.resolveSibling(path.getFileName() + "." + node + ".new"));
             OperatorFile.requireReplaceable(path, bytesOf(History.ORIGINAL), OperatorFile.Access.PUBLIC);
         } catch (IOException e) {
             throw new KestrelException(

@@ -320,7 +320,7 @@ public final class NodeCommand implements Runnable {
             return mode.withRecords(trustHistory, History.ORIGINAL);
         }
         LastLossFile note = LastLossFile.beside(options.file());
-        note.requireWritable(id);
+        note.requireWritable();
         return mode.withRecords(trustHistory, note.read());
     }
 

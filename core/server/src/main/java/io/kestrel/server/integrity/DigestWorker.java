@@ -195,11 +195,11 @@ public final class DigestWorker implements Worker {
                 : Identity.Match.OTHER_FOUNDERS;
         if (match == Identity.Match.SAME) {
             parts.storage.segments.expiry().extendTo(heard.expiredEnd());
-            if (parts.storage.guard != null) {
-                parts.storage.guard.onAccount(heard);
-            }
         } else if (match != Identity.Match.NOT_YET_KNOWN) {
             return;
+        }
+        if (parts.storage.guard != null) {
+            parts.storage.guard.onAccount(heard, match == Identity.Match.SAME);
         }
         parts.peers.onAccount(heard);
         parts.expiryRule.onPeersOrder(heard.expiryOrder(), heard.leads());

@@ -172,13 +172,15 @@ public final class StoreGuard {
         return latest;
     }
 
-    /** For the digest worker's thread. */
-    public void onAccount(ArchiveStatus peer) {
-        record.onSeen(peer.storeGeneration());
+    /** For the digest worker's thread. Only clearance, which ends with the process, is taken from a peer that may be of another stream. */
+    public void onAccount(ArchiveStatus peer, boolean isOfThisStream) {
+        if (isOfThisStream) {
+            record.onSeen(peer.storeGeneration());
+            adoption.onAccount(peer);
+        }
         if (peer.isClearedToWrite() && peer.history() == history().id()) {
             resumeWriting();
         }
-        adoption.onAccount(peer);
     }
 
     /** For the housekeeping thread: see {@link StoreRecord#save}. */

@@ -152,9 +152,14 @@ public final class MemberTracker {
         }
     }
 
-    /** Takes a committed list from a peer. */
+    /**
+     * Takes a committed list from a peer, unless it changes no member. Such a list could only keep this node from leading, and may be
+     * the first of a history that has been given up.
+     */
     public void learn(MemberList list) {
-        if (list.version() > committed.version() && knowsThisNode(list)) {
+        boolean isNews =
+                !list.members().equals(committed.members()) || !list.members().equals(latest.members());
+        if (isNews && list.version() > committed.version() && knowsThisNode(list)) {
             committed = list;
             update();
         }
