@@ -101,12 +101,14 @@ class DisasterIT {
             // Permissions would not stop a test that runs as root. This sound file has no room for a draft's name
             // beside it.
             LastLossFile note = LastLossFile.beside(cluster.file);
-            note.write(History.ORIGINAL);
+            History earlier = History.ORIGINAL.then(new History.Jump(0, 0, 1L << 40), 0, 0);
+            note.write(earlier);
             Files.createSymbolicLink(note.path(), Files.move(note.path(), longestPathIn(cluster.file.getParent())));
-            assertThat(note.read()).isEqualTo(History.ORIGINAL);
+            assertThat(note.read()).isEqualTo(earlier);
 
             cluster.run("node", "--id=0", "--data", cluster.data(0), "--accept-loss")
                     .failsWith(1, "could not be noted", "last-loss");
+            note.delete();
         }
     }
 
