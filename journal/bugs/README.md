@@ -291,6 +291,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)
 - [slow-13: syncs that stall for another cause starve replays](slow-13-stalled-syncs-starve-replays.md)
 - [other-290: a key for a topic of 19 digits opened nothing](other-290-a-long-topic-was-misread.md)
+- [other-298: two steps for a lost site were refused as written](other-298-steps-for-a-lost-site-were-refused.md)
 - [crash-257: no service started while the cold store was down](crash-257-a-service-needed-the-cold-store-to-start.md)
 - [crash-262: commands damaged the files that they rewrote](crash-262-commands-damaged-their-files.md)
 - [crash-263: a service failed to start while other copies pruned its snapshots](crash-263-a-service-start-raced-pruning.md)
