@@ -174,6 +174,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-247: a twin on a full cluster was told that it skips ahead](wrong-247-a-twin-was-told-it-skips-ahead.md)
 - [wrong-248: a SoupBinTCP reader was told to log in at a byte position](wrong-248-told-a-byte-position.md)
 - [wrong-240: a new stream inherited an earlier one's record of expiry](wrong-240-a-new-stream-inherited-expiry.md)
+- [wrong-232: a rejected FIX cancel called its live order rejected](wrong-232-a-rejected-cancel-called-its-order-rejected.md)
+- [wrong-233: a very high bid made the example's auction fill at a negative price](wrong-233-an-auctions-price-overflowed.md)
+- [Three wrong answers of the example venue: repeated IDs, ignored fields and false results](wrong-fix-ids-fields-and-false-results.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)

@@ -6,8 +6,9 @@
 
 **Cause.** The received count on disk moved only when a further message came. Only the copy of the requests made the resend harmless, and the steps delete that.
 
-**Fix.** The count is written as soon as the order is sequenced. A gateway can still die between the two, so the steps now end with a reset of the session, after which nothing is resent.
+**Fix.** The count is written as soon as the order is sequenced. A gateway can still die between the two, so one that starts without its copy enters no resend that it cannot recognise, until an original order has been sequenced. The file `.doubt` carries that through restarts.
+At first the steps only told the operator to have the session reset, which nothing enforced.
 
-**Test.** `FixSessionIT.reportedOrderIsNotAskedForAgainEvenWithoutTheCopyOfTheRequests`.
+**Test.** `FixSessionIT.reportedOrderIsNotAskedForAgainEvenWithoutTheCopyOfTheRequests` and `uncountedOrderThatTheGatewayHasForgottenIsNotEnteredAgain`.
 
-**Cost.** One more step for the operator.
+**Cost.** After those steps, a resend whose original never arrived is rejected too.

@@ -19,11 +19,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import quickfix.ConfigError;
-import quickfix.FileStore;
-import quickfix.FileStoreFactory;
 import quickfix.Message;
-import quickfix.SessionID;
-import quickfix.SessionSettings;
 import quickfix.field.SendingTime;
 import quickfix.fix44.Logon;
 
@@ -50,6 +46,8 @@ class FixGatewayIT extends FixVenue {
         bob.send(orderWith(40, "1")).expect("150=8 103=11");
         bob.send(orderWith(59, "3")).expect("150=8 103=11");
         bob.send(orderWith(54, "5")).expect("150=8 103=11");
+        Map.of(99, "5", 15, "JPY", 168, "20300101-00:00:00", 423, "1")
+                .forEach((tag, value) -> bob.send(orderWith(tag, value)).expect("150=8 103=11"));
         bob.send(orderWith(44, "cheap")).expect("35=3 371=44");
         bob.send(orderWith(11, "x".repeat(70_000))).expect("35=3 371=11");
         Message replace = orderWith(41, "b1");
@@ -343,14 +341,5 @@ class FixGatewayIT extends FixVenue {
         assertThat(gateway.exitCode()).isOne();
         gateway = start(FixGateway.class, "fix.cfg");
         alice.send(limit("a3", SELL, "100", "10")).expect("11=a2 150=0", "11=a2 150=4", "11=a3 150=0");
-    }
-
-    private void uncountAlicesOrders() throws IOException {
-        SessionID id = new SessionID("FIX.4.4", "VENUE", "ALICE");
-        SessionSettings settings = new SessionSettings();
-        settings.setString(id, "FileStorePath", venue.resolve("fix-store").toString());
-        try (FileStore store = (FileStore) new FileStoreFactory(settings).create(id)) {
-            store.setNextTargetMsgSeqNum(2);
-        }
     }
 }

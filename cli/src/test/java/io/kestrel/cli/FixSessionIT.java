@@ -133,7 +133,11 @@ class FixSessionIT extends FixVenue {
         restartGateway();
         restartGateway();
 
-        connect().send(RESET, order(2, "a3")).await("11=a3 150=0");
+        String report = connect().send(RESET, order(2, "a3")).await("11=a3 150=0");
+
+        assertThat(List.of(17, 37))
+                .as("an ExecID and an OrderID that the earlier stream cannot have had")
+                .allMatch(tag -> MessageUtils.getStringField(report, tag).matches("\\d+-1"));
     }
 
     @Test
@@ -231,6 +235,26 @@ class FixSessionIT extends FixVenue {
 
         assertThat(connect().send(logon(3), logout(4)).awaitEnd().received("35=2"))
                 .isEmpty();
+    }
+
+    @Test
+    void uncountedOrderThatTheGatewayHasForgottenIsNotEnteredAgain() throws IOException {
+        connect().send(RESET, order(2, "a1")).await("11=a1 150=0");
+        killGateway();
+        uncountAlicesOrders();
+        expireAllSoFar(orders);
+        Files.delete(venue.resolve("fix-store/client-5.orders"));
+        Files.delete(venue.resolve("fix-store/client-6.orders"));
+        restartGateway();
+        restartGateway();
+
+        RawFixConnection again = connect().send(logon(3));
+        again.await("35=2 7=2");
+
+        again.send(resent(order(2, "a1")), order(4, "a2")).await("11=a2 150=0");
+        assertThat(again.received("11=a1 150=0")).isEmpty();
+        assertThat(again.received("11=a1 150=8 103=8")).hasSize(1);
+        again.send(resent(order(5, "a3"))).await("11=a3 150=0");
     }
 
     @Test

@@ -22,7 +22,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import quickfix.ConfigError;
+import quickfix.FileStore;
+import quickfix.FileStoreFactory;
 import quickfix.Message;
+import quickfix.SessionID;
+import quickfix.SessionSettings;
 
 /** The example's gateway, engine and two clusters, as processes, with two QuickFIX/J initiators logged on. QuickFIX/J has one table of sessions for the JVM, so only one venue may run at a time. */
 @ResourceLock("quickfix.Session")
@@ -130,6 +134,15 @@ abstract class FixVenue {
                 Files.readString(Path.of("../examples/fix.cfg"))
                         .replace("=9880", "=" + port)
                         .replace(NON_STOP, schedule));
+    }
+
+    void uncountAlicesOrders() throws IOException {
+        SessionID id = new SessionID("FIX.4.4", "VENUE", "ALICE");
+        SessionSettings settings = new SessionSettings();
+        settings.setString(id, "FileStorePath", venue.resolve("fix-store").toString());
+        try (FileStore store = (FileStore) new FileStoreFactory(settings).create(id)) {
+            store.setNextTargetMsgSeqNum(2);
+        }
     }
 
     void killGateway() {

@@ -17,7 +17,7 @@ final class Book {
 
     /** A result, or a resting order, with the client that it belongs to. */
     record Entry(int client, Result result) {
-        Entry as(Result.Kind kind, int quantity) {
+        Entry as(Result.Kind kind, long quantity) {
             return new Entry(client, result.as(kind, quantity));
         }
     }
@@ -58,12 +58,12 @@ final class Book {
         NavigableSet<Result> bids = queues.get(Side.BUY);
         NavigableSet<Result> asks = queues.get(Side.SELL);
         int price = 0;
-        int volume = 0;
+        long volume = 0;
         while (!bids.isEmpty()
                 && !asks.isEmpty()
                 && bids.first().price() >= asks.first().price()) {
-            int traded = Math.min(bids.first().quantity(), asks.first().quantity());
-            price = (bids.first().price() + asks.first().price()) / 2;
+            long traded = Math.min(bids.first().quantity(), asks.first().quantity());
+            price = (int) (((long) bids.first().price() + asks.first().price()) / 2);
             volume += traded;
             results.add(take(bids.first(), traded, Result.Kind.CROSSED));
             results.add(take(asks.first(), traded, Result.Kind.CROSSED));
@@ -91,10 +91,10 @@ final class Book {
     private List<Entry> match(long id, int client, Order.Limit order) {
         List<Entry> results = new ArrayList<>();
         NavigableSet<Result> opposite = queues.get(order.side().other());
-        int left = order.quantity();
+        long left = order.quantity();
         while (!isInAuction && left > 0 && !opposite.isEmpty() && crosses(order, opposite.first())) {
             Result maker = opposite.first();
-            int traded = Math.min(left, maker.quantity());
+            long traded = Math.min(left, maker.quantity());
             left -= traded;
             results.add(take(maker, traded, Result.Kind.TRADED));
             results.add(new Entry(client, new Result(Result.Kind.TOOK, id, order.side(), maker.price(), traded)));
@@ -110,7 +110,7 @@ final class Book {
     }
 
     /** Takes that quantity off a resting order. What is left keeps its turn. */
-    private Entry take(Result resting, int quantity, Result.Kind why) {
+    private Entry take(Result resting, long quantity, Result.Kind why) {
         queues.get(resting.side()).remove(resting);
         Entry order = byId.remove(resting.order());
         if (quantity < resting.quantity()) {

@@ -30,6 +30,7 @@ import quickfix.mina.message.FIXMessageDecoder;
  */
 public final class FixGateway {
     static final String SYMBOL = "KES";
+    static final String CURRENCY = "USD";
 
     /** The work of a thread, whose failure stops the gateway. */
     private interface Task {
@@ -92,8 +93,8 @@ public final class FixGateway {
                 throw new ConfigError(
                         "Two sessions have " + FixSettings.CLIENT + "=" + client + "; give each its own.");
             }
-            FixOrderEntry entry = new FixOrderEntry(orders, client, fileOf(client, "orders"));
             GroupCommitStore messages = new GroupCommitStore(store, id);
+            FixOrderEntry entry = openEntry(client, messages);
             FixOutbox outbox = openOutbox(settings, messages);
             FixReports reports = new FixReports(outbox::add);
             StreamCopy outputs = new StreamCopy(results, Filter.topic(client), fileOf(client, "results"), output -> {
@@ -114,6 +115,16 @@ public final class FixGateway {
         }
     }
 
+    private FixOrderEntry openEntry(int client, GroupCommitStore messages) throws IOException {
+        Path copy = fileOf(client, "orders");
+        Path doubt = fileOf(client, "doubt");
+        if (Files.notExists(copy) && messages.getNextSenderMsgSeqNum() > 1) {
+            Files.write(doubt, new byte[0]);
+            messages.syncFolder();
+        }
+        return new FixOrderEntry(orders, client, copy, doubt);
+    }
+
     private FixOutbox openOutbox(FixSettings settings, GroupCommitStore messages) throws IOException {
         Path file = fileOf(settings.client, "reports");
         Optional<ReportMark> saved = ReportMark.read(file);
@@ -124,6 +135,7 @@ public final class FixGateway {
         boolean hasCopy = Files.exists(fileOf(settings.client, "results"));
         ReportMark first = new ReportMark(
                 ReportMark.NONE,
+                hasCopy || messages.getNextSenderMsgSeqNum() == 1 ? 0 : 1,
                 hasCopy ? 1 : messages.getNextSenderMsgSeqNum(),
                 hasCopy ? ReportMark.readBarePosition(fileOf(settings.client, "position")) : ReportMark.NONE,
                 ReportMark.NONE);

@@ -7,6 +7,7 @@ import io.kestrel.examples.venue.FixRequest.Problem;
 import io.kestrel.log.Filter;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,27 +15,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.agrona.IoUtil;
 import quickfix.FieldMap;
 import quickfix.FieldNotFound;
 import quickfix.IncorrectTagValue;
 import quickfix.Message;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.ClOrdID;
-import quickfix.field.ExecInst;
-import quickfix.field.MaxFloor;
-import quickfix.field.MinQty;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
-import quickfix.field.OrdType;
 import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
 import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
 import quickfix.field.Price;
 import quickfix.field.Symbol;
-import quickfix.field.TimeInForce;
 
 /**
  * Publishes one FIX session's orders and cancels, each once.
@@ -42,12 +38,11 @@ import quickfix.field.TimeInForce;
  * <p>The store on disk counts a message as received only after it has been sequenced here. If the gateway dies in between, the counterparty sends the message
  * again, and the next gateway recognises it, having read its own requests back from the stream. A rejected request is published too, without an
  * order, so that its answer has a fixed place among the others.
+ *
+ * <p>A gateway that has lost its copy of the requests may not recognise a resend. It then enters none, until an original shows that the resends are over.
  */
 final class FixOrderEntry {
     private static final int MAX_TEXT_LENGTH = 64;
-    /** The most for a quantity, and for a price in cents. */
-    private static final int MAX_AMOUNT = 1_000_000;
-
     private static final int BAD_AMOUNT = 0;
     private static final CompletableFuture<Long> NO_ORDER = CompletableFuture.completedFuture(-1L);
 
@@ -59,10 +54,18 @@ final class FixOrderEntry {
 
     private final Set<RequestId> published = new HashSet<>();
     private final StreamCopy requests;
+    private final Path doubtFile;
+    private boolean doubtsResends;
     private boolean hasStarted;
 
-    /** Takes the client ID over, at which the engine cancels what an earlier gateway left in the book. */
-    FixOrderEntry(Kestrel orders, int client, Path copyFile) throws IOException {
+    /**
+     * Takes the client ID over, at which the engine cancels what an earlier gateway left in the book.
+     *
+     * @param doubtFile exists for as long as the counterparty may resend a request that the copy has lost
+     */
+    FixOrderEntry(Kestrel orders, int client, Path copyFile, Path doubtFile) throws IOException {
+        this.doubtFile = doubtFile;
+        doubtsResends = Files.exists(doubtFile);
         Gateway gateway = orders.gateway(client);
         pipeline = new RequestPipeline(gateway);
         requests = new StreamCopy(orders, Filter.client(client), copyFile, this::recall);
@@ -95,6 +98,11 @@ final class FixOrderEntry {
                     ? order(request, message).thenApply(Optional::of)
                     : CompletableFuture.completedFuture(Optional.empty());
             remember(request, pipeline.add(order.thenApply(it -> new Receipt(it, request.note()).request())));
+        }
+        if (doubtsResends && !mayBeResent(message)) {
+            doubtsResends = false;
+            // A file that stays only makes the next gateway as careful.
+            var _ = pipeline.latest().thenRun(() -> IoUtil.delete(doubtFile.toFile(), true));
         }
         return pipeline.latest();
     }
@@ -144,21 +152,25 @@ final class FixOrderEntry {
         published.add(new RequestId(request.clOrdId(), request.msgSeqNum(), request.run()));
     }
 
-    private static Problem problemOf(Message order) throws FieldNotFound {
+    private Problem problemOf(Message order) throws FieldNotFound {
         char side = order.getChar(quickfix.field.Side.FIELD);
         if (!order.getString(Symbol.FIELD).equals(FixGateway.SYMBOL)) {
             return Problem.SYMBOL;
         }
-        if (order.getChar(OrdType.FIELD) != OrdType.LIMIT
-                || (side != quickfix.field.Side.BUY && side != quickfix.field.Side.SELL)
-                || (order.isSetField(TimeInForce.FIELD) && order.getChar(TimeInForce.FIELD) != TimeInForce.DAY)
-                || IntStream.of(ExecInst.FIELD, MinQty.FIELD, MaxFloor.FIELD).anyMatch(order::isSetField)) {
+        if (!PlainOrders.isPlain(order) || (side != quickfix.field.Side.BUY && side != quickfix.field.Side.SELL)) {
             return Problem.UNSUPPORTED;
         }
         if (quantity(order) == BAD_AMOUNT) {
             return Problem.QUANTITY;
         }
-        return cents(order) == BAD_AMOUNT ? Problem.PRICE : Problem.NONE;
+        if (cents(order) == BAD_AMOUNT) {
+            return Problem.PRICE;
+        }
+        return doubtsResends && mayBeResent(order) ? Problem.IN_DOUBT : Problem.NONE;
+    }
+
+    private static boolean mayBeResent(Message message) throws FieldNotFound {
+        return isSet(message.getHeader(), PossDupFlag.FIELD) || isSet(message.getHeader(), PossResend.FIELD);
     }
 
     private static int cents(Message order) {
@@ -173,7 +185,7 @@ final class FixOrderEntry {
         return order.getOptionalString(tag)
                 .filter(text -> text.length() <= MAX_TEXT_LENGTH && text.matches("\\d+\\.?\\d*|\\.\\d+"))
                 .map(text -> new BigDecimal(text).movePointRight(decimals).stripTrailingZeros())
-                .filter(amount -> amount.scale() <= 0 && amount.compareTo(BigDecimal.valueOf(MAX_AMOUNT)) <= 0)
+                .filter(amount -> amount.scale() <= 0 && amount.compareTo(BigDecimal.valueOf(Order.MAX_AMOUNT)) <= 0)
                 .map(BigDecimal::intValue)
                 .orElse(BAD_AMOUNT);
     }

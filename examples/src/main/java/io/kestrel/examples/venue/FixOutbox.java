@@ -13,6 +13,7 @@ import quickfix.Message;
 import quickfix.MessageUtils;
 import quickfix.Session;
 import quickfix.field.ExecID;
+import quickfix.field.OrderID;
 import quickfix.field.PossResend;
 import quickfix.field.SecondaryOrderID;
 import quickfix.field.TestReqID;
@@ -59,7 +60,7 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
         int firstNumber = Math.clamp(saved.firstNumber(), 1, store.getNextSenderMsgSeqNum());
         storedPosition = newestStoredFrom(firstNumber);
         long settled = needsConfirmations ? saved.settled() : Math.max(saved.settled(), storedPosition);
-        mark = new ReportMark(saved.streamId(), firstNumber, settled, saved.maybeSent());
+        mark = new ReportMark(saved.streamId(), saved.earlierStreams(), firstNumber, settled, saved.maybeSent());
         store.listenForResets(this);
     }
 
@@ -67,9 +68,19 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
     void keepToStream(long streamId) throws IOException {
         if (mark.streamId() != streamId && mark.streamId() != ReportMark.NONE) {
             storedPosition = ReportMark.NONE;
-            save(new ReportMark(streamId, store.getNextSenderMsgSeqNum(), ReportMark.NONE, ReportMark.NONE), true);
+            save(
+                    new ReportMark(
+                            streamId,
+                            mark.earlierStreams() + 1,
+                            store.getNextSenderMsgSeqNum(),
+                            ReportMark.NONE,
+                            ReportMark.NONE),
+                    true);
         } else {
-            save(new ReportMark(streamId, mark.firstNumber(), mark.settled(), mark.maybeSent()), true);
+            save(
+                    new ReportMark(
+                            streamId, mark.earlierStreams(), mark.firstNumber(), mark.settled(), mark.maybeSent()),
+                    true);
         }
         store.syncFolder();
     }
@@ -82,9 +93,14 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
     /** Takes the reports in the order of their positions. */
     void add(Message report, long position) {
         if (position > mark.settled()) {
+            // A new stream uses the same positions again, and the counterparty would take their reports for repeats.
+            String suffix = mark.earlierStreams() == 0 ? "" : "-" + mark.earlierStreams();
+            report.getOptionalString(OrderID.FIELD)
+                    .filter(id -> !id.equals(FixReports.NO_ORDER_ID))
+                    .ifPresent(id -> report.setString(OrderID.FIELD, id + suffix));
             // An OrderCancelReject has no ExecID.
             report.setString(
-                    report instanceof ExecutionReport ? ExecID.FIELD : SecondaryOrderID.FIELD, Long.toString(position));
+                    report instanceof ExecutionReport ? ExecID.FIELD : SecondaryOrderID.FIELD, position + suffix);
             waiting.add(new Report(position, report.toString()));
         }
     }
@@ -142,7 +158,7 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
 
     @Override
     public void afterReset() throws IOException {
-        save(new ReportMark(mark.streamId(), 1, mark.settled(), mark.maybeSent()), true);
+        save(new ReportMark(mark.streamId(), mark.earlierStreams(), 1, mark.settled(), mark.maybeSent()), true);
     }
 
     /** This mark is not synced. If a power loss sets it back, a report may come again, with PossResend. */
@@ -161,6 +177,7 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
     private ReportMark withPositions(long settled, long maybeSent) {
         return new ReportMark(
                 mark.streamId(),
+                mark.earlierStreams(),
                 mark.firstNumber(),
                 Math.max(mark.settled(), settled),
                 Math.max(mark.maybeSent(), maybeSent));
@@ -190,7 +207,7 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
             for (int tag : List.of(ExecID.FIELD, SecondaryOrderID.FIELD)) {
                 String position = found.isEmpty() ? null : MessageUtils.getStringField(found.getFirst(), tag);
                 if (position != null) {
-                    return Long.parseLong(position);
+                    return Long.parseLong(position.split("-", -1)[0]);
                 }
             }
         }

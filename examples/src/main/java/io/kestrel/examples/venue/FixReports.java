@@ -40,12 +40,14 @@ import quickfix.fix44.OrderCancelReject;
  * the same reports, and an output's position identifies its report.
  */
 final class FixReports {
+    static final String NO_ORDER_ID = "NONE";
+
     /** An order, as its owner has been told of it. */
     private static final class OrderState {
         final String id;
         final FixRequest request;
         final int quantity;
-        int filled;
+        long filled;
         long filledCents;
         char status;
 
@@ -57,12 +59,13 @@ final class FixReports {
         }
 
         static OrderState rejected(FixRequest request) {
-            return new OrderState("NONE", request, 0, OrdStatus.REJECTED);
+            return new OrderState(NO_ORDER_ID, request, 0, OrdStatus.REJECTED);
         }
     }
 
     private final ObjLongConsumer<Message> outbox;
     private final Map<Long, OrderState> orders = new HashMap<>();
+    private final Map<String, OrderState> byClOrdId = new HashMap<>();
     /** Fills that wait for the auction's price. */
     private final List<Delivery> crossed = new ArrayList<>();
     /** The cancel that the next output answers, or null. */
@@ -87,17 +90,16 @@ final class FixReports {
         if (order instanceof Order.Limit limit) {
             long id = Output.of(output).inputPosition();
             orders.put(id, new OrderState(Long.toString(id), request, limit.quantity(), OrdStatus.NEW));
+            byClOrdId.put(request.clOrdId(), orders.get(id));
             Message report = report(orders.get(id), ExecType.NEW);
             report.setDecimal(Price.FIELD, price(limit.price()));
             send(report, output);
-        } else if (order instanceof Order.Cancel(long id)) {
-            if (Output.of(output).isLastOfTopic() || !orders.containsKey(id)) {
-                send(cancelReject(request, orders.getOrDefault(id, OrderState.rejected(request))), output);
-            } else {
-                cancel = request;
-            }
+        } else if (order instanceof Order.Cancel(long id)
+                && orders.containsKey(id)
+                && !Output.of(output).isLastOfTopic()) {
+            cancel = request;
         } else if (request.isCancel()) {
-            send(cancelReject(request, OrderState.rejected(request)), output);
+            send(cancelReject(request), output);
         } else {
             Message report = report(OrderState.rejected(request), ExecType.REJECTED);
             report.setInt(OrdRejReason.FIELD, request.problem().ordRejReason);
@@ -141,10 +143,10 @@ final class FixReports {
         Result fill = Result.of(output);
         OrderState order = orders.get(fill.order());
         order.filled += fill.quantity();
-        order.filledCents += (long) cents * fill.quantity();
+        order.filledCents += cents * fill.quantity();
         order.status = order.filled == order.quantity ? OrdStatus.FILLED : OrdStatus.PARTIALLY_FILLED;
         Message report = report(order, ExecType.TRADE);
-        report.setInt(LastQty.FIELD, fill.quantity());
+        report.setDecimal(LastQty.FIELD, BigDecimal.valueOf(fill.quantity()));
         report.setDecimal(LastPx.FIELD, price(cents));
         send(report, output);
     }
@@ -164,15 +166,18 @@ final class FixReports {
         report.setString(Symbol.FIELD, order.request.symbol());
         report.setChar(quickfix.field.Side.FIELD, order.request.side());
         report.setInt(OrderQty.FIELD, order.quantity);
-        report.setInt(CumQty.FIELD, order.filled);
-        report.setInt(LeavesQty.FIELD, order.status == OrdStatus.CANCELED ? 0 : order.quantity - order.filled);
+        report.setDecimal(CumQty.FIELD, BigDecimal.valueOf(order.filled));
+        long leaves = order.status == OrdStatus.CANCELED ? 0 : order.quantity - order.filled;
+        report.setDecimal(LeavesQty.FIELD, BigDecimal.valueOf(leaves));
         report.setDecimal(
                 AvgPx.FIELD,
                 price(order.filledCents).divide(BigDecimal.valueOf(Math.max(1, order.filled)), MathContext.DECIMAL64));
         return report;
     }
 
-    private static Message cancelReject(FixRequest request, OrderState order) {
+    /** OrderID and OrdStatus describe the order, whatever is wrong with the cancel. */
+    private Message cancelReject(FixRequest request) {
+        OrderState order = byClOrdId.getOrDefault(request.origClOrdId(), OrderState.rejected(request));
         int reason = order.status == OrdStatus.REJECTED ? CxlRejReason.UNKNOWN_ORDER : CxlRejReason.TOO_LATE_TO_CANCEL;
         Message reject = new OrderCancelReject();
         reject.setString(OrderID.FIELD, order.id);

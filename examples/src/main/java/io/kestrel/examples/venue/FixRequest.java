@@ -28,9 +28,12 @@ record FixRequest(
         SYMBOL(OrdRejReason.UNKNOWN_SYMBOL, "This venue trades only " + FixGateway.SYMBOL + "."),
         UNSUPPORTED(
                 OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC,
-                "Send a plain limit order for the day, to buy or to sell."),
+                "Send a plain limit order for the day, in " + FixGateway.CURRENCY + ", to buy or to sell."),
         QUANTITY(OrdRejReason.INCORRECT_QUANTITY, "OrderQty must be a whole number from 1 to 1000000."),
-        PRICE(OrdRejReason.OTHER, "Price must be in whole cents, from 0.01 to 10000.00.");
+        PRICE(OrdRejReason.OTHER, "Price must be in whole cents, from 0.01 to 10000.00."),
+        IN_DOUBT(
+                OrdRejReason.STALE_ORDER,
+                "This resend was not entered, as the original may have been; reconcile it with the venue.");
 
         final int ordRejReason;
         final String text;

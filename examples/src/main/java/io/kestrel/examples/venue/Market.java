@@ -1,7 +1,6 @@
 package io.kestrel.examples.venue;
 
 import io.kestrel.client.Delivery;
-import io.kestrel.client.Subscription;
 import io.kestrel.service.Output;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,16 +13,17 @@ import java.util.TreeMap;
 final class Market {
     private static final int ROWS = 8;
 
-    private final Map<Side, TreeMap<Integer, Integer>> depth =
+    private final Map<Side, TreeMap<Integer, Long>> depth =
             Map.of(Side.BUY, new TreeMap<>(Side.BUY.bestFirst()), Side.SELL, new TreeMap<>(Side.SELL.bestFirst()));
     private final List<Result> trades = new ArrayList<>();
     private long results;
     private Result auction;
 
-    /** Until the subscription is closed. */
-    void follow(Subscription subscription) {
+    /** Until the subscription is closed. Any publisher can use the market's topic, so only the engine's client ID counts. */
+    void follow(Iterable<Delivery> subscription) {
         for (Delivery message : subscription) {
-            if (Receipt.ofOutput(Output.of(message).bytes()).isEmpty()) {
+            if (message.client() == Engine.CLIENT
+                    && Receipt.ofOutput(Output.of(message).bytes()).isEmpty()) {
                 apply(Result.of(message));
             }
         }
@@ -52,9 +52,8 @@ final class Market {
 
     synchronized List<String> picture() {
         String row = "%7s %8s | %-8s %-7s      %s";
-        List<Map.Entry<Integer, Integer>> bids = List.copyOf(depth.get(Side.BUY).entrySet());
-        List<Map.Entry<Integer, Integer>> asks =
-                List.copyOf(depth.get(Side.SELL).entrySet());
+        List<Map.Entry<Integer, Long>> bids = List.copyOf(depth.get(Side.BUY).entrySet());
+        List<Map.Entry<Integer, Long>> asks = List.copyOf(depth.get(Side.SELL).entrySet());
         List<String> lines = new ArrayList<>(List.of(row.formatted("size", "bid", "ask", "size", "latest trades")));
         for (int i = 0; i < ROWS; i++) {
             lines.add(row.formatted(
@@ -73,7 +72,7 @@ final class Market {
             auction = result.kind() == Result.Kind.AUCTION ? result : auction;
             return;
         }
-        int change = result.kind() == Result.Kind.RESTED ? result.quantity() : -result.quantity();
+        long change = result.kind() == Result.Kind.RESTED ? result.quantity() : -result.quantity();
         depth.get(result.side()).merge(result.price(), change, (size, more) -> size + more == 0 ? null : size + more);
         if (result.isTrade()) {
             trades.add(result);

@@ -8,8 +8,17 @@ import java.util.Optional;
  * the stream is unique, and both the trader and the engines are told it.
  */
 sealed interface Order {
+    /** The most for a quantity, and for a price in cents. */
+    int MAX_AMOUNT = 1_000_000;
+
     /** @param price in cents */
-    record Limit(Side side, int price, int quantity) implements Order {}
+    record Limit(Side side, int price, int quantity) implements Order {
+        public Limit {
+            if (Math.min(price, quantity) < 1 || Math.max(price, quantity) > MAX_AMOUNT) {
+                throw new IllegalArgumentException("A price and a quantity must be from 1 to " + MAX_AMOUNT + ".");
+            }
+        }
+    }
 
     record Cancel(long order) implements Order {}
 
@@ -19,7 +28,7 @@ sealed interface Order {
     /** Stops matching, and holds an auction after that time. A real venue would take this only from its operator's client ID. */
     record Auction(int millis) implements Order {}
 
-    /** Empty if the bytes are no order. They stay in the stream, so an engine that failed on them would at every start. */
+    /** Empty if the bytes are no order, or one out of range. They stay in the stream, so an engine that failed on them would at every start. */
     static Optional<Order> parse(byte[] bytes) {
         String[] words = new String(bytes, StandardCharsets.US_ASCII).split(" ");
         try {

@@ -5,7 +5,7 @@ import io.kestrel.service.Output;
 import java.nio.charset.StandardCharsets;
 
 /** One change to the book. {@code order} and {@code side} are those of the resting order. */
-record Result(Kind kind, long order, Side side, int price, int quantity) {
+record Result(Kind kind, long order, Side side, int price, long quantity) {
     enum Kind {
         RESTED,
         TRADED,
@@ -29,10 +29,10 @@ record Result(Kind kind, long order, Side side, int price, int quantity) {
                 Long.parseLong(words[1]),
                 Side.valueOf(words[2]),
                 Integer.parseInt(words[3]),
-                Integer.parseInt(words[4]));
+                Long.parseLong(words[4]));
     }
 
-    Result as(Kind newKind, int newQuantity) {
+    Result as(Kind newKind, long newQuantity) {
         return new Result(newKind, order, side, price, newQuantity);
     }
 

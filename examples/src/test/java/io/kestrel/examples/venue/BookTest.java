@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BookTest {
     private final Book book = new Book();
@@ -58,6 +60,23 @@ class BookTest {
 
         assertThat(texts(book.uncross())).hasSize(5).endsWith("CROSSED 3 SELL 100 5", "AUCTION 0 BUY 101 15");
         assertThat(apply(book, 5, "BUY 100 5")).containsExactly("TRADED 3 SELL 100 5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BUY 2147483647 4", "BUY 1000001 4", "SELL -5 4", "SELL 0 4", "BUY 5 0", "BUY 5 1000001"})
+    void orderOutOfRangeIsNoOrder(String order) {
+        assertThat(Order.parse(order.getBytes(StandardCharsets.US_ASCII))).isEmpty();
+    }
+
+    @Test
+    void auctionOfManyLargeOrdersHasTheirWholeVolume() {
+        apply(book, 0, "AUCTION 1000");
+        for (int i = 1; i <= 3000; i++) {
+            apply(book, 2L * i, "BUY 1000000 1000000");
+            apply(book, 2L * i + 1, "SELL 1000000 1000000");
+        }
+
+        assertThat(texts(book.uncross()).getLast()).isEqualTo("AUCTION 0 BUY 1000000 3000000000");
     }
 
     @Test
