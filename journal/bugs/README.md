@@ -289,6 +289,13 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-282: a publisher that was revoked while cut off never ended](hang-282-a-revoked-publisher-never-ended.md)
 - [hang-267: after a restore, running clients kept a lost list of members](hang-267-clients-kept-a-lost-list.md)
 - [hang-268: new founders took in an earlier stream's members or store](hang-268-founders-took-an-earlier-streams-members.md)
+- [hang-275: after full disks, a busy service published nothing for a minute](hang-275-each-offer-walked-the-resends.md)
+- [hang-276: a service whose old outputs had expired hung, or was called divergent](hang-276-a-service-waited-for-expired-outputs.md)
+- [hang-277: after an accepted loss a service went on, and its timers stopped](hang-277-a-service-outlived-a-loss.md)
+- [hang-403: one exception from `onAlert` ended a service's uploads for good](hang-403-an-alert-that-threw-ended-uploads.md)
+- [hang-404: a handler that threw also withheld the outputs of earlier inputs](hang-404-a-throwing-handler-withheld-earlier-outputs.md)
+- [hang-407: a service did not follow the host names of its outputs' cluster](hang-407-a-service-ignored-its-outputs-names.md)
+- [hang-408: a bucket that hung kept a service from starting](hang-408-a-hung-bucket-held-a-services-start.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)
@@ -297,6 +304,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-298: two steps for a lost site were refused as written](other-298-steps-for-a-lost-site-were-refused.md)
 - [crash-257: no service started while the cold store was down](crash-257-a-service-needed-the-cold-store-to-start.md)
 - [crash-262: commands damaged the files that they rewrote](crash-262-commands-damaged-their-files.md)
+- [crash-260: a backlog with large outputs filled a service's heap](crash-260-a-backlog-filled-a-services-heap.md)
+- [crash-405: a copy under another account could not read shared snapshots](crash-405-snapshots-were-private.md)
+- [crash-406: a service could not start while its outputs' cluster had one node up](crash-406-one-node-of-the-outputs-stopped-a-start.md)
 - [crash-263: a service failed to start while other copies pruned its snapshots](crash-263-a-service-start-raced-pruning.md)
 - [crash-265: `dev` ended in an internal error if an added member led](crash-265-dev-knew-only-the-founders.md)
 - [other-284: a leader whose clock had gained wrote markers without end](other-284-a-drifting-leader-wrote-markers.md)

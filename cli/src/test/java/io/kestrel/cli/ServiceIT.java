@@ -29,6 +29,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,26 @@ class ServiceIT {
         public void load(DataInputStream in, int version) throws IOException {
             sum = in.readLong();
         }
+    }
+
+    /** Keeps nothing, and runs those when it is called. */
+    private record EmptyStore(Runnable onList, Runnable onUpload) implements SnapshotStore {
+        @Override
+        public List<String> list() {
+            onList.run();
+            return List.of();
+        }
+
+        @Override
+        public void upload(String name, Path file) {
+            onUpload.run();
+        }
+
+        @Override
+        public void download(String name, Path file) {}
+
+        @Override
+        public void deleteIf(Predicate<String> isObsolete) {}
     }
 
     @Test
@@ -115,12 +137,7 @@ class ServiceIT {
                     return cluster.ids().stream()
                             .noneMatch(id -> Files.exists(cluster.data(id).resolve(first)));
                 });
-                long last = cluster.publish(1, "a\n");
-                Run.until("a snapshot has it", () -> {
-                    try (ServiceRunner probe = builder(cluster).compareOnly().start(() -> new Summing(1))) {
-                        return probe.startPosition() > last;
-                    }
-                });
+                awaitSnapshotAfter(cluster, cluster.publish(1, "a\n"));
             }
             Files.move(store, folder.resolve("away"));
 
@@ -194,23 +211,7 @@ class ServiceIT {
     void uploadThatHangsRaisesTheAlertOnTheAgeOfSnapshots() {
         List<String> alerts = new CopyOnWriteArrayList<>();
         CompletableFuture<Void> testHasEnded = new CompletableFuture<>();
-        SnapshotStore hanging = new SnapshotStore() {
-            @Override
-            public List<String> list() {
-                return List.of();
-            }
-
-            @Override
-            public void upload(String name, Path file) {
-                testHasEnded.join();
-            }
-
-            @Override
-            public void download(String name, Path file) {}
-
-            @Override
-            public void deleteIf(Predicate<String> isObsolete) {}
-        };
+        SnapshotStore hanging = new EmptyStore(() -> {}, testHasEnded::join);
         try (ProcessCluster cluster = ProcessCluster.started(3, "retention=8s");
                 ServiceRunner _ = builder(cluster)
                         .snapshotStore(hanging)
@@ -221,6 +222,69 @@ class ServiceIT {
             Run.until("an alert", () -> alerts.stream().anyMatch(alert -> alert.contains(" s in " + hanging)));
         } finally {
             testHasEnded.complete(null);
+        }
+    }
+
+    @Test
+    void uploadsGoOnAfterAnAlertHasThrown() {
+        AtomicInteger uploads = new AtomicInteger();
+        SnapshotStore failing = new EmptyStore(() -> {}, () -> {
+            throw new IllegalStateException("upload " + uploads.incrementAndGet());
+        });
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                ServiceRunner _ = builder(cluster)
+                        .snapshotStore(failing)
+                        .snapshotEvery(Duration.ofMillis(200))
+                        .onAlert(_ -> {
+                            throw new IllegalStateException("the pager is down");
+                        })
+                        .start(() -> new Summing(1))) {
+            Run.until("a second upload", () -> uploads.get() > 1);
+        }
+    }
+
+    @Test
+    void copyStartsFromItsFolderWhileTheStoreHangs() {
+        List<String> alerts = new CopyOnWriteArrayList<>();
+        CompletableFuture<Void> listing = new CompletableFuture<>();
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            try (ServiceRunner _ =
+                    builder(cluster).snapshotEvery(Duration.ofMillis(100)).start(() -> new Summing(1))) {
+                awaitSnapshotAfter(cluster, cluster.publish(1, "a\n"));
+            }
+            var _ = listing.completeOnTimeout(null, Run.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+
+            builder(cluster)
+                    .snapshotStore(new EmptyStore(listing::join, () -> {}))
+                    .onAlert(alerts::add)
+                    .start(() -> new Summing(1))
+                    .close();
+
+            assertThat(listing.complete(null)).as("the store still hung").isTrue();
+            assertThat(alerts).singleElement().asString().contains("starts from its folder");
+        }
+    }
+
+    @Test
+    void copyStartsWhileItsOutputsClusterHasOneNodeUp() {
+        List<String> alerts = new CopyOnWriteArrayList<>();
+        try (ProcessCluster inputs = ProcessCluster.started(3);
+                ProcessCluster outputs = ProcessCluster.started(3)) {
+            Path key = outputs.folder.resolve("service.key");
+            outputs.run("key", "add", "--role=publish-subscribe", "--read=all", "--client", SERVICE, "--out", key)
+                    .succeeds();
+            outputs.kill(outputs.ids());
+            outputs.start(0);
+            long input = inputs.publish(1, "a\n");
+
+            try (ServiceRunner runner = builder(inputs)
+                    .outputsTo(outputs.file, key)
+                    .onAlert(alerts::add)
+                    .start(() -> new Summing(1))) {
+                assertThat(alerts).singleElement().asString().contains("publishes nothing until");
+                List.of(1, 2).forEach(outputs::start);
+                Run.until("its output is in the stream", () -> runner.agreedPosition() > input);
+            }
         }
     }
 
@@ -241,6 +305,14 @@ class ServiceIT {
                 bucket.deleteIf(("of-" + length)::equals);
             }
         }
+    }
+
+    private static void awaitSnapshotAfter(ProcessCluster cluster, long last) {
+        Run.until("a snapshot has it", () -> {
+            try (ServiceRunner probe = builder(cluster).compareOnly().start(() -> new Summing(1))) {
+                return probe.startPosition() > last;
+            }
+        });
     }
 
     private static ServiceRunner.Builder builder(ProcessCluster cluster) {

@@ -134,11 +134,7 @@ public final class Publisher {
 
     /** The number that the next new message takes. */
     public long nextSeq() {
-        long seq = firstUnsent();
-        while (resends.has(seq)) {
-            seq++;
-        }
-        return seq;
+        return resends.firstFreeFrom(firstUnsent());
     }
 
     /** Offers a new message, as number {@link #nextSeq}. */
@@ -319,8 +315,8 @@ public final class Publisher {
         }
     }
 
-    /** Whether the cluster has accepted a loss since this publisher opened. */
-    boolean precedesLoss() {
+    /** Once open: whether the cluster is known to have accepted a loss since. The {@link #state} shows that only once a message is answered. */
+    public boolean precedesLoss() {
         return connection.history() != openedInHistory;
     }
 

@@ -22,6 +22,11 @@ final class ResendQueue {
     /** It goes alone, as the rest would only be turned down with it. */
     private long turnedDown;
 
+    /** Every number from this one up to, but without, {@link #runEnd} is in the queue. */
+    private long runStart;
+
+    private long runEnd;
+
     private long pausedUntilNs = Long.MIN_VALUE;
     private long probeDueNs = Long.MIN_VALUE;
 
@@ -46,6 +51,21 @@ final class ResendQueue {
 
     boolean has(long seq) {
         return weightBytes > 0 && bySeq.containsKey(seq);
+    }
+
+    /** The first number from that one on which none of them has. Each offer asks, so the last run that was walked is remembered. */
+    long firstFreeFrom(long seq) {
+        if (!has(seq)) {
+            return seq;
+        }
+        if (seq < runStart || seq > runEnd) {
+            runStart = seq;
+            runEnd = seq;
+        }
+        while (has(runEnd)) {
+            runEnd++;
+        }
+        return runEnd;
     }
 
     /** Whether one of them has that number, and another topic or other bytes. */
@@ -103,6 +123,7 @@ final class ResendQueue {
     }
 
     private void removeFirst() {
+        runStart = Math.max(runStart, bySeq.firstKey() + 1);
         weightBytes -= bySeq.pollFirstEntry().getValue().weightBytes();
     }
 }

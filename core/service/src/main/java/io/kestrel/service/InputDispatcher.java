@@ -13,6 +13,15 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Calls a service's handlers for each input, fires its timers, and queues its outputs. All of this depends on the stream alone. */
 final class InputDispatcher implements Subscriber.Handler, Context {
+    /** Breaks off a subscriber's poll, whose next one goes on with the input after. */
+    static final class Pause extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Pause() {
+            super(null, null, false, false);
+        }
+    }
+
     final Timers timers = new Timers();
 
     private final Service service;
@@ -22,6 +31,11 @@ final class InputDispatcher implements Subscriber.Handler, Context {
     private final UnsafeBuffer view = new UnsafeBuffer();
     /** For an input with several outputs: the latest of each topic. */
     private final Long2LongHashMap latestByTopic = new Long2LongHashMap(Long.MIN_VALUE);
+
+    private final Pause pause = new Pause();
+
+    /** What a handler has thrown at {@link #position}, or null. */
+    private Throwable failure;
 
     private long position;
     private long timeNs;
@@ -37,17 +51,25 @@ final class InputDispatcher implements Subscriber.Handler, Context {
     @Override
     public void onMessage(Message message) {
         if (message.client() != client) {
-            beginInput(message.position(), message.timeNs());
-            service.onMessage(message, this);
+            try {
+                beginInput(message.position(), message.timeNs());
+                service.onMessage(message, this);
+            } catch (RuntimeException | Error e) {
+                fail(e);
+            }
             endInput();
         }
     }
 
     @Override
     public void onEvent(Event event) {
-        beginInput(event.position(), event.timeNs());
-        if (event.kind() != Event.Kind.TIME && event.client() != client) {
-            service.onEvent(event, this);
+        try {
+            beginInput(event.position(), event.timeNs());
+            if (event.kind() != Event.Kind.TIME && event.client() != client) {
+                service.onEvent(event, this);
+            }
+        } catch (RuntimeException | Error e) {
+            fail(e);
         }
         endInput();
     }
@@ -91,6 +113,23 @@ final class InputDispatcher implements Subscriber.Handler, Context {
         timers.cancel(id);
     }
 
+    boolean wantsInputs() {
+        return !hasFailed() && !outputs.isFull();
+    }
+
+    /** Whether a handler has thrown. The input at {@link #position} then has no outputs, and the service's state must not be saved. */
+    boolean hasFailed() {
+        return failure != null;
+    }
+
+    void throwIfFailed() {
+        if (failure instanceof Error error) {
+            throw error;
+        } else if (failure instanceof RuntimeException exception) {
+            throw exception;
+        }
+    }
+
     void save(DataOutputStream out) throws IOException {
         timers.save(out);
         service.save(out);
@@ -110,8 +149,20 @@ final class InputDispatcher implements Subscriber.Handler, Context {
         }
     }
 
-    /** Marks each of the input's outputs that is not its last, or not its last with that topic. */
+    private void fail(Throwable thrown) {
+        failure = thrown;
+        outputs.removeFrom(firstOutput);
+    }
+
     private void endInput() {
+        markOutputs();
+        if (!wantsInputs()) {
+            throw pause;
+        }
+    }
+
+    /** Marks each of the input's outputs that is not its last, or not its last with that topic. */
+    private void markOutputs() {
         if (firstOutput == outputs.tail() || outputs.next(firstOutput) == outputs.tail()) {
             return;
         }

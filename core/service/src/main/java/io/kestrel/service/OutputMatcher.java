@@ -1,5 +1,6 @@
 package io.kestrel.service;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.Message;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
@@ -18,6 +19,7 @@ final class OutputMatcher implements Subscriber.Handler {
 
     private final int client;
     private long matched;
+    private long lastObserved;
     private long nextOffer;
     private long nextOfferSeq;
 
@@ -27,6 +29,19 @@ final class OutputMatcher implements Subscriber.Handler {
 
     void startAfter(long outputs) {
         matched = outputs;
+        lastObserved = outputs;
+    }
+
+    /** The number of the last output that was read from the stream, or that precedes the snapshot. */
+    long lastObserved() {
+        return lastObserved;
+    }
+
+    /** For when the stream has had that output, and the one after {@link #lastObserved} can never be read. */
+    KestrelException outputsAreGone(long throughSeq) {
+        return new KestrelException(
+                "Service " + client + " cannot compare its outputs " + (lastObserved + 1) + " to " + throughSeq
+                        + ", which have expired, or precede its first position; give this copy a newer snapshot, or give a new service an unused client ID.");
     }
 
     /** How many outputs are known to be in the stream, with the bytes that this copy worked out. */
@@ -36,6 +51,10 @@ final class OutputMatcher implements Subscriber.Handler {
 
     @Override
     public void onMessage(Message message) {
+        if (message.seq() > lastObserved + 1) {
+            throw outputsAreGone(message.seq() - 1);
+        }
+        lastObserved = message.seq();
         long entry = observed.add(message.topic(), message.position(), message.length());
         message.buffer()
                 .getBytes(message.offset(), observed.buffer.byteArray(), observed.offset(entry), message.length());

@@ -6,6 +6,9 @@ import org.agrona.ExpandableArrayBuffer;
 
 /** A queue of outputs in one growing array, so that it allocates nothing in the steady state. An entry is named by an address that never changes. */
 final class OutputQueue {
+    /** Whatever fills a queue stops once it is this long. */
+    private static final long FULL_BYTES = 4 << 20;
+
     private static final int LENGTH = 0;
     private static final int TOPIC = 8;
     private static final int POSITION = 16;
@@ -23,8 +26,8 @@ final class OutputQueue {
         return head == tail;
     }
 
-    long bytes() {
-        return tail - head;
+    boolean isFull() {
+        return tail - head >= FULL_BYTES;
     }
 
     long head() {
@@ -39,7 +42,7 @@ final class OutputQueue {
     /** Returns the new entry, whose bytes the caller then writes at its {@link #offset}. */
     long add(long topic, long position, int length) {
         if (head - base > tail - head) {
-            System.arraycopy(buffer.byteArray(), index(head), buffer.byteArray(), 0, (int) bytes());
+            System.arraycopy(buffer.byteArray(), index(head), buffer.byteArray(), 0, (int) (tail - head));
             base = head;
         }
         long entry = tail;
@@ -53,6 +56,11 @@ final class OutputQueue {
 
     void removeFirst() {
         head = next(head);
+    }
+
+    /** Removes that entry and all later ones. */
+    void removeFrom(long entry) {
+        tail = entry;
     }
 
     long next(long entry) {

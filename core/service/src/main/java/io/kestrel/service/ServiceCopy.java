@@ -2,9 +2,9 @@ package io.kestrel.service;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
 import io.kestrel.log.Filter;
+import io.kestrel.log.From;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -27,17 +27,19 @@ import org.agrona.IoUtil;
  * where the outputs were written hours after their inputs. Once {@linkplain #promote promoted}, it also publishes what is missing, as one of the client ID's twins.
  */
 public final class ServiceCopy implements Worker, AutoCloseable {
-    /** A subscriber is not polled while its queue of outputs is this long. */
-    private static final long MAX_QUEUE_BYTES = 4 << 20;
-
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** A cluster, and the means to reach it. */
-    public record Access(Host host, Cluster cluster, Key key) {}
+    public record Access(Host host, Cluster cluster, Key key) {
+        Subscriber subscribe(Network network, From from, Filter filter) {
+            return new Subscriber(host, network, cluster, key, from, Subscriber.Options.DEFAULTS.with(filter));
+        }
+    }
 
     /**
      * What all copies of a service have in common.
      *
+     * @param inputs its host's network must reach both clusters
      * @param outputs the same object as {@code inputs}, unless the outputs go to another cluster
      * @param client the service's client ID, which nothing else may use in either cluster
      * @param firstPosition where the service's first input is
@@ -54,10 +56,6 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     private final Network network;
     private final Subscriber inputs;
     private final Subscriber outputs;
-    /** Admits addresses in the queue of computed outputs. */
-    private final CatchUpGate outputGate = new CatchUpGate(0);
-
-    private final CatchUpGate timerGate = new CatchUpGate(Timers.NONE);
 
     private volatile boolean isPromoted;
     private final AtomicLong matchedOutputs = new AtomicLong();
@@ -65,10 +63,8 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     private final AtomicLong agreedPosition = new AtomicLong();
     private volatile long startTimeNs;
 
-    /** Null until promoted. The two are the same unless the outputs go to another cluster. */
-    private Twin publisher;
-
-    private Twin timeRequester;
+    /** Null until promoted. */
+    private CopyPublisher publisher;
 
     private long snapshotGapNs = Long.MAX_VALUE;
     private long snapshotNs;
@@ -78,7 +74,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     /**
      * Loads the newest snapshot into the service, which must be new. The copy only compares until it is promoted.
      *
-     * @param alerts takes a sentence for the operator about each snapshot that cannot be read or written
+     * @param alerts takes a sentence for the operator about each snapshot that cannot be read or written, and about a handler that has thrown
      */
     public ServiceCopy(Setup setup, Service service, Consumer<String> alerts) {
         this.setup = setup;
@@ -156,8 +152,8 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     @Override
     public int doWork() {
         // Offering comes before reading the outputs, which would only delay a new one.
-        int work = wantsInputs() ? poll(inputs, dispatcher) : 0;
-        long handledEnd = inputs.isLocated() ? inputs.position() : position.getPlain();
+        int work = wantsInputs() ? pollInputs() : 0;
+        long handledEnd = handledEnd();
         matcher.match(handledEnd);
         work += isPromoted ? publish() : 0;
         work += wantsOutputs() ? poll(outputs, matcher) : 0;
@@ -169,7 +165,12 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         matchedOutputs.setRelease(matcher.matched());
         agreedPosition.setRelease(
                 matcher.computed.isEmpty() ? handledEnd : matcher.computed.position(matcher.computed.head()));
-        if (snapshotGapNs != Long.MAX_VALUE && inputs.isLocated() && outputs.isLocated()) {
+        // The inputs before one that fails keep their outputs, which no restart could publish either if this did not
+        // wait.
+        if (!isPromoted || matcher.computed.isEmpty()) {
+            dispatcher.throwIfFailed();
+        }
+        if (snapshotGapNs != Long.MAX_VALUE && !dispatcher.hasFailed() && inputs.isLocated() && outputs.isLocated()) {
             snapshotIfDue();
         }
         return work;
@@ -180,14 +181,12 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         long patienceNs = Math.min(
                 wantsInputs() ? inputs.patienceNs() : MAX_SLEEP_NS,
                 wantsOutputs() ? outputs.patienceNs() : MAX_SLEEP_NS);
-        return publisher == null
-                ? patienceNs
-                : Math.min(patienceNs, Math.min(publisher.patienceNs(), timeRequester.patienceNs()));
+        return publisher == null ? patienceNs : Math.min(patienceNs, publisher.patienceNs());
     }
 
     @Override
     public void close() {
-        CloseHelper.closeAll(publisher, timeRequester, inputs, outputs, network);
+        CloseHelper.closeAll(publisher, inputs, outputs, network);
         if (draft != null) {
             IoUtil.delete(draft.toFile(), true);
         }
@@ -203,31 +202,38 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     }
 
     private boolean wantsInputs() {
-        return draft == null && matcher.computed.bytes() < MAX_QUEUE_BYTES;
+        return draft == null && dispatcher.wantsInputs();
     }
 
     private boolean wantsOutputs() {
-        return matcher.observed.bytes() < MAX_QUEUE_BYTES;
+        return !matcher.observed.isFull();
+    }
+
+    private int pollInputs() {
+        try {
+            return poll(inputs, dispatcher);
+        } catch (InputDispatcher.Pause _) {
+            if (dispatcher.hasFailed() && isPromoted) {
+                alerts.accept(
+                        "Service " + setup.client() + " has thrown on the input at position " + dispatcher.position()
+                                + ", and stops once its earlier outputs are in the stream; mend its handler.");
+            }
+            return 1;
+        }
+    }
+
+    private long handledEnd() {
+        if (dispatcher.hasFailed()) {
+            return dispatcher.position();
+        }
+        return inputs.isLocated() ? inputs.position() : position.getPlain();
     }
 
     private int publish() {
         if (publisher == null) {
-            publisher = new Twin(setup.outputs, network, setup.client);
-            timeRequester =
-                    setup.inputs.equals(setup.outputs) ? publisher : new Twin(setup.inputs, network, setup.client);
+            publisher = new CopyPublisher(setup, network, matcher);
         }
-        long timerNs = dispatcher.timers.firstNs();
-        // A copy that replays the past would otherwise ask for times that the stream has long had.
-        boolean wantsTime = timerNs != Timers.NONE
-                && inputs.isLocated()
-                && timerGate.admit(timerNs, inputs.position(), inputs.lagBytes()) == timerNs;
-        timeRequester.publisher.requestTime(wantsTime ? timerNs : Publisher.NO_TIME);
-        int work = 0;
-        if (outputs.isLocated()) {
-            long end = outputGate.admit(matcher.computed.tail(), outputs.position(), outputs.lagBytes());
-            work = matcher.offer(publisher.publisher, end);
-        }
-        return work + publisher.poll() + (timeRequester == publisher ? 0 : timeRequester.poll());
+        return publisher.poll(inputs, outputs, dispatcher.timers.firstNs());
     }
 
     /** A snapshot counts only once its outputs are in the stream, because a copy that starts from it never makes them again. */
@@ -278,13 +284,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     }
 
     private Subscriber subscribe(Access access, SnapshotFolder.Place place, Filter filter) {
-        Subscriber subscriber = new Subscriber(
-                access.host,
-                network,
-                access.cluster,
-                access.key,
-                place.from(),
-                Subscriber.Options.DEFAULTS.with(filter));
+        Subscriber subscriber = access.subscribe(network, place.from(), filter);
         subscriber.keepToStream(place.streamId());
         return subscriber;
     }

@@ -8,15 +8,17 @@ import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
-import io.kestrel.client.os.Quantities;
+import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.log.Filter;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Rejection;
 import io.kestrel.transport.os.WorkerThread;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -39,16 +41,16 @@ import org.agrona.CloseHelper;
  */
 public final class ServiceRunner implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(ServiceRunner.class.getName());
-    /** The alert comes when the newest snapshot has used up one part in this many of the retention. */
-    private static final int ALERT_DIVISOR = 4;
-
-    private static final long MAX_AGE_CHECK_GAP_NS = TimeUnit.MINUTES.toNanos(10);
+    private static final Duration FETCH_PATIENCE = Duration.ofSeconds(10);
+    /** Any other rejection may pass with the outage that caused it. */
+    private static final Set<Rejection> LASTING_REJECTIONS =
+            Set.of(Rejection.OTHER_CLUSTER, Rejection.BAD_KEY, Rejection.REVOKED);
 
     /** The choices for a {@link ServiceRunner}. */
     public static final class Builder {
-        private final ServiceCopy.Access inputs;
         private final int client;
         private final Path snapshots;
+        private ServiceCopy.Access inputs;
         private ServiceCopy.Access outputs;
         private long firstPosition;
         private boolean onlyCompares;
@@ -66,6 +68,8 @@ public final class ServiceRunner implements AutoCloseable {
         /** Publishes into a second cluster. The key for the first must still publish as the service, to ask for its timers' times. */
         public Builder outputsTo(Path clusterFile, Path keyFile) {
             outputs = access(clusterFile, keyFile);
+            Host ofBoth = Hosts.of(inputs.cluster(), Hosts.addressesOf(outputs.cluster()));
+            inputs = new ServiceCopy.Access(ofBoth, inputs.cluster(), inputs.key());
             return this;
         }
 
@@ -101,9 +105,9 @@ public final class ServiceRunner implements AutoCloseable {
             return this;
         }
 
-        /** Takes a sentence for the operator, on any thread, whenever snapshots fail or grow old, or the outputs' cluster is away at the start. By default it is logged as a warning. */
+        /** Takes a sentence for the operator, on any thread, whenever snapshots fail or grow old, a handler throws, or the outputs' cluster is away at the start. By default it is logged as a warning, as it is if the listener throws. */
         public Builder onAlert(Consumer<String> listener) {
-            alerts = listener;
+            alerts = alert -> runOrLog(() -> listener.accept(alert), "onAlert has failed to pass this on: " + alert);
             return this;
         }
 
@@ -111,10 +115,14 @@ public final class ServiceRunner implements AutoCloseable {
          * Loads the newest snapshot, and starts.
          *
          * @param services must return a new instance each time, which shares no state with another
-         * @throws KestrelException if the inputs' cluster does not answer within 5 s, no longer has what follows the snapshot, or either cluster turns its key away
+         * @throws KestrelException if the inputs' cluster does not answer within 5 s, or either cluster no longer has what follows the snapshot, or rejects its key
          */
         public ServiceRunner start(Supplier<? extends Service> services) {
             return new ServiceRunner(this, services);
+        }
+
+        ServiceCopy.Setup setup() {
+            return new ServiceCopy.Setup(inputs, outputs, client, firstPosition, snapshots);
         }
     }
 
@@ -123,7 +131,7 @@ public final class ServiceRunner implements AutoCloseable {
     private final Consumer<String> alerts;
     private final Duration snapshotGap;
     private final Service service;
-    private final int version;
+    private final SnapshotAge snapshotAge;
     private final Optional<SnapshotMirror> mirror;
     private final ServiceCopy copy;
     private final long startPosition;
@@ -134,21 +142,26 @@ public final class ServiceRunner implements AutoCloseable {
     private boolean isPromoted;
 
     private ServiceRunner(Builder builder, Supplier<? extends Service> services) {
-        this.setup = new ServiceCopy.Setup(
-                builder.inputs, builder.outputs, builder.client, builder.firstPosition, builder.snapshots);
+        this.setup = builder.setup();
         this.services = services;
         this.alerts = builder.alerts;
         this.snapshotGap = builder.snapshotGap;
         this.service = services.get();
-        this.version = service.version();
+        int version = service.version();
+        SnapshotFolder folder = new SnapshotFolder(setup.snapshots(), setup.client());
+        this.snapshotAge = new SnapshotAge(setup, folder, version, alerts);
         this.mirror = Optional.ofNullable(builder.store)
-                .map(store -> new SnapshotMirror(folder(), store, setup.client(), version, alerts));
-        mirror.ifPresent(SnapshotMirror::fetch);
+                .map(store -> new SnapshotMirror(folder, store, setup.client(), version, alerts));
+        mirror.ifPresent(shared -> shared.fetch(FETCH_PATIENCE, snapshotAge::folderIsRecent));
         this.copy = new ServiceCopy(setup, service, alerts);
         this.startPosition = copy.position();
         opened.push(copy);
         try {
             probeClusters();
+            if (!builder.onlyCompares) {
+                // Before its first input, on which a handler may throw.
+                copy.promote();
+            }
             run(copy, setup.inputs().cluster().settings().spinNs(), end::completeExceptionally);
             if (!builder.onlyCompares) {
                 promote();
@@ -180,8 +193,7 @@ public final class ServiceRunner implements AutoCloseable {
             long uploadGapNs = Math.ceilDiv(TimeUnit.NANOSECONDS.convert(snapshotGap), 2);
             mirror.ifPresent(shared -> repeat("snapshot-upload", uploadGapNs, shared::upload));
         }
-        long gapNs = Math.min(MAX_AGE_CHECK_GAP_NS, retentionNs() / ALERT_DIVISOR / ALERT_DIVISOR);
-        repeat("snapshot-age", gapNs, this::checkSnapshotAge);
+        repeat("snapshot-age", snapshotAge.checkGapNs(), () -> snapshotAge.check(mirror, copy.startTimeNs()));
     }
 
     /** The position of the snapshot from which this copy started, or the first position if it had none. */
@@ -247,56 +259,35 @@ public final class ServiceRunner implements AutoCloseable {
         opened.push(WorkerThread.start(worker, spinNs, onFailure));
     }
 
-    private SnapshotFolder folder() {
-        return new SnapshotFolder(setup.snapshots(), setup.client());
-    }
-
     /** Each task has a thread of its own, so that a slow upload delays no alert. */
     private void repeat(String threadName, long gapNs, Runnable task) {
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name(threadName).daemon().factory());
-        var _ = timer.scheduleWithFixedDelay(task, gapNs, gapNs, TimeUnit.NANOSECONDS);
+        var _ = timer.scheduleWithFixedDelay(
+                () -> runOrLog(task, threadName + " has failed, and will be tried again."),
+                gapNs,
+                gapNs,
+                TimeUnit.NANOSECONDS);
         opened.push(timer::shutdown);
     }
 
-    private long retentionNs() {
-        return Math.min(
-                setup.inputs().cluster().settings().retentionNs(),
-                setup.outputs().cluster().settings().retentionNs());
-    }
-
-    private void checkSnapshotAge() {
+    private static void runOrLog(Runnable task, String warning) {
         try {
-            if (!alertIfOld(folder().newestMark(version), setup.snapshots())) {
-                mirror.ifPresent(shared -> alertIfOld(shared.lastUploaded(), shared.store()));
-            }
-        } catch (IOException e) {
-            alerts.accept("Service " + setup.client() + " cannot read " + setup.snapshots() + " (" + e
-                    + "); check that folder.");
+            task.run();
+        } catch (Throwable failure) {
+            LOG.log(System.Logger.Level.WARNING, warning, failure);
         }
-    }
-
-    private boolean alertIfOld(Optional<SnapshotFolder.Mark> newest, Object place) {
-        long neededFromNs = newest.map(SnapshotFolder.Mark::timeNs).orElse(copy.startTimeNs());
-        long ageNs = setup.inputs().host().wallClock().nanoTime() - neededFromNs;
-        boolean isOld = neededFromNs != 0 && ageNs > retentionNs() / ALERT_DIVISOR;
-        if (isOld) {
-            alerts.accept("Service " + setup.client() + " has no snapshot of the last "
-                    + TimeUnit.NANOSECONDS.toSeconds(ageNs) + " s in " + place
-                    + ", and cannot restart from there once that exceeds the retention of "
-                    + Quantities.formatDuration(retentionNs())
-                    + (place instanceof SnapshotStore ? "; check that store." : "; run a copy that takes snapshots."));
-        }
-        return isOld;
     }
 
     private void probeClusters() {
         probe(setup.inputs(), copy.start().input());
         try {
             probe(setup.outputs(), copy.start().output());
-        } catch (TurnedAwayException e) {
-            throw e;
         } catch (KestrelException e) {
+            if (e instanceof ExpiredException
+                    || (e instanceof TurnedAwayException away && LASTING_REJECTIONS.contains(away.rejection()))) {
+                throw e;
+            }
             alerts.accept("Service " + setup.client() + " publishes nothing until its outputs' cluster answers. "
                     + e.getMessage());
         }

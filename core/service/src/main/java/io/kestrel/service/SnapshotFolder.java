@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -73,9 +74,9 @@ final class SnapshotFolder {
         this.prefix = "service-" + client + "-";
     }
 
-    /** An empty file that no copy will load. */
+    /** An empty file that no copy will load. The umask sets its mode, as copies under other accounts may share the folder. */
     Path newDraft() throws IOException {
-        return Files.createTempFile(Files.createDirectories(folder), prefix, ".draft");
+        return Files.createFile(Files.createDirectories(folder).resolve(prefix + UUID.randomUUID() + ".draft"));
     }
 
     /** Writes the state to a file that no copy will load, and returns that. */

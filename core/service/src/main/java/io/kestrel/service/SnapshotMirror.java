@@ -3,6 +3,7 @@ package io.kestrel.service;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +11,9 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -38,6 +42,25 @@ final class SnapshotMirror {
         this.version = version;
         this.alerts = alerts;
         this.names = Pattern.compile("service-" + client + "-(\\d{19})-\\d{19}-v(-?\\d+)-[-0-9a-f]{36}");
+    }
+
+    /** As {@link #fetch()}, but a store that takes longer is an alert. If the folder's own snapshot will do, the fetch then goes on in the background. */
+    void fetch(Duration patience, BooleanSupplier folderWillDo) {
+        CompletableFuture<Void> fetched = CompletableFuture.runAsync(
+                this::fetch, Thread.ofPlatform().name("snapshot-fetch").daemon()::start);
+        fetched.copy()
+                .completeOnTimeout(null, patience.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+        if (!fetched.isDone()) {
+            boolean waits = !folderWillDo.getAsBoolean();
+            alerts.accept(
+                    "Service " + client + " cannot fetch a snapshot from " + store + " within " + patience.toSeconds()
+                            + " s, and " + (waits ? "waits, as its folder has no recent one" : "starts from its folder")
+                            + "; check that store.");
+            if (waits) {
+                fetched.join();
+            }
+        }
     }
 
     /** Fetches the newest sound snapshot that this version can read, unless the folder has one as new. A failure is only an alert. */

@@ -24,8 +24,11 @@ final class Twin implements Publisher.Listener, AutoCloseable {
         if (publisher.state() != Publisher.State.OPEN
                 && publisher.state() != Publisher.State.OPENING
                 && publisher.endedBy().orElse(null) != Failure.SHUT_OUT) {
-            String reason = publisher.endedBy().orElse(Failure.FULL).reason();
-            throw new KestrelException("Service " + publisher.client() + " cannot publish: " + reason + ".");
+            throw cannotPublish(publisher.endedBy().orElse(Failure.FULL));
+        }
+        // A twin that sends no message would never be told, and its requests for the time would be ignored.
+        if (publisher.state() == Publisher.State.OPEN && publisher.precedesLoss()) {
+            throw cannotPublish(Failure.LOST);
         }
         return work;
     }
@@ -43,5 +46,9 @@ final class Twin implements Publisher.Listener, AutoCloseable {
     @Override
     public void close() {
         connection.close();
+    }
+
+    private KestrelException cannotPublish(Failure why) {
+        return new KestrelException("Service " + publisher.client() + " cannot publish: " + why.reason() + ".");
     }
 }

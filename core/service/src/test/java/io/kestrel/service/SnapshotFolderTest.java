@@ -24,6 +24,15 @@ class SnapshotFolderTest {
     }
 
     @Test
+    void snapshotHasTheModeThatTheUmaskGivesAnyFile() throws IOException {
+        Path plain = Files.createFile(newer.resolveSibling("plain"));
+
+        assertThat(Files.getPosixFilePermissions(
+                        folder.newestSound(1).orElseThrow().file()))
+                .isEqualTo(Files.getPosixFilePermissions(plain));
+    }
+
+    @Test
     void snapshotThatIsListedButGoneIsPassedOver() throws IOException {
         Files.createSymbolicLink(newer, newer.resolveSibling("pruned"));
 

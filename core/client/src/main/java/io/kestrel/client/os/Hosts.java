@@ -41,8 +41,10 @@ public final class Hosts {
         SecureRandom random = new SecureRandom();
         NanoClock clock = System::nanoTime;
         Impairment impairment = cluster.settings().impairment();
+        List<Long> peers =
+                Stream.concat(addressesOf(cluster).stream(), others.stream()).toList();
         Supplier<Network> links =
-                links(resolving(sockets(cluster), cluster, others, names), impairment.isolationSwitch());
+                links(resolving(sockets(cluster, others), peers, names), impairment.isolationSwitch());
         Supplier<Network> networks = impairment.touchesDatagrams()
                 ? () -> new ImpairedNetwork(links.get(), impairment, clock, random.nextLong())
                 : links;
@@ -58,15 +60,23 @@ public final class Hosts {
                 text -> names.address(Endpoint.parse(text)));
     }
 
+    /** Every address in that cluster's file. */
+    public static List<Long> addressesOf(Cluster cluster) {
+        return Stream.of(cluster.nodes(), cluster.addedAddresses(), cluster.relays())
+                .flatMap(List::stream)
+                .toList();
+    }
+
     /** Where this host keeps that cluster's shared memory. */
     public static Path sharedMemoryFolder(Cluster cluster) {
         return Path.of(
                 cluster.settings().sharedMemory(), "kestrel-" + HexFormat.of().toHexDigits(cluster.id()));
     }
 
-    /** Nothing can be reached from another host unless the cluster file names one. */
-    private static Supplier<Network> sockets(Cluster cluster) {
-        boolean local = Stream.concat(cluster.nodes().stream(), cluster.relays().stream())
+    /** Nothing can be reached from another host unless the cluster file or the caller names one. */
+    private static Supplier<Network> sockets(Cluster cluster, List<Long> others) {
+        boolean local = Stream.of(cluster.nodes(), cluster.relays(), others)
+                .flatMap(List::stream)
                 .allMatch(Hosts::isLoopback);
         return local ? () -> onLoopback(new UdpNetwork()) : UdpNetwork::new;
     }
@@ -76,12 +86,8 @@ public final class Hosts {
     }
 
     /** With addresses alone, nothing is put in a datagram's way. */
-    private static Supplier<Network> resolving(
-            Supplier<Network> sockets, Cluster cluster, List<Long> others, HostNames names) {
-        boolean hasNames = Stream.of(cluster.nodes(), cluster.addedAddresses(), cluster.relays(), others)
-                .flatMap(List::stream)
-                .anyMatch(Address::isNamed);
-        if (!hasNames) {
+    private static Supplier<Network> resolving(Supplier<Network> sockets, List<Long> peers, HostNames names) {
+        if (peers.stream().noneMatch(Address::isNamed)) {
             return sockets;
         }
         return () -> {

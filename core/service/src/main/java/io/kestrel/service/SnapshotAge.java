@@ -1,0 +1,78 @@
+package io.kestrel.service;
+
+import io.kestrel.client.os.Quantities;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Judges a runner's snapshots against the clusters' retention, which does not wait for them. */
+final class SnapshotAge {
+    /** A snapshot is old once it has used up one part in this many of the retention. */
+    private static final int ALERT_DIVISOR = 4;
+
+    private static final long MAX_CHECK_GAP_NS = TimeUnit.MINUTES.toNanos(10);
+
+    private final ServiceCopy.Setup setup;
+    private final SnapshotFolder folder;
+    private final int version;
+    private final Consumer<String> alerts;
+    private final long retentionNs;
+
+    SnapshotAge(ServiceCopy.Setup setup, SnapshotFolder folder, int version, Consumer<String> alerts) {
+        this.setup = setup;
+        this.folder = folder;
+        this.version = version;
+        this.alerts = alerts;
+        this.retentionNs = Math.min(
+                setup.inputs().cluster().settings().retentionNs(),
+                setup.outputs().cluster().settings().retentionNs());
+    }
+
+    long checkGapNs() {
+        return Math.min(MAX_CHECK_GAP_NS, retentionNs / ALERT_DIVISOR / ALERT_DIVISOR);
+    }
+
+    /** Whether the folder has a sound snapshot that is not old. */
+    boolean folderIsRecent() {
+        try {
+            return folder.newestSound(version)
+                    .filter(newest -> !isOld(newest.mark().timeNs()))
+                    .isPresent();
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** @param startTimeNs as {@link ServiceCopy#startTimeNs} */
+    void check(Optional<SnapshotMirror> mirror, long startTimeNs) {
+        try {
+            if (!alertIfOld(folder.newestMark(version), startTimeNs, folder)) {
+                mirror.ifPresent(shared -> alertIfOld(shared.lastUploaded(), startTimeNs, shared.store()));
+            }
+        } catch (IOException e) {
+            alerts.accept("Service " + setup.client() + " cannot read " + folder + " (" + e + "); check that folder.");
+        }
+    }
+
+    private boolean alertIfOld(Optional<SnapshotFolder.Mark> newest, long startTimeNs, Object place) {
+        long neededFromNs = newest.map(SnapshotFolder.Mark::timeNs).orElse(startTimeNs);
+        boolean isOld = neededFromNs != 0 && isOld(neededFromNs);
+        if (isOld) {
+            alerts.accept("Service " + setup.client() + " has no snapshot of the last "
+                    + TimeUnit.NANOSECONDS.toSeconds(ageNs(neededFromNs)) + " s in " + place
+                    + ", and cannot restart from there once that exceeds the retention of "
+                    + Quantities.formatDuration(retentionNs)
+                    + (place instanceof SnapshotStore ? "; check that store." : "; run a copy that takes snapshots."));
+        }
+        return isOld;
+    }
+
+    private boolean isOld(long timeNs) {
+        return ageNs(timeNs) > retentionNs / ALERT_DIVISOR;
+    }
+
+    private long ageNs(long timeNs) {
+        return setup.inputs().host().wallClock().nanoTime() - timeNs;
+    }
+}

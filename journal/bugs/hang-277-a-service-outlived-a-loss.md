@@ -1,0 +1,13 @@
+# hang-277: after an accepted loss a service went on, and its timers stopped
+
+**Found by** an independent check.
+
+**How it showed.** An engine with `outputsTo` answered orders, but its auctions never ended.
+
+**Cause.** A publisher learns of a loss from the answer to a message. The twin that only asks for the time sends none, and the leader ignored it.
+
+**Fix.** Each of a copy's twins stops the copy once its connection has met a leader of a later history.
+
+**Test.** `ServiceLimitsTest.copyThatHasNothingToPublishStopsAtAnAcceptedLoss`.
+
+**Cost.** `Publisher.precedesLoss` is public. Any other program that only asks for the time must check it too.

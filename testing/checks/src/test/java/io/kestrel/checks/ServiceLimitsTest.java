@@ -1,0 +1,149 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Message;
+import io.kestrel.server.replica.StartMode;
+import io.kestrel.service.Context;
+import io.kestrel.service.Service;
+import io.kestrel.service.ServiceCopy;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where a copy of a service must pause, or stop and say why. */
+class ServiceLimitsTest {
+    private static final int SERVICE = 900;
+
+    @TempDir
+    Path folder;
+
+    private Rig rig;
+    private final List<Throwable> deaths = new ArrayList<>();
+
+    private record Copy(Program program, ServiceCopy copy) {}
+
+    /** Answers each message, and may then throw. */
+    private static final class Answering implements Service {
+        int answerBytes = 1;
+        long poisonSeq;
+        int handled;
+
+        @Override
+        public void onMessage(Message message, Context context) {
+            handled++;
+            context.emit(message.client(), new byte[answerBytes]);
+            if (message.seq() == poisonSeq) {
+                throw new IllegalStateException("poison");
+            }
+        }
+
+        @Override
+        public void save(DataOutputStream out) {}
+
+        @Override
+        public void load(DataInputStream in, int version) {}
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyWithABacklogTakesNoInputWhileFourMebibytesOfOutputsWait(boolean sharesMemory) {
+        rig = new Rig(Rig.realisticSettings(Map.of()));
+        new Sender(rig, rig.outside, 1).awaitOpen().publish(1000);
+        Answering service = new Answering();
+        service.answerBytes = 16 << 10;
+
+        ServiceCopy copy = start(sharesMemory ? rig.hosts.getFirst() : rig.outside, service, 0).copy;
+        rig.world.runFor(SECOND);
+        assertThat(service.handled).isEqualTo((4 << 20) / service.answerBytes);
+
+        copy.promote();
+        rig.await("every output is in", () -> copy.matchedOutputs() == 1000);
+        assertThat(service.handled).isEqualTo(1000);
+    }
+
+    @Test
+    void inputsBeforeOneOnWhichAHandlerThrowsHaveTheirOutputsAndThatOneHasNone() {
+        rig = new Rig();
+        new Sender(rig, rig.outside, 1).awaitOpen().publish(20);
+
+        for (int starts = 1; starts <= 2; starts++) {
+            Answering service = new Answering();
+            service.poisonSeq = 15;
+            start(rig.outside, service, 0).copy.promote();
+            rig.world.runFor(SECOND);
+
+            assertThat(deaths)
+                    .hasSize(starts)
+                    .allMatch(death -> death.getMessage().equals("poison"));
+            assertThat(Sender.twin(rig, SERVICE).awaitOpen().publisher.lastSequenced())
+                    .isEqualTo(14);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void copyThatCannotReadItsEarlierOutputsStopsAndSaysSo(int readableOutputs) {
+        rig = new Rig();
+        Copy first = start(rig.outside, new Answering(), 0);
+        first.copy.promote();
+        Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen().publish(10);
+        rig.world.runFor(SECOND);
+        long later = first.copy.position();
+        gateway.publish(readableOutputs);
+        rig.world.runFor(SECOND);
+        first.program.kill();
+
+        start(rig.outside, new Answering(), later).copy.promote();
+        rig.world.runFor(SECOND);
+
+        assertThat(deaths).singleElement().asString().contains("outputs 1 to 10, which have expired");
+    }
+
+    @Test
+    void copyThatHasNothingToPublishStopsAtAnAcceptedLoss() {
+        Disaster disaster = new Disaster(1, 3, false);
+        disaster.writer(1).publish(5);
+        Key key = disaster.key(Grant.Role.PUBLISH_SUBSCRIBE, SERVICE);
+        start(disaster.outside, disaster.cluster, key, new Answering(), 0).copy.promote();
+        disaster.world.runFor(5 * SECOND);
+
+        disaster.sites.forEach(Disaster.Site::kill);
+        for (Disaster.Site site : disaster.sites.subList(1, 3)) {
+            site.wipe();
+            site.start();
+        }
+        disaster.sites.getFirst().start(disaster.cluster, StartMode.ACCEPT_LOSS);
+        disaster.awaitHealthy();
+        disaster.world.runFor(5 * SECOND);
+
+        assertThat(deaths).singleElement().asString().contains("cannot publish: the cluster has lost");
+    }
+
+    private Copy start(Machine machine, Service service, long firstPosition) {
+        return start(machine, rig.cluster, rig.key(Grant.Role.PUBLISH_SUBSCRIBE, SERVICE), service, firstPosition);
+    }
+
+    private Copy start(Machine machine, Cluster cluster, Key key, Service service, long firstPosition) {
+        Program program = machine.start("service");
+        ServiceCopy.Access access = new ServiceCopy.Access(program.host(), cluster, key);
+        ServiceCopy copy = new ServiceCopy(
+                new ServiceCopy.Setup(access, access, SERVICE, firstPosition, folder), service, _ -> {});
+        program.mayDieOf(deaths::add);
+        program.run(copy);
+        return new Copy(program, copy);
+    }
+}
