@@ -91,6 +91,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-212: a take-over's new IDs hid a live leader](loss-212-new-ids-hid-a-live-leader.md)
 - [loss-215: a forgotten `--accept-loss` gave up a node that was only rebooting](loss-215-a-forgotten-flag-accepted-a-loss.md)
 - [loss-217: an accepted loss preferred an earlier stream's longer backup](loss-217-a-loss-chose-an-earlier-stream.md)
+- [loss-218: at an accepted loss, a full disk dropped an acknowledged message](loss-218-a-full-disk-dropped-a-tail.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -296,6 +297,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-404: a handler that threw also withheld the outputs of earlier inputs](hang-404-a-throwing-handler-withheld-earlier-outputs.md)
 - [hang-407: a service did not follow the host names of its outputs' cluster](hang-407-a-service-ignored-its-outputs-names.md)
 - [hang-408: a bucket that hung kept a service from starting](hang-408-a-hung-bucket-held-a-services-start.md)
+- [hang-417: after a repeated restore, `status` said to discard the only whole copy](hang-417-status-said-to-discard-the-backup.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)
@@ -312,6 +314,10 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-284: a leader whose clock had gained wrote markers without end](other-284-a-drifting-leader-wrote-markers.md)
 - [other-286: a fenced gateway forgot the bytes of its unknown messages](other-286-a-fenced-gateway-forgot-its-bytes.md)
 - [wrong-401: a twin was told that another's copy was its own](wrong-401-a-twin-was-told-of-anothers-copy.md)
+- [wrong-410: `last-loss` was never written if the flag was taken out early](wrong-410-last-loss-was-never-written.md)
+- [wrong-413: `claim-store` succeeded, but left the store to the lost history](wrong-413-claim-store-handed-nothing-over.md)
+- [wrong-414: `status` called a restored leader down while the others copied from it](wrong-414-a-restoring-leader-was-called-down.md)
+- [wrong-242: a late call from an uncommitted founding ended publishers](wrong-242-a-late-call-ended-publishers.md)
 - [slow-402: replays get unequal turns](slow-402-replays-get-unequal-turns.md)
 - [Six seeds of 2467017b that the simulator misjudged](false-alarms-of-2467017b.md)
 - [other-287: a change of the nodes' key lifted caps](other-287-a-change-of-key-lifted-caps.md)
@@ -319,3 +325,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-285: an idle forwarding relay had a healthy leader voted out](other-285-an-idle-relay-unseated-a-leader.md)
 - [hang-274: with no cold tier, a new distant standby never outran expiry](hang-274-a-distant-copy-never-outran-expiry.md)
 - [other-289: `key revoke NAME` failed for every renewed key](other-289-a-renewed-key-had-no-name.md)
+- [other-295: after a loss, an operator could not read without a majority](other-295-no-reading-without-a-majority-after-a-loss.md)

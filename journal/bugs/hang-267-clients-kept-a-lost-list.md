@@ -6,7 +6,7 @@
 
 **Cause.** The founders' list has version 0, and was not recorded again after a loss, so it outranked nothing.
 
-**Fix.** Every new history records its list.
+**Fix.** Every new history records its list. That alone let one disk of a given-up history with a higher ID keep the others from leading, as their logs lacked its list. So a node now ignores a peer's list that changes no member.
 
 **Test.** `TakeOverTest.listAfterALossOutranksALostOneThoughOnlyTheFoundersAreLeft`.
 

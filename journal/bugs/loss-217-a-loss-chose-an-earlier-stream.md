@@ -8,6 +8,6 @@
 
 **Fix.** The survey of [loss-211](loss-211-a-loss-did-not-wait-for-added-members.md) shows each node's stream. No loss is accepted while there are two.
 
-**Test.** None in the project yet. The check's own case held in one run.
+**Test.** `StreamIdTest.lossIsNotAcceptedBetweenFoldersOfTwoStreams`.
 
 **Cost.** The operator must put one stream's folders aside.

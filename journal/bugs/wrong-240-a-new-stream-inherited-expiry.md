@@ -8,6 +8,6 @@
 
 **Fix.** A comparison of two identities can now be *not yet known*. Nothing is saved from such a peer's account.
 
-**Test.** None in the project yet. The check's own case held in one run.
+**Test.** `StreamIdTest.formattedNodeKeepsNoRecordOfExpiryFromANodeOfTheFirstStream`.
 
 **Cost.** An empty node learns what has expired only once it has copied its first checkpoint.

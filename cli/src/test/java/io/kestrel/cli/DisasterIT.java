@@ -144,6 +144,36 @@ class DisasterIT {
                     .toList();
             assertThat(cluster.replay()).extracting(Entry::position).isEqualTo(expected);
             assertThat(verify(cluster).get("start").asLong()).isZero();
+
+            cluster.kill(List.of(0, 2));
+            cluster.run("claim-store").failsWith(1, "was not handed to their history");
+        }
+    }
+
+    /** Nothing is committed in the new history until another node has copied the stream, which takes most of a minute at this rate. */
+    @Test
+    void whileTheOthersCopyTheOneFolderStatusSaysToWaitAndTheFlagMayBeTakenOut() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "election_timeout=500ms", "replay_per_second=1MiB")) {
+            publish(cluster, 1, 14);
+            int survivor = cluster.leader();
+            cluster.kill(cluster.ids());
+            for (int id : List.of((survivor + 1) % 3, (survivor + 2) % 3)) {
+                IoUtil.delete(cluster.data(id).toFile(), false);
+                cluster.start(id);
+            }
+            Run accepting = cluster.start(survivor, "--accept-loss");
+            Run.until("it is elected", () -> accepting.stderr().contains("leads epoch"));
+
+            assertThat(cluster.status().get("advice").asText()).contains("Node " + survivor + " has been elected");
+
+            cluster.kill(cluster.ids());
+            Files.writeString(cluster.file, Files.readString(cluster.file).replaceAll("(?m)^replay_per_second.*", ""));
+            cluster.ids().forEach(cluster::start);
+            long history = cluster.leaderState().history();
+            assertThat(history).isPositive();
+            Run.until(
+                    "the loss is noted",
+                    () -> LastLossFile.beside(cluster.file).read().id() == history);
         }
     }
 

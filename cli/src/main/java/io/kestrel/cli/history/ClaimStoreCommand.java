@@ -9,10 +9,12 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.ownership.StoreClaims.Heir;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,8 +71,14 @@ public final class ClaimStoreCommand implements Runnable {
             if (store == null) {
                 throw new KestrelException("The cluster file names no cold_store; set one first.");
             }
-            Heir heir = history != null ? new Heir(history, true) : runningHistory(cluster);
+            Optional<Operator.Answers> answers = history != null ? Optional.empty() : survey(cluster);
+            Heir heir = history != null
+                    ? new Heir(history, true)
+                    : answers.flatMap(Operator.Answers::leader)
+                            .map(leader -> new Heir(leader.history(), false))
+                            .orElse(Heir.NONE);
             long owner = new StoreClaims(cluster, store, Hosts.of(cluster)).claim(mayBeEmpty, heir);
+            answers.ifPresent(some -> requireHandedOver(owner, some));
             output.print(
                     "The cold store " + store.location() + " belongs to " + String.join(", ", cluster.members())
                             + (owner < 0 ? "." : ", in history " + owner + "."),
@@ -78,15 +86,24 @@ public final class ClaimStoreCommand implements Runnable {
         }
     }
 
+    /** Only a leader shows that a history is real, so without one the store may have stayed with an earlier history than the nodes'. */
+    private static void requireHandedOver(long owner, Operator.Answers answers) {
+        long latest = answers.nodes().stream()
+                .flatMap(Optional::stream)
+                .mapToLong(NodeState::history)
+                .max()
+                .orElse(0);
+        if (answers.leader().isEmpty() && latest > Math.max(owner, 0)) {
+            throw new KestrelException("These nodes may use the cold store, but it was not handed to their history, "
+                    + latest + ", which has no confirmed leader; run this again once `kestrel status` shows one.");
+        }
+    }
+
     /** The nodes may be down, or this machine may have no key. The store then keeps its owner. */
-    private Heir runningHistory(Cluster cluster) {
+    private Optional<Operator.Answers> survey(Cluster cluster) {
         return Stream.of(KeyFile.OPERATOR, KeyFile.NODE)
                 .filter(name -> Files.isReadable(options.file().resolveSibling(name)))
                 .findFirst()
-                .flatMap(name -> new Operator(cluster, options.key(null, name))
-                        .surveyAll(PATIENCE)
-                        .leader())
-                .map(leader -> new Heir(leader.history(), false))
-                .orElse(Heir.NONE);
+                .map(name -> new Operator(cluster, options.key(null, name)).surveyAll(PATIENCE));
     }
 }

@@ -149,7 +149,38 @@ record Advice(Cluster cluster, Operator.Answers answers) {
 
     /** Service needs a majority in good standing; or every node, and a majority of disks that are not known to be lost. */
     String withoutLeader() {
-        return onVersions().or(this::onFiles).or(this::onLoss).orElseGet(this::onWaiting) + onStandbys();
+        return onVersions()
+                        .or(this::onFiles)
+                        .or(this::onCopying)
+                        .or(this::onLoss)
+                        .orElseGet(this::onWaiting)
+                + onStandbys();
+    }
+
+    /** A new history commits nothing until a majority has copied the log on which it was founded. */
+    private Optional<String> onCopying() {
+        long latest = states().mapToLong(NodeState::history).max().orElse(0);
+        List<Integer> joined = those(state -> state.history() == latest);
+        List<Integer> copying = those(state -> state.history() == latest && state.durable() < latest);
+        List<Integer> elected = those(state -> state.history() == latest && state.role() == NodeState.Role.LEADER);
+        if (!copying.isEmpty() && !elected.isEmpty() && joined.size() >= majority()) {
+            return Optional.of("Node " + elected.getFirst()
+                    + " has been elected, and serves once a majority has copied what survived the accepted loss."
+                    + " Leave every node running, and wait for " + names(copying) + ".");
+        }
+        long copiedEnd = states().filter(state -> state.history() == latest)
+                .mapToLong(NodeState::durable)
+                .max()
+                .orElse(0);
+        List<Integer> longer = those(state -> state.durable() > copiedEnd);
+        if (!copying.equals(joined) || longer.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of("A loss was accepted, but " + names(copying)
+                + " copied only a part of what survived it, and less than is on "
+                + names(longer)
+                + ". Start the nodes that are down if you can. Otherwise stop every node, keep aside the folder of "
+                + names(copying) + ", and accept the loss again with an empty one there.");
     }
 
     private String onStandbys() {

@@ -269,8 +269,8 @@ public final class NodeCommand implements Runnable {
                             .put("id", id)
                             .put("pid", ProcessHandle.current().pid())
                             .put("metrics", metrics.url()));
-            if (mode.acceptsLoss()) {
-                noteOutcome(node, store == null, mode.lastLoss(), end);
+            if (mode.acceptsLoss() || node.startedInMidLoss()) {
+                noteOutcome(node, store == null, mode, end);
             }
             if (rehearses) {
                 awaitCatchUp(node, cluster, end);
@@ -325,15 +325,15 @@ public final class NodeCommand implements Runnable {
     }
 
     /** Waits until the cluster has gone on, in a new history or without one. */
-    private void noteOutcome(Node node, boolean keepsLastLoss, History noted, CompletableFuture<?> end) {
+    private void noteOutcome(Node node, boolean keepsLastLoss, StartMode mode, CompletableFuture<?> end) {
         while (!end.isDone() && (node.state().leader() == NO_LEADER || node.begunHistory() == null)) {
             LockSupport.parkNanos(HISTORY_POLL_NS);
         }
         History begun = node.begunHistory();
-        if (!end.isDone()) {
+        if (mode.acceptsLoss() && !end.isDone()) {
             usedFlagMark().set(lostHistory);
         }
-        if (keepsLastLoss && begun != null && begun.id() > noted.id()) {
+        if (keepsLastLoss && begun != null && begun.id() > mode.lastLoss().id()) {
             LastLossFile.beside(options.file()).write(begun);
         }
     }

@@ -227,6 +227,48 @@ class StatusTest {
                 Map.of());
     }
 
+    @Test
+    void leaderWhoseLogIsStillBeingCopiedIsNotBlamedOnAnElection() {
+        NodeState leader = holding(0, NodeState.Role.LEADER, 9000, 9100);
+
+        Status status = status(null, leader, holding(1, NodeState.Role.FOLLOWER, 9000, 100), null);
+
+        assertThat(status.headline()).contains("Node 0 has been elected").doesNotContain("election should end");
+    }
+
+    @Test
+    void backupThatIsRestoredAgainIsKeptAndTheUnfinishedCopiesOfItAreGivenUp() {
+        Status status = status(
+                null,
+                holding(0, NodeState.Role.RECOVERING, 0, 500),
+                holding(1, NodeState.Role.FOLLOWER, 9000, 100),
+                holding(2, NodeState.Role.FOLLOWER, 9000, 200));
+
+        assertThat(status.headline())
+                .contains("keep aside the folder of nodes 1, 2")
+                .doesNotContain("folder of node 0");
+    }
+
+    private static NodeState holding(int id, NodeState.Role role, long history, long durable) {
+        return new NodeState(
+                id,
+                role,
+                2,
+                -1,
+                durable,
+                durable,
+                0,
+                0,
+                0,
+                false,
+                DiskState.INTACT,
+                CLUSTER.membersChecksum(),
+                0,
+                history,
+                List.of(),
+                Map.of());
+    }
+
     private static NodeState follower(long behindBytes, long history) {
         return new NodeState(
                 1,

@@ -2,6 +2,7 @@ package io.kestrel.archive;
 
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.NavigableSet;
@@ -125,21 +126,30 @@ public final class SetAside {
 
     /**
      * Keeps copies of the log's files between those positions, before an accepted loss cuts or overwrites that tail. A disk records a
-     * commit a moment late, so the tail may hold acknowledged messages. A lack of room must not stop the restore.
+     * commit a moment late, so the tail may hold acknowledged messages.
+     *
+     * @throws Disk.NoRoom if the copies do not fit; the tail must then stay as it is
      */
     public synchronized void copyFromLog(long from, long to, Memory memory) {
+        if (from >= to) {
+            return;
+        }
+        long neededBytes = geometry.segmentStart(to - 1) - geometry.segmentStart(from) + geometry.segmentBytes();
+        if (!disk.canCreate(neededBytes)) {
+            String message = "the accepted loss needs " + neededBytes
+                    + " free bytes in the data folder, to keep a copy of the log's end";
+            throw new Disk.NoRoom(new UncheckedIOException(message, new IOException(message)));
+        }
         UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
-        for (long segment = geometry.segmentStart(from);
-                from < to && segment < to;
-                segment += geometry.segmentBytes()) {
+        for (long segment = geometry.segmentStart(from); segment < to; segment += geometry.segmentBytes()) {
             String name = unusedName(segment, Long.MAX_VALUE);
             try (Disk.File source = disk.open(Segments.name(segment))) {
-                if (source == null || !disk.canCreate(geometry.segmentBytes())) {
+                if (source == null) {
                     LOG.warn(
-                            "No copy of {} can be kept, so its tail from position {} is dropped",
+                            "{} is missing, so no copy of its tail from position {} is kept",
                             Segments.name(segment),
                             from);
-                    return;
+                    continue;
                 }
                 try (Disk.File copy = disk.create(name, geometry.segmentBytes())) {
                     for (long at = 0; at < geometry.segmentBytes(); at += stride.capacity()) {

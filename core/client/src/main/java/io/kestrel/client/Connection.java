@@ -415,7 +415,7 @@ public final class Connection implements AutoCloseable {
     private int readAnswers(NodeSession line) {
         Pipe pipe = line.answers();
         int count = pipe == null ? 0 : pipe.readable() / Answer.BYTES;
-        for (int i = 0; i < count && !closed; i++) {
+        for (int i = 0; i < count && !closed && line.answers() == pipe; i++) {
             Answer kind = Answer.kind(pipe.in(), pipe.consumed());
             if (kind == Answer.UNKNOWN_MANDATORY) {
                 refuseAnswer(line, Answer.code(pipe.in(), pipe.consumed()));
@@ -456,7 +456,7 @@ public final class Connection implements AutoCloseable {
         // Only a successor may replace a founding that was never committed.
         if (StreamId.differ(line.streamId, streamId)
                 || (order < 0 && StreamId.differ(line.streamId, leadersStreamId))) {
-            hasMetOtherStream = true;
+            hasMetOtherStream = hasMetOtherStream || line.confirmStream();
             return;
         }
         if (line.pipe() == null) {

@@ -100,6 +100,7 @@ public final class Node implements AutoCloseable {
     private RevokedKeys revoked;
     private ClientCensus clients;
     private ReaderCensus readers;
+    private boolean startedInMidLoss;
 
     /**
      * Binds the node's ports and recovers its log. It stays recovering unless the disk can be shown to be current.
@@ -175,6 +176,11 @@ public final class Node implements AutoCloseable {
         return nodeStatus.begunHistory();
     }
 
+    /** Whether the folder had entered a history, but had not yet seen that begin. */
+    public boolean startedInMidLoss() {
+        return startedInMidLoss;
+    }
+
     /** For the consensus thread: how far the log goes, synced or not. */
     public long logEnd() {
         return chain.position();
@@ -245,6 +251,7 @@ public final class Node implements AutoCloseable {
         }
         NodeStorage storage = new NodeStorage(node, disk, store, mode);
         peers.enter(storage.history());
+        startedInMidLoss = !storage.history().isBegunBy(storage.replicatedState.commit());
         chain = storage.chain;
         this.replicatedState = storage.replicatedState;
         revoked = storage.replicatedState.revokedKeys();

@@ -195,8 +195,15 @@ class OldCopiesTest extends LossScenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true", "true, false", "false, false"})
-    void messageWhoseCommitTheDiskHadNotRecordedOutlastsAnAcceptedLossOnAFork(boolean isCold, boolean hasTheFlag) {
+    @CsvSource({
+        "true, true, false",
+        "true, false, false",
+        "false, false, false",
+        "false, false, true",
+        "false, true, true"
+    })
+    void messageWhoseCommitTheDiskHadNotRecordedOutlastsAnAcceptedLossOnAFork(
+            boolean isCold, boolean hasTheFlag, boolean isFullAtFirst) {
         begin(1, isCold);
         List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
         Site survivor = leader();
@@ -213,10 +220,17 @@ class OldCopiesTest extends LossScenario {
         site((survivor.id + 2) % 3).wipe();
         other.comeBackWith(isCold ? new Folder(cluster.world) : other.backUp());
         survivor.comeBackWith(latest);
+        if (isFullAtFirst) {
+            survivor.drive.fill(Disaster.SEGMENT_BYTES / 2);
+        }
 
         for (Site site : cluster.sites) {
             StartMode mode = site == (hasTheFlag ? survivor : other) ? StartMode.ACCEPT_LOSS : StartMode.NORMAL;
             site.start(cluster.cluster, mode.fromBackup());
+        }
+        if (isFullAtFirst) {
+            cluster.world.runFor(3 * SECOND);
+            survivor.drive.makeRoom();
         }
         cluster.awaitHealthy();
         cluster.writer(6).publish(200);

@@ -5,6 +5,7 @@ import static io.kestrel.sim.world.World.SECOND;
 import static io.kestrel.sim.world.World.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.Expiry;
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
@@ -24,6 +25,8 @@ import io.kestrel.transport.wire.MessageHeaderDecoder;
 import io.kestrel.transport.wire.OfferDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -91,6 +94,119 @@ class StreamIdTest extends LossScenario {
         cluster.await("it is answered", () -> early.publisher.state() != Publisher.State.OPENING);
         assertThat(early.publisher.state()).isEqualTo(Publisher.State.OPEN);
         assertThat(early.publish(1).acknowledged).hasSize(1);
+    }
+
+    /** The seeds vary which nodes lead, and so the order in which the two calls are read. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void publisherOutlivesALateCallFromAFoundingThatWasNeverCommitted(int seed) {
+        begin(seed, false);
+        writer.program.kill();
+        cluster.sites.forEach(Site::wipe);
+        cluster.sites.forEach(Site::format);
+        cluster.forgetStream();
+        betweenNodes(cluster.fabric::cut);
+        cluster.sites.forEach(Site::start);
+        Writer early = cluster.writer(2);
+        cluster.world.runFor(SECOND);
+        early.program.pause();
+        cluster.trace.clear();
+        betweenNodes(cluster.fabric::mend);
+        Predicate<Site> leads =
+                site -> cluster.trace.stream().anyMatch(line -> line.contains("Node " + site.id + " leads epoch"));
+        while (cluster.sites.stream().noneMatch(leads)) {
+            cluster.world.runFor(10 * US);
+        }
+        betweenNodes(cluster.fabric::cut);
+        Site first = cluster.sites.stream().filter(leads).findAny().orElseThrow();
+        cluster.world.runFor(10 * MS);
+        first.wipe();
+        first.format();
+        betweenNodes(cluster.fabric::mend);
+        first.start();
+        cluster.awaitHealthy();
+
+        early.program.resume();
+
+        assertThat(early.publish(1).acknowledged).hasSize(1);
+    }
+
+    @Test
+    void operatorReadsFromOneNodeWithoutAMajorityThoughALossWasOnceAccepted() {
+        begin(1, false);
+        writer.program.kill();
+        List.of(site(1), site(2)).forEach(Site::wipe);
+        site(2).start();
+        flag(1);
+        Writer later = cluster.writer(2).publish(1);
+        cluster.world.runFor(SECOND);
+        List.of(site(0), site(1)).forEach(Site::kill);
+        cluster.world.runFor(5 * SECOND);
+
+        Rig.subscribe(
+                cluster.outside.start("subscriber"),
+                cluster.cluster,
+                cluster.key(Grant.Role.ADMIN, 0),
+                From.START,
+                new Subscriber.Options(
+                        Via.UDP,
+                        Stream.of(0, 1, 2).map(cluster.cluster::feedAddress).toList()),
+                message -> delivered.add(message.position()));
+        cluster.world.runFor(5 * SECOND);
+
+        assertThat(delivered).containsAll(writer.acknowledged.keySet()).endsWith(later.acknowledged.lastKey());
+    }
+
+    @Test
+    void lossIsNotAcceptedBetweenFoldersOfTwoStreams() {
+        begin(1, false);
+        writer.program.kill();
+        Folder longer = site(2).backUp();
+        formatAgain();
+        cluster.writer(2).publish(5);
+        cluster.world.runFor(SECOND);
+        site(0).wipe();
+        site(2).comeBackWith(longer);
+
+        site(2).start();
+        flag(0);
+        cluster.world.runFor(25 * SECOND);
+
+        assertThat(cluster.historyId()).isZero();
+        assertThat(cluster.trace).anyMatch(line -> line.contains("hold different streams"));
+    }
+
+    @Test
+    void formattedNodeKeepsNoRecordOfExpiryFromANodeOfTheFirstStream() {
+        cluster = new Disaster(1, 3, false, SECOND);
+        writer = cluster.writer(1).publish(1000);
+        cluster.world.runFor(10 * SECOND);
+        assertThat(recordedExpiry(site(2))).isPositive();
+        writer.program.kill();
+        List<Site> early = List.of(site(0), site(1));
+
+        early.forEach(Site::wipe);
+        early.forEach(Site::format);
+        early.forEach(Site::start);
+        cluster.world.runFor(5 * SECOND);
+        site(2).wipe();
+        site(2).format();
+        site(2).start();
+        cluster.awaitHealthy();
+        cluster.world.runFor(5 * SECOND);
+
+        assertThat(cluster.sites).allMatch(site -> recordedExpiry(site) == 0);
+    }
+
+    private static long recordedExpiry(Site site) {
+        Program tool = site.host.start("reader");
+        Long end = site.smallFiles(tool).open(Expiry.TYPE).read();
+        tool.kill();
+        return end == null ? 0 : end;
+    }
+
+    private void betweenNodes(BiConsumer<Machine, Machine> action) {
+        cluster.sites.forEach(from -> cluster.sites.forEach(to -> action.accept(from.host, to.host)));
     }
 
     @Test

@@ -189,7 +189,7 @@ final class SourceListener implements Socket.Listener {
         for (int at = 0; at < pathBytes; at += Integer.BYTES) {
             source.relays[at / Integer.BYTES] = wire.in().getInt(wire.restOffset() + at);
         }
-        filter.onOffer(source, offer, history);
+        filter.onOffer(source, offer, history, monitor.nowNs);
         if (!source.hasOffered() || source != sourceSelector.active() || offer.flags() != source.flags) {
             monitor.reviewAtOnce();
         }

@@ -8,14 +8,18 @@ import io.kestrel.transport.wire.OfferDecoder;
 /** Keeps an {@link Upstream} to the sources of one stream and one history, and notes what other ones are on offer. */
 final class StreamFilter {
     private final SourceSelector selector;
+    /** An operator must be able to read what a node has even while there is no majority. */
+    private final boolean isOperator;
 
     private long historyId;
     private History latestHistory = History.ORIGINAL;
     private long streamId = StreamId.UNKNOWN;
     private long otherStream = StreamId.UNKNOWN;
     private long firstDoubtNs = Long.MAX_VALUE;
+    private boolean hasMetCurrentSource;
 
-    StreamFilter(SourceSelector selector) {
+    StreamFilter(SourceSelector selector, boolean isOperator) {
+        this.isOperator = isOperator;
         this.selector = selector;
     }
 
@@ -42,13 +46,13 @@ final class StreamFilter {
      * leader may be one disk of a stream that was given up. So the others first get a moment to answer.
      */
     boolean mayTakePlaceFrom(FeedSource source, long nowNs) {
-        if (streamId == StreamId.UNKNOWN && !source.has(Feeds.CURRENT) && selector.sources.length > 1) {
-            firstDoubtNs = Math.min(firstDoubtNs, nowNs);
-            if (nowNs - firstDoubtNs < SourceSelector.SILENCE_NS) {
-                return false;
-            }
-        }
-        return isOfOwnStream(source);
+        return (streamId != StreamId.UNKNOWN || source.has(Feeds.CURRENT) || hasWaitedForOthers(nowNs))
+                && isOfOwnStream(source);
+    }
+
+    private boolean hasWaitedForOthers(long nowNs) {
+        firstDoubtNs = Math.min(firstDoubtNs, nowNs);
+        return selector.sources.length == 1 || nowNs - firstDoubtNs >= SourceSelector.SILENCE_NS;
     }
 
     /** No source is used until it has offered that history. */
@@ -70,16 +74,24 @@ final class StreamFilter {
         }
     }
 
-    /** One disk of a dead history must not draw readers away, so only a source with a leader can announce another stream or history. */
-    void onOffer(FeedSource source, OfferDecoder offer, History history) {
+    /**
+     * One disk of a dead history must not draw readers away, so only a source with a leader can announce another stream or history. If
+     * none has one, an operator who has not read anything yet takes a source's history on the same terms as its stream.
+     */
+    void onOffer(FeedSource source, OfferDecoder offer, History history, long nowNs) {
         source.streamId = offer.streamId();
         boolean isOfOtherStream = StreamId.differ(source.streamId, streamId);
         source.isOfOtherHistory = isOfOtherStream || history.id() != historyId;
-        if ((offer.flags() & Feeds.CURRENT) == 0) {
-            return;
+        boolean isCurrent = (offer.flags() & Feeds.CURRENT) != 0;
+        if (isCurrent) {
+            hasMetCurrentSource = true;
+            otherStream = isOfOtherStream ? source.streamId : StreamId.UNKNOWN;
         }
-        otherStream = isOfOtherStream ? source.streamId : StreamId.UNKNOWN;
-        if (!isOfOtherStream && history.id() > latestHistory.id() && history.isBegunBy(offer.commit())) {
+        boolean isFirstChoice = isOperator && streamId == StreamId.UNKNOWN && !hasMetCurrentSource;
+        if (!isOfOtherStream
+                && history.id() > latestHistory.id()
+                && history.isBegunBy(offer.commit())
+                && (isCurrent || (isFirstChoice && hasWaitedForOthers(nowNs)))) {
             latestHistory = history;
             // A history means nothing outside its stream.
             streamId = streamId == StreamId.UNKNOWN ? offer.streamId() : streamId;

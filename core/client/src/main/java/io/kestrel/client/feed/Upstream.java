@@ -73,7 +73,7 @@ public final class Upstream implements AutoCloseable {
         this.sourceSelector = new SourceSelector(
                 sources, wantsRelay, needsFirst, key.grant().role() != Grant.Role.NODE, new LagDetector(random));
         this.replayReader = replayReader;
-        this.filter = new StreamFilter(sourceSelector);
+        this.filter = new StreamFilter(sourceSelector, key.grant().role() == Grant.Role.ADMIN);
         this.flow = new FlowReceiver(wire, replayReader);
         this.multicast = new MulticastReceiver(network, wire, socket, key, flow);
         this.statusSender = new StatusSender(wire, socket, flow.window, filter, replayReader);

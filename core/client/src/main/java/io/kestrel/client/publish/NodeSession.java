@@ -5,6 +5,7 @@ import io.kestrel.client.Via;
 import io.kestrel.log.MemberList;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
+import io.kestrel.log.StreamId;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Host;
@@ -87,6 +88,7 @@ public final class NodeSession {
     private int noticesOwed;
     private long noticeDueNs;
     private long probedNs;
+    private long doubtedStreamId = StreamId.UNKNOWN;
     private long silentSinceNs = NOT_WAITING;
 
     public NodeSession(Host host, Cluster cluster, int node, Key key, Via via, Wire wire, Socket socket) {
@@ -184,6 +186,19 @@ public final class NodeSession {
             noticeDueNs = Long.MIN_VALUE;
             handshake.nameGateway(gateway, nowNs);
         }
+    }
+
+    /**
+     * Whether the node has named its {@link #streamId} in a session that began after that was first doubted. If not, its word may have
+     * waited for long in a buffer, so this session is closed, and the next one asks anew.
+     */
+    public boolean confirmStream() {
+        if (doubtedStreamId == streamId) {
+            return true;
+        }
+        doubtedStreamId = streamId;
+        close();
+        return false;
     }
 
     /** Until then it neither holds a place at the node nor asks for one. */

@@ -186,7 +186,12 @@ final class Leader implements StatusService.ReadIndex {
 
     @Override
     public long confirmedNs(long nowNs) {
-        return leadership.commit() < 0 ? Long.MIN_VALUE : quorum.confirmedNs(nowNs);
+        return hasCommitted() ? quorum.confirmedNs(nowNs) : Long.MIN_VALUE;
+    }
+
+    @Override
+    public boolean hasCommitted() {
+        return leadership.commit() >= 0;
     }
 
     @Override

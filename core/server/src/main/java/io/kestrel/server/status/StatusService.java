@@ -39,6 +39,9 @@ public final class StatusService {
         /** A majority followed this leader at or after the time returned, and its own marker is committed. */
         long confirmedNs(long nowNs);
 
+        /** Whether its own marker is committed. That may take as long as a copy of the whole log, so no answer waits for it. */
+        boolean hasCommitted();
+
         /** Brings the next heartbeat forward. */
         void seekConfirmation();
 
@@ -174,7 +177,10 @@ public final class StatusService {
         long confirmedNs = leader == null ? Long.MIN_VALUE : leader.confirmedNs(nowNs);
         while (!waiting.isEmpty()) {
             boolean confirmed = confirmedNs >= waiting.element().sinceNs;
-            if (leader != null && !confirmed && nowNs - waiting.element().sinceNs < patienceNs) {
+            if (leader != null
+                    && leader.hasCommitted()
+                    && !confirmed
+                    && nowNs - waiting.element().sinceNs < patienceNs) {
                 leader.seekConfirmation();
                 return;
             }
