@@ -297,6 +297,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-404: a handler that threw also withheld the outputs of earlier inputs](hang-404-a-throwing-handler-withheld-earlier-outputs.md)
 - [hang-407: a service did not follow the host names of its outputs' cluster](hang-407-a-service-ignored-its-outputs-names.md)
 - [hang-408: a bucket that hung kept a service from starting](hang-408-a-hung-bucket-held-a-services-start.md)
+- [hang-442: new IDs with only a cold tier waited for the lost founders](hang-442-new-ids-waited-for-the-lost-founders.md)
 - [hang-417: after a repeated restore, `status` said to discard the only whole copy](hang-417-status-said-to-discard-the-backup.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)

@@ -37,6 +37,17 @@ class DrillBesideClusterTest extends StandbyScenario {
     }
 
     @Test
+    @KnownIssue("loss-441")
+    void snapshotsOfVolumesThatAreStartedWithNoFlagTellTheirClientsOfNoRealMember() {
+        begin(false);
+        copyFoldersToSpares();
+
+        spares.forEach(site -> site.start(drillFile, StartMode.NORMAL));
+
+        assertThat(membersToldTo(drillFile).ids()).containsExactly(0, 1, 2);
+    }
+
+    @Test
     void drillKeepsNoAbsentVoterThatOnlyTheRestoredLogNames() {
         begin(false);
         make(MemberChange.promote(3));

@@ -15,6 +15,7 @@ import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
+import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Machine;
@@ -166,9 +167,10 @@ class StreamIdTest extends LossScenario {
         cluster.writer(2).publish(5);
         cluster.world.runFor(SECOND);
         site(0).wipe();
+        site(1).comeBackWith(site(1).backUp());
         site(2).comeBackWith(longer);
 
-        site(2).start();
+        List.of(site(1), site(2)).forEach(site -> site.start(cluster.cluster, StartMode.NORMAL.fromBackup()));
         flag(0);
         cluster.world.runFor(25 * SECOND);
 

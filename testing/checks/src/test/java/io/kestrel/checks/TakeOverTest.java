@@ -126,6 +126,34 @@ class TakeOverTest extends StandbyScenario {
     }
 
     @Test
+    void newIdsRestoreFromTheColdTierAlone() {
+        beginWithoutStandby(true);
+        writer.publish(2000);
+        cluster.world.runFor(5 * World.SECOND);
+        cluster.sites.forEach(Site::kill);
+
+        secondSite.forEach(site -> site.start(secondFile, TAKE_OVER));
+
+        cluster.world.runFor(10 * World.SECOND);
+        cluster.await("one of them leads", () -> secondSite.stream().anyMatch(site -> site.is(Role.LEADER)));
+        var stored = writer.acknowledged.headMap(writer.acknowledged.lastKey() - 2L * Disaster.SEGMENT_BYTES);
+        Reader reader = cluster.new Reader(cluster.outside, From.START, List.of(secondFile.feedAddress(5)));
+        assertThat(reader.awaitOrError(stored.lastKey()).delivered).containsAllEntriesOf(stored);
+    }
+
+    @Test
+    @KnownIssue("loss-440")
+    void flagThatIsLeftOverAcceptsNoLossThoughEveryMemberIsUp() {
+        beginWithoutStandby(false);
+        cluster.sites.forEach(Site::wipe);
+        cluster.sites.forEach(Site::start);
+
+        cluster.sites.getFirst().start(cluster.cluster, StartMode.ACCEPT_LOSS.withFlagLeftOver());
+
+        cluster.requireNoLeaderForAWhile();
+    }
+
+    @Test
     void longerUncommittedTailDoesNotHideWhatTheStandbyHolds() {
         begin(false);
         Site old = leader();

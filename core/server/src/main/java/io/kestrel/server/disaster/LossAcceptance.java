@@ -289,7 +289,9 @@ public final class LossAcceptance {
 
     /** Null if those nodes may be given up. */
     private String reasonToWaitFor(List<Integer> absent, Survivors survivors) {
-        if (!survivors.knowTheirHistory()) {
+        // The voters that --voters leaves out may have no hosts left on which to be started.
+        boolean takesOverFromStore = namesVoters() && !stored.equals(LogEnd.EMPTY);
+        if (!survivors.knowTheirHistory() && !takesOverFromStore) {
             return "Every folder within reach was empty, so this waits for nodes " + absent
                     + "; if their disks are gone too, start them on empty folders";
         }
