@@ -92,6 +92,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-215: a forgotten `--accept-loss` gave up a node that was only rebooting](loss-215-a-forgotten-flag-accepted-a-loss.md)
 - [loss-217: an accepted loss preferred an earlier stream's longer backup](loss-217-a-loss-chose-an-earlier-stream.md)
 - [loss-218: at an accepted loss, a full disk dropped an acknowledged message](loss-218-a-full-disk-dropped-a-tail.md)
+- [loss-420: a FIX session that resets itself dropped orders in an outage](loss-420-a-resetting-fix-session-dropped-orders.md)
+- [loss-421: an upgrade of the FIX gateway dropped the reports that waited](loss-421-an-upgrade-dropped-waiting-fix-reports.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -178,6 +180,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-232: a rejected FIX cancel called its live order rejected](wrong-232-a-rejected-cancel-called-its-order-rejected.md)
 - [wrong-233: a very high bid made the example's auction fill at a negative price](wrong-233-an-auctions-price-overflowed.md)
 - [Three wrong answers of the example venue: repeated IDs, ignored fields and false results](wrong-fix-ids-fields-and-false-results.md)
+- [wrong-422: FIX fills came again after a `format` of the results' cluster alone](wrong-422-fix-repeated-fills-after-a-format.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -312,6 +315,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [crash-406: a service could not start while its outputs' cluster had one node up](crash-406-one-node-of-the-outputs-stopped-a-start.md)
 - [crash-263: a service failed to start while other copies pruned its snapshots](crash-263-a-service-start-raced-pruning.md)
 - [crash-265: `dev` ended in an internal error if an added member led](crash-265-dev-knew-only-the-founders.md)
+- [other-430: one FIX broker's backlog got another disconnected](other-430-a-busy-fix-broker-disconnected-another.md)
 - [other-284: a leader whose clock had gained wrote markers without end](other-284-a-drifting-leader-wrote-markers.md)
 - [other-286: a fenced gateway forgot the bytes of its unknown messages](other-286-a-fenced-gateway-forgot-its-bytes.md)
 - [wrong-401: a twin was told that another's copy was its own](wrong-401-a-twin-was-told-of-anothers-copy.md)

@@ -6,8 +6,8 @@
 
 **Cause.** `FixReports` found an order only by the position in the cancel, and a cancel that the gateway rejects has none.
 
-**Fix.** Every OrderCancelReject looks its order up by OrigClOrdID.
+**Fix.** Every OrderCancelReject looks its order up by OrigClOrdID. The rejection of an order with a used ClOrdID had the same mistake, and now describes the first order.
 
-**Test.** `ResultReadersTest.rejectedCancelGivesItsOrdersOwnIdAndStatus`.
+**Test.** `ResultReadersTest.rejectedRequestGivesItsOrdersOwnIdAndStatus`.
 
 **Cost.** One more map entry for each order.

@@ -120,18 +120,7 @@ class FixSessionIT extends FixVenue {
     @Test
     void ordersAreReportedAfterANewFormatOfBothClusters() throws IOException {
         connect().send(RESET, order(2, "a1"), order(3, "a2")).await("11=a2 150=0");
-        killGateway();
-        engine.close();
-        for (ProcessCluster cluster : List.of(orders, results)) {
-            cluster.loseEveryDisk();
-            cluster.found();
-        }
-        for (String copy : List.of("5.orders", "5.results", "6.orders", "6.results")) {
-            Files.delete(venue.resolve("fix-store/client-" + copy));
-        }
-        start(Engine.class, "new-snapshots");
-        restartGateway();
-        restartGateway();
+        formatAgain(List.of(orders, results), "5.orders", "5.results", "6.orders", "6.results");
 
         String report = connect().send(RESET, order(2, "a3")).await("11=a3 150=0");
 
@@ -258,6 +247,54 @@ class FixSessionIT extends FixVenue {
     }
 
     @Test
+    void sessionThatResetsItselfEntersAllThatItReadDuringAnOutage() throws IOException {
+        restartWith("NonStopSession=Y\nResetOnLogon=Y");
+        RawFixConnection connection = connect().send(RESET);
+        connection.await("35=A");
+        orders.kill(orders.ids());
+        connection.send(order(2, "first"), "35=1 34=3 49=ALICE 112=there");
+        int count = 1200;
+        for (int i = 0; i < count; i++) {
+            connection.send(order(4 + i, "a" + i));
+        }
+        connection.endOutput().awaitEnd();
+
+        orders.ids().forEach(orders::start);
+
+        RawFixConnection again = connect().send(RESET, order(2, "last"));
+        again.await("11=last 150=0");
+        assertThat(again.received("150=0").size()).isEqualTo(count + 2);
+    }
+
+    @Test
+    void reportThatAnOlderGatewayLeftInTheStoreOutlivesTheNextReset() throws IOException {
+        connect().send(RESET, order(2, "a1"), logout(3)).awaitEnd();
+        Path stored = venue.resolve("fix-store/FIX.4.4-VENUE-ALICE.body");
+        Run.until("the cancellation waits in the store", () -> Run.read(stored).contains("150=4"));
+        gateway.endInput().succeeds();
+        Files.delete(venue.resolve("fix-store/client-5.reports"));
+        restartWith("NonStopSession=Y\nResetOnLogon=Y");
+
+        RawFixConnection again = connect().send(RESET, order(2, "a2"));
+        again.await("11=a2 150=0");
+
+        assertThat(again.received("11=a1 150=4 97=Y")).hasSize(1);
+    }
+
+    @Test
+    void resultsThatTheEngineWorksOutAgainAfterAFormatAreNotReportedAgain() throws IOException {
+        restartWith("NonStopSession=Y\nResetOnLogon=Y");
+        connect().send(RESET, order(2, "a1")).await("11=a1 150=0");
+        formatAgain(List.of(results), "5.results", "6.results");
+
+        RawFixConnection again = connect().send(RESET, order(2, "a2"));
+        again.await("11=a2 150=0");
+
+        assertThat(again.received("11=a1 150=0")).isEmpty();
+        assertThat(gateway.stderr()).containsPattern("is not sent .*11=a1.*reconcile");
+    }
+
+    @Test
     void logonOrSettingThatWouldBreakAPromiseIsRefused() throws IOException {
         assertRefused(RESET.replace("108=30", "108=0"), logout(2));
 
@@ -265,6 +302,21 @@ class FixSessionIT extends FixVenue {
 
         assertThat(gateway.exitCode()).isOne();
         assertThat(gateway.stderr()).contains("needs PersistMessages=Y");
+    }
+
+    private void formatAgain(List<ProcessCluster> clusters, String... copies) throws IOException {
+        killGateway();
+        engine.close();
+        for (ProcessCluster cluster : clusters) {
+            cluster.loseEveryDisk();
+            cluster.found();
+        }
+        for (String copy : copies) {
+            Files.delete(venue.resolve("fix-store/client-" + copy));
+        }
+        start(Engine.class, "new-snapshots");
+        restartGateway();
+        restartGateway();
     }
 
     private void assertRefused(String... messages) {

@@ -66,6 +66,11 @@ final class RawFixConnection implements AutoCloseable {
         throw new AssertionError("No message with " + fields + " came, only " + received, input.ioException());
     }
 
+    RawFixConnection endOutput() throws IOException {
+        socket.shutdownOutput();
+        return this;
+    }
+
     RawFixConnection awaitEnd() {
         while (readNext()) {}
         close();

@@ -1,6 +1,6 @@
 package io.kestrel.examples.venue;
 
-import java.util.concurrent.BlockingQueue;
+import java.util.Queue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.mina.core.session.IoSession;
 
@@ -12,17 +12,29 @@ final class FixConnection {
     record Arrival(String text, long timeNs) {}
 
     final IoSession socket;
-    final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>(MAX_WAITING_MESSAGES);
+    final Queue<Arrival> arrivals = new LinkedBlockingQueue<>();
     private volatile boolean hasEnded;
+    private volatile boolean wasFull;
 
     FixConnection(IoSession socket) {
         this.socket = socket;
     }
 
-    /** For the socket's thread. Waits while the queue is full. */
-    void add(String text) throws InterruptedException {
+    /** For the socket's thread, which serves other connections too and so must not wait. A full queue stops this socket's reads. */
+    void add(String text) {
         if (!hasEnded) {
-            arrivals.put(new Arrival(text, System.nanoTime()));
+            arrivals.add(new Arrival(text, System.nanoTime()));
+        }
+        if (arrivals.size() >= MAX_WAITING_MESSAGES) {
+            wasFull = true;
+            socket.suspendRead();
+        }
+    }
+
+    /** This is repeated in every cycle, as MINA changes a socket's interests without a lock, and the socket's thread may overwrite one change. */
+    void readOnIfEmpty() {
+        if (wasFull && arrivals.isEmpty()) {
+            socket.resumeRead();
         }
     }
 

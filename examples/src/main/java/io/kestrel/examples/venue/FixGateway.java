@@ -102,10 +102,11 @@ public final class FixGateway {
                     reports.onOutput(output);
                 }
             });
-            outbox.keepToStream(outputs.streamId());
+            startThread("publisher-" + client, entry.pipeline::run);
+            // The client has no orders yet, so this request only shows where the orders' stream ends.
+            outbox.keepToStream(outputs.streamId(), () -> entry.cancelAll().join());
             FixSession session = new FixSession(settings, entry, messages, outbox);
             sessions.put(id, session);
-            startThread("publisher-" + client, entry.pipeline::run);
             startThread("requests-" + client, entry::followRequests);
             startThread("reports-" + client, () -> outputs.follow(session::wake));
             sessionThreads.add(startThread("session-" + client, session::run));
@@ -132,16 +133,13 @@ public final class FixGateway {
             return new FixOutbox(messages, file, saved.get(), settings.resetsItself);
         }
         // Release 0.2.0 named no stream. Its positions belong to the copy of the results, and mean nothing without it.
-        boolean hasCopy = Files.exists(fileOf(settings.client, "results"));
-        ReportMark first = new ReportMark(
-                ReportMark.NONE,
-                hasCopy || messages.getNextSenderMsgSeqNum() == 1 ? 0 : 1,
-                hasCopy ? 1 : messages.getNextSenderMsgSeqNum(),
-                hasCopy ? ReportMark.readBarePosition(fileOf(settings.client, "position")) : ReportMark.NONE,
-                ReportMark.NONE);
-        FixOutbox outbox = new FixOutbox(messages, file, first, settings.resetsItself);
-        outbox.settleStored();
-        return outbox;
+        long settled = ReportMark.readBarePosition(fileOf(settings.client, "position"));
+        ReportMark first = new ReportMark(ReportMark.NONE, 0, 0, 1, settled, ReportMark.NONE);
+        int nextNumber = messages.getNextSenderMsgSeqNum();
+        if (Files.notExists(fileOf(settings.client, "results")) && (nextNumber > 1 || settled != ReportMark.NONE)) {
+            first = first.ofNextStream(nextNumber);
+        }
+        return new FixOutbox(messages, file, first, settings.resetsItself);
     }
 
     private Path fileOf(int client, String kind) {

@@ -23,7 +23,7 @@ final class FixLogonFilter extends IoFilterAdapter {
     }
 
     @Override
-    public void messageReceived(NextFilter next, IoSession socket, Object message) throws InterruptedException {
+    public void messageReceived(NextFilter next, IoSession socket, Object message) {
         String text = (String) message;
         if (socket.getAttribute(this) instanceof Binding(FixSession session, FixConnection connection)) {
             session.onText(connection, text);
@@ -48,7 +48,7 @@ final class FixLogonFilter extends IoFilterAdapter {
         socket.closeNow();
     }
 
-    private void bind(IoSession socket, String logon) throws InterruptedException {
+    private void bind(IoSession socket, String logon) {
         FixSession session = sessions.get(MessageUtils.getReverseSessionID(logon));
         if (session != null && session.admits(socket, logon)) {
             FixConnection connection = new FixConnection(socket);

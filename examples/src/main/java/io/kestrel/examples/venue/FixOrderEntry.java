@@ -78,7 +78,7 @@ final class FixOrderEntry {
         requests.follow(() -> {});
     }
 
-    CompletableFuture<?> cancelAll() {
+    CompletableFuture<Long> cancelAll() {
         return pipeline.add(CompletableFuture.completedFuture(new Order.CancelAll().bytes()));
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.examples.venue;
 
+import io.kestrel.client.Delivery;
+import io.kestrel.service.Output;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -8,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.MessageUtils;
@@ -59,40 +62,29 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
         // A crash may have come between a reset and its mark.
         int firstNumber = Math.clamp(saved.firstNumber(), 1, store.getNextSenderMsgSeqNum());
         storedPosition = newestStoredFrom(firstNumber);
-        long settled = needsConfirmations ? saved.settled() : Math.max(saved.settled(), storedPosition);
-        mark = new ReportMark(saved.streamId(), saved.earlierStreams(), firstNumber, settled, saved.maybeSent());
+        mark = saved.withFirstNumber(firstNumber)
+                .withPositions(needsConfirmations ? ReportMark.NONE : storedPosition, ReportMark.NONE);
         store.listenForResets(this);
     }
 
     /** Before the first report of that stream. Each stream uses the same positions again, so those of another are forgotten. */
-    void keepToStream(long streamId) throws IOException {
+    void keepToStream(long streamId, LongSupplier ordersEnd) throws IOException {
         if (mark.streamId() != streamId && mark.streamId() != ReportMark.NONE) {
             storedPosition = ReportMark.NONE;
-            save(
-                    new ReportMark(
-                            streamId,
-                            mark.earlierStreams() + 1,
-                            store.getNextSenderMsgSeqNum(),
-                            ReportMark.NONE,
-                            ReportMark.NONE),
-                    true);
-        } else {
-            save(
-                    new ReportMark(
-                            streamId, mark.earlierStreams(), mark.firstNumber(), mark.settled(), mark.maybeSent()),
-                    true);
+            mark = mark.ofNextStream(store.getNextSenderMsgSeqNum());
         }
+        save(mark.at(streamId, ordersEnd), true);
         store.syncFolder();
     }
 
-    /** Counts all that is in the store as delivered. */
-    void settleStored() {
-        mark = withPositions(storedPosition, ReportMark.NONE);
-    }
-
-    /** Takes the reports in the order of their positions. */
-    void add(Message report, long position) {
-        if (position > mark.settled()) {
+    /** Takes the reports in the order of their outputs. */
+    void add(Message report, Delivery output) {
+        long position = output.position();
+        if (position > mark.settled() && Output.of(output).inputPosition() < mark.firstInput()) {
+            System.err.println("Client " + output.topic() + " is not sent "
+                    + report.toString().replace('\u0001', '|')
+                    + ", as it may have had that before the results were formatted; reconcile it by hand.");
+        } else if (position > mark.settled()) {
             // A new stream uses the same positions again, and the counterparty would take their reports for repeats.
             String suffix = mark.earlierStreams() == 0 ? "" : "-" + mark.earlierStreams();
             report.getOptionalString(OrderID.FIELD)
@@ -149,7 +141,7 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
     @Override
     public void beforeReset() throws IOException {
         settleConfirmed();
-        save(withPositions(needsConfirmations ? ReportMark.NONE : storedPosition, storedPosition), true);
+        save(mark.withPositions(needsConfirmations ? ReportMark.NONE : storedPosition, storedPosition), true);
         while (!unconfirmed.isEmpty()) {
             waiting.addFirst(unconfirmed.removeLast());
         }
@@ -158,7 +150,7 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
 
     @Override
     public void afterReset() throws IOException {
-        save(new ReportMark(mark.streamId(), mark.earlierStreams(), 1, mark.settled(), mark.maybeSent()), true);
+        save(mark.withFirstNumber(1), true);
     }
 
     /** This mark is not synced. If a power loss sets it back, a report may come again, with PossResend. */
@@ -169,18 +161,8 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
             settled = unconfirmed.remove().position;
         }
         if (settled != ReportMark.NONE) {
-            save(withPositions(settled, ReportMark.NONE), false);
+            save(mark.withPositions(settled, ReportMark.NONE), false);
         }
-    }
-
-    /** The mark, with each position raised to at least the given one. */
-    private ReportMark withPositions(long settled, long maybeSent) {
-        return new ReportMark(
-                mark.streamId(),
-                mark.earlierStreams(),
-                mark.firstNumber(),
-                Math.max(mark.settled(), settled),
-                Math.max(mark.maybeSent(), maybeSent));
     }
 
     private void save(ReportMark newMark, boolean syncs) throws IOException {

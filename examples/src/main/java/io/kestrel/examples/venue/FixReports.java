@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ObjLongConsumer;
+import java.util.function.BiConsumer;
 import quickfix.Message;
 import quickfix.field.AvgPx;
 import quickfix.field.ClOrdID;
@@ -63,7 +63,7 @@ final class FixReports {
         }
     }
 
-    private final ObjLongConsumer<Message> outbox;
+    private final BiConsumer<Message, Delivery> outbox;
     private final Map<Long, OrderState> orders = new HashMap<>();
     private final Map<String, OrderState> byClOrdId = new HashMap<>();
     /** Fills that wait for the auction's price. */
@@ -71,8 +71,8 @@ final class FixReports {
     /** The cancel that the next output answers, or null. */
     private FixRequest cancel;
 
-    /** @param outbox takes each report with its output's position, and those rise */
-    FixReports(ObjLongConsumer<Message> outbox) {
+    /** @param outbox takes each report with its output, in the stream's order */
+    FixReports(BiConsumer<Message, Delivery> outbox) {
         this.outbox = outbox;
     }
 
@@ -101,7 +101,7 @@ final class FixReports {
         } else if (request.isCancel()) {
             send(cancelReject(request), output);
         } else {
-            Message report = report(OrderState.rejected(request), ExecType.REJECTED);
+            Message report = report(orderNamed(request.clOrdId(), request), ExecType.REJECTED);
             report.setInt(OrdRejReason.FIELD, request.problem().ordRejReason);
             report.setString(Text.FIELD, request.problem().text);
             send(report, output);
@@ -154,7 +154,7 @@ final class FixReports {
     private void send(Message report, Delivery output) {
         report.setField(
                 new TransactTime(LocalDateTime.ofInstant(Instant.EPOCH.plusNanos(output.timeNs()), ZoneOffset.UTC)));
-        outbox.accept(report, output.position());
+        outbox.accept(report, output);
     }
 
     private static Message report(OrderState order, char execType) {
@@ -175,9 +175,13 @@ final class FixReports {
         return report;
     }
 
-    /** OrderID and OrdStatus describe the order, whatever is wrong with the cancel. */
+    /** In a rejection, OrderID and OrdStatus describe the order that has that ClOrdID, whatever is wrong with the request. */
+    private OrderState orderNamed(String clOrdId, FixRequest rejected) {
+        return byClOrdId.getOrDefault(clOrdId, OrderState.rejected(rejected));
+    }
+
     private Message cancelReject(FixRequest request) {
-        OrderState order = byClOrdId.getOrDefault(request.origClOrdId(), OrderState.rejected(request));
+        OrderState order = orderNamed(request.origClOrdId(), request);
         int reason = order.status == OrdStatus.REJECTED ? CxlRejReason.UNKNOWN_ORDER : CxlRejReason.TOO_LATE_TO_CANCEL;
         Message reject = new OrderCancelReject();
         reject.setString(OrderID.FIELD, order.id);

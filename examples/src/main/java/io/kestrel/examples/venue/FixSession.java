@@ -88,7 +88,7 @@ final class FixSession extends ApplicationAdapter implements Responder {
     }
 
     /** For the socket's thread. A Heartbeat is looked at at once, as a Logout ahead of it may be waiting for it. */
-    void onText(FixConnection from, String text) throws InterruptedException {
+    void onText(FixConnection from, String text) {
         if (MessageUtils.isHeartbeat(text)) {
             outbox.onHeartbeat(MessageUtils.getStringField(text, TestReqID.FIELD));
         }
@@ -114,7 +114,7 @@ final class FixSession extends ApplicationAdapter implements Responder {
         while (!isStopping || session.isLoggedOn()) {
             var _ = wakeUps.tryAcquire(TICK.toNanos(), TimeUnit.NANOSECONDS);
             wakeUps.drainPermits();
-            takeMessages();
+            takeMessages(MAX_CYCLE_MESSAGES);
             session.next();
             dropConnectionIfOver();
             takeNewConnection();
@@ -171,8 +171,8 @@ final class FixSession extends ApplicationAdapter implements Responder {
         return String.valueOf(connection.socket.getRemoteAddress());
     }
 
-    private void takeMessages() throws IOException {
-        for (int i = 0; i < MAX_CYCLE_MESSAGES; i++) {
+    private void takeMessages(int limit) throws IOException {
+        for (int i = 0; i < limit; i++) {
             Arrival next = session.hasResponder() ? connection.arrivals.peek() : null;
             if (next == null || !mayTake(next)) {
                 return;
@@ -182,16 +182,20 @@ final class FixSession extends ApplicationAdapter implements Responder {
         wake();
     }
 
-    /** The answer to a logon, a test request or a logout implies that all earlier orders have been entered. */
+    /**
+     * The answer to a logon, a test request or a logout implies that all earlier orders have been entered. But a session that resets itself cannot ask
+     * again for what its connection leaves behind, so there no order waits, nor a test request ahead of one. {@link #HEARTBEATS_UNTIL_LATE} bounds that backlog.
+     */
     private boolean mayTake(Arrival message) {
         boolean isLevel = entry.pipeline.latest().isDone();
         return switch (typeOf(message)) {
-            case MsgType.LOGON, MsgType.TEST_REQUEST -> isLevel;
+            case MsgType.LOGON -> isLevel;
+            case MsgType.TEST_REQUEST -> isLevel || settings.resetsItself;
             case MsgType.LOGOUT ->
                 isLevel
                         && (outbox.isConfirmed()
                                 || System.nanoTime() - message.timeNs() > CONFIRMATION_PATIENCE.toNanos());
-            default -> store.hasRoomForAnOrder();
+            default -> store.hasRoomForAnOrder() || settings.resetsItself;
         };
     }
 
@@ -233,13 +237,13 @@ final class FixSession extends ApplicationAdapter implements Responder {
         if (session.hasResponder()) {
             int maxWrites = session.getMaxScheduledWriteRequests();
             if (connection.socket.isClosing()) {
-                // Its last messages may have come since this cycle began.
-                takeMessages();
-                session.disconnect("The connection has closed", false);
+                endConnection("The connection has closed", false);
             } else if (session.isLoggedOn() && store.longestWait().dividedBy(heartbeat) >= HEARTBEATS_UNTIL_LATE) {
-                session.disconnect("An order has waited too long for the cluster", true);
+                endConnection("An order has waited too long for the cluster", true);
             } else if (maxWrites > 0 && connection.socket.getScheduledWriteMessages() >= maxWrites) {
-                session.disconnect("The counterparty reads too slowly", true);
+                endConnection("The counterparty reads too slowly", true);
+            } else {
+                connection.readOnIfEmpty();
             }
         }
         if (connection != null && !session.hasResponder()) {
@@ -247,6 +251,11 @@ final class FixSession extends ApplicationAdapter implements Responder {
             store.forgetArrivals();
             var _ = entry.cancelAll().thenRun(this::wake);
         }
+    }
+
+    private void endConnection(String reason, boolean isError) throws IOException {
+        takeMessages(connection.arrivals.size());
+        session.disconnect(reason, isError);
     }
 
     private void takeNewConnection() throws IOException {

@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class RequestPipeline {
     private static final Duration PAUSE = Duration.ofMillis(50);
+    private static final int MAX_UNSETTLED = 1000;
 
     private record Request(CompletableFuture<byte[]> bytes, CompletableFuture<Long> position) {}
 
@@ -54,7 +55,7 @@ final class RequestPipeline {
             List<Attempt> attempts = new ArrayList<>();
             for (int left = 1 + arrivals.drainPermits(); left > 0; left--, seq++) {
                 Request request = waiting.remove();
-                if (!request.bytes.isDone()) {
+                if (!request.bytes.isDone() || attempts.size() == MAX_UNSETTLED) {
                     settle(attempts);
                 }
                 attempts.add(new Attempt(seq, request, gateway.publishAsync(seq, request.bytes.join())));

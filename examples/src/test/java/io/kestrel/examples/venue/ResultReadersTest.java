@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** What the FIX gateway and the market's view make of the results' stream. */
 class ResultReadersTest {
     @Test
-    void rejectedCancelGivesItsOrdersOwnIdAndStatus() {
+    void rejectedRequestGivesItsOrdersOwnIdAndStatus() {
         List<String> sent = new ArrayList<>();
         FixReports reports = new FixReports((report, _) -> sent.add(report.toString()));
 
@@ -24,6 +24,10 @@ class ResultReadersTest {
         reports.onOutput(output(Engine.CLIENT, 192, "RECEIVED NOTHING #" + note("a1", Problem.DUPLICATE)));
 
         assertThat(sent.getLast().split("\u0001")).contains("35=9", "102=6", "37=64", "39=1");
+
+        reports.onOutput(output(Engine.CLIENT, 256, "RECEIVED NOTHING #" + note("", Problem.DUPLICATE)));
+
+        assertThat(sent.getLast().split("\u0001")).contains("150=8", "103=6", "37=64", "39=1");
     }
 
     @Test
