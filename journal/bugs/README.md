@@ -94,6 +94,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-218: at an accepted loss, a full disk dropped an acknowledged message](loss-218-a-full-disk-dropped-a-tail.md)
 - [loss-420: a FIX session that resets itself dropped orders in an outage](loss-420-a-resetting-fix-session-dropped-orders.md)
 - [loss-421: an upgrade of the FIX gateway dropped the reports that waited](loss-421-an-upgrade-dropped-waiting-fix-reports.md)
+- [loss-426: after a restore, `seal` passed a store that had missed segments](loss-426-seal-passed-a-store-that-was-behind.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -173,6 +174,10 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-231: after a reset, a resent FIX order with an old ClOrdID got no answer](wrong-231-a-resent-fix-order-got-no-answer.md)
 - [wrong-243: with half of the disks lost, `status` said that the election should end soon](wrong-243-status-awaited-an-impossible-election.md)
 - [wrong-244: `member add` called a voter a standby](wrong-244-member-add-called-a-voter-a-standby.md)
+- [wrong-236: a replay from the start skipped what a peer had just uploaded, or a standby kept](wrong-236-kept-messages-were-called-expired.md)
+- [wrong-237: a kept part of the stream was called missing while its holder paused](wrong-237-a-pause-made-the-stream-missing.md)
+- [wrong-238: a search by time failed in a sound segment between two holes](wrong-238-a-search-failed-between-two-holes.md)
+- [wrong-239: a store was called forged after the nodes' key had changed in its last segment](wrong-239-a-true-store-was-called-forged.md)
 - [wrong-246: `verify` blamed a healthy node for a revoked key](wrong-246-verify-blamed-a-node.md)
 - [wrong-247: a twin on a full cluster was told that it skips ahead](wrong-247-a-twin-was-told-it-skips-ahead.md)
 - [wrong-248: a SoupBinTCP reader was told to log in at a byte position](wrong-248-told-a-byte-position.md)
@@ -219,6 +224,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-250: the FIX gateway logged passwords](access-250-the-fix-gateway-logged-passwords.md)
 - [access-253: a `publish-subscribe` key for one client read every client's messages](access-253-a-role-read-everything.md)
 - [access-254: `restore` took a forged backup that a revoked reader had signed](access-254-a-revoked-reader-forged-a-backup.md)
+- [access-255: with a named AWS profile missing, the nodes used the host's role](access-255-a-missing-profile-fell-to-the-hosts-role.md)
 - [hang-1: one slow disk kept a majority from electing a leader, or from keeping one](hang-1-one-slow-disk.md)
 - [hang-2: a leader that served nobody led for ever](hang-2-leader-that-served-nobody.md)
 - [hang-3: readers waited for ever](hang-3-source-that-supplies-nothing.md)
@@ -289,7 +295,12 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-141: a follower that copied afresh stopped short of its leader's end](hang-141-a-fresh-copy-stopped-short.md)
 - [hang-190: a restarted node's rehearsal held the last descriptors for good](hang-190-a-rehearsal-held-the-last-descriptors.md)
 - [hang-266: after the founders were replaced, a running program could open nothing new](hang-266-a-program-forgot-the-members.md)
+- [hang-269: one hung store of two stopped every cold replay](hang-269-a-hung-store-stopped-every-replay.md)
+- [hang-270: one object that could not be opened silently stopped the cold scrub](hang-270-one-object-stopped-the-scrub.md)
+- [hang-271: a holder that had lost its mount kept the lease](hang-271-a-holder-without-its-mount-kept-the-lease.md)
 - [hang-272: after a store was lost, no `seal` succeeded](hang-272-seal-waited-for-a-hole.md)
+- [hang-272: a hole stopped a first `backup`, and `restore`](hang-272-a-hole-stopped-backups-and-restores.md)
+- [hang-273: a credentials file that appeared after the start was never read](hang-273-late-credentials-were-never-read.md)
 - [hang-282: a publisher that was revoked while cut off never ended](hang-282-a-revoked-publisher-never-ended.md)
 - [hang-267: after a restore, running clients kept a lost list of members](hang-267-clients-kept-a-lost-list.md)
 - [hang-268: new founders took in an earlier stream's members or store](hang-268-founders-took-an-earlier-streams-members.md)
@@ -313,6 +324,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [crash-260: a backlog with large outputs filled a service's heap](crash-260-a-backlog-filled-a-services-heap.md)
 - [crash-405: a copy under another account could not read shared snapshots](crash-405-snapshots-were-private.md)
 - [crash-406: a service could not start while its outputs' cluster had one node up](crash-406-one-node-of-the-outputs-stopped-a-start.md)
+- [crash-259: an expired file that could not be opened stopped its node](crash-259-an-expired-file-stopped-its-node.md)
 - [crash-263: a service failed to start while other copies pruned its snapshots](crash-263-a-service-start-raced-pruning.md)
 - [crash-265: `dev` ended in an internal error if an added member led](crash-265-dev-knew-only-the-founders.md)
 - [other-430: one FIX broker's backlog got another disconnected](other-430-a-busy-fix-broker-disconnected-another.md)
@@ -323,9 +335,15 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-413: `claim-store` succeeded, but left the store to the lost history](wrong-413-claim-store-handed-nothing-over.md)
 - [wrong-414: `status` called a restored leader down while the others copied from it](wrong-414-a-restoring-leader-was-called-down.md)
 - [wrong-242: a late call from an uncommitted founding ended publishers](wrong-242-a-late-call-ended-publishers.md)
+- [wrong-411: `seal` and `backup` took the operator's segment size for the nodes'](wrong-411-a-tool-took-another-segment-size.md)
+- [wrong-412: a second restore from one backup gave its last messages new positions](wrong-412-a-second-restore-moved-messages.md)
 - [slow-402: replays get unequal turns](slow-402-replays-get-unequal-turns.md)
 - [Six seeds of 2467017b that the simulator misjudged](false-alarms-of-2467017b.md)
 - [other-287: a change of the nodes' key lifted caps](other-287-a-change-of-key-lifted-caps.md)
+- [other-292: once every disk had been replaced, `backup` needed access to the cold store](other-292-backup-needed-the-store.md)
+- [other-293: voters never repaired from a standby](other-293-no-repair-from-a-standby.md)
+- [other-296: a legal hold on a segment's index did not keep its data](other-296-a-hold-on-an-index-lost-its-data.md)
+- [other-297: a standby wrote to the cold store](other-297-a-standby-uploaded.md)
 - [other-299: the Python reader printed `None` for each filtered message](other-299-python-printed-none.md)
 - [other-285: an idle forwarding relay had a healthy leader voted out](other-285-an-idle-relay-unseated-a-leader.md)
 - [hang-274: with no cold tier, a new distant standby never outran expiry](hang-274-a-distant-copy-never-outran-expiry.md)

@@ -111,6 +111,21 @@ class S3CredentialsIT {
         assertThat(keysOfANode()).isEmpty();
     }
 
+    @Test
+    void nodeWaitsForTheFileOfANamedProfileAndDoesNotActUnderTheHostsRole() throws IOException {
+        environment.put("AWS_PROFILE", "venue");
+        try (ProcessCluster cluster = plannedCluster();
+                Run node = startNode(cluster)) {
+            Run.until(
+                    "a request or a warning",
+                    () -> !keysUsed.isEmpty() || node.stderr().contains("'venue'"));
+            Files.writeString(
+                    home.resolve(".aws/credentials"), "[venue]\naws_access_key_id = late\naws_secret_access_key = s\n");
+            Run.until("a request", () -> !keysUsed.isEmpty());
+        }
+        assertThat(keysUsed).containsOnly("late");
+    }
+
     private void setUpWebIdentity() throws IOException {
         environment.put("AWS_ROLE_ARN", ROLE);
         environment.put(
@@ -131,16 +146,22 @@ class S3CredentialsIT {
 
     /** The access keys with which a node signs its first requests to S3; none if it is refused a role again and again. */
     private List<String> keysOfANode() throws IOException {
-        try (ProcessCluster cluster =
-                ProcessCluster.planned(3, "cold_store=s3://archive/orders", "cold_endpoint=" + endpoint())) {
-            ProcessBuilder node = Run.launcher("node", "--cluster", cluster.file, "--id=0", "--data", cluster.data(0));
-            node.environment().keySet().removeIf(name -> name.matches("AWS_.*|(?i:.*_proxy)"));
-            node.environment().putAll(environment);
-            try (Run _ = new Run(cluster.folder, node)) {
-                Run.until("a request", () -> !keysUsed.isEmpty() || refusals.get() > 30);
-            }
+        try (ProcessCluster cluster = plannedCluster();
+                Run _ = startNode(cluster)) {
+            Run.until("a request", () -> !keysUsed.isEmpty() || refusals.get() > 30);
         }
         return keysUsed;
+    }
+
+    private ProcessCluster plannedCluster() throws IOException {
+        return ProcessCluster.planned(3, "cold_store=s3://archive/orders", "cold_endpoint=" + endpoint());
+    }
+
+    private Run startNode(ProcessCluster cluster) throws IOException {
+        ProcessBuilder node = Run.launcher("node", "--cluster", cluster.file, "--id=0", "--data", cluster.data(0));
+        node.environment().keySet().removeIf(name -> name.matches("AWS_.*|(?i:.*_proxy)"));
+        node.environment().putAll(environment);
+        return new Run(cluster.folder, node);
     }
 
     private String endpoint() {

@@ -5,6 +5,7 @@ import static software.amazon.awssdk.http.HttpStatusCode.INTERNAL_SERVER_ERROR;
 import static software.amazon.awssdk.http.HttpStatusCode.NOT_FOUND;
 import static software.amazon.awssdk.utils.CompletableFutureUtils.joinLikeSync;
 
+import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -49,11 +50,14 @@ final class BucketDeleter {
             List<CompletableFuture<Void>> checks = new ArrayList<>();
             CompletableFuture<Void> lastIndex = CompletableFuture.completedFuture(null);
             for (int i = 0; i < names.size(); i++) {
-                for (String later : names.subList(checks.size(), Math.min(names.size(), i + LOCK_CHECKS_AHEAD))) {
+                int segmentEnd = endOfSegment(names, i);
+                for (String later :
+                        names.subList(checks.size(), Math.min(names.size(), segmentEnd + LOCK_CHECKS_AHEAD))) {
                     checks.add(CompletableFuture.runAsync(() -> requireUnlocked(later), threads));
                 }
                 String name = names.get(i);
-                joinLikeSync(checks.get(i));
+                // A lock on any object of a segment keeps them all.
+                checks.subList(i, segmentEnd).forEach(check -> joinLikeSync(check));
                 if (name.endsWith(Index.OBJECT_SUFFIX)) {
                     deleteUnlocked(name);
                 } else {
@@ -65,6 +69,15 @@ final class BucketDeleter {
         }
     }
 
+    private static int endOfSegment(List<String> names, int from) {
+        long segment = HistoryStore.segmentOf(names.get(from));
+        int end = from + 1;
+        while (end < names.size() && HistoryStore.segmentOf(names.get(end)) == segment) {
+            end++;
+        }
+        return end;
+    }
+
     private void deleteUnlocked(String name) {
         client.deleteObject(request -> request.bucket(bucket).key(prefix + name));
     }
@@ -74,7 +87,7 @@ final class BucketDeleter {
      * looked for first.
      */
     private void requireUnlocked(String name) {
-        if (Index.segmentOf(name) < 0) {
+        if (HistoryStore.segmentOf(name) < 0) {
             return;
         }
         GetObjectResponse object;

@@ -9,10 +9,12 @@ import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
 import software.amazon.awssdk.core.SdkSystemSetting;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.profiles.Profile;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
+import software.amazon.awssdk.utils.SdkAutoCloseable;
 
 /**
  * Looks for credentials where the AWS SDK does, and in its order. The SDK's own chain passes over a web identity or a profile that
@@ -21,8 +23,26 @@ import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
 final class Credentials {
     private Credentials() {}
 
-    /** @param profile the only profile to use; or empty */
-    static AwsCredentialsProvider provider(String profile) {
+    /**
+     * A provider that has just supplied credentials. The SDK watches only the files that exist when a provider is made, so one that
+     * fails at first is of no further use.
+     *
+     * @param profile the only profile to use; or empty
+     */
+    static AwsCredentialsProvider find(String profile) {
+        AwsCredentialsProvider provider = provider(profile);
+        try {
+            provider.resolveCredentials();
+            return provider;
+        } catch (RuntimeException e) {
+            if (provider instanceof SdkAutoCloseable closeable) {
+                closeable.close();
+            }
+            throw SdkClientException.create(e.getMessage(), e);
+        }
+    }
+
+    private static AwsCredentialsProvider provider(String profile) {
         if (!profile.isEmpty()) {
             return fromProfile(profile);
         }
@@ -30,10 +50,13 @@ final class Credentials {
                 && SdkSystemSetting.AWS_ROLE_ARN.getStringValue().isPresent()) {
             return keysOr(WebIdentityTokenFileCredentialsProvider.create());
         }
+        ProfileFileSystemSetting name = ProfileFileSystemSetting.AWS_PROFILE;
+        boolean isNamed = Stream.of(System.getProperty(name.property()), System.getenv(name.environmentVariable()))
+                .anyMatch(value -> value != null && !value.isBlank());
         boolean isInProfile = ProfileFile.defaultProfileFile()
-                .profile(ProfileFileSystemSetting.AWS_PROFILE.getStringValueOrThrow())
-                .filter(Credentials::namesIdentity)
-                .isPresent();
+                .profile(name.getStringValueOrThrow())
+                .map(Credentials::namesIdentity)
+                .orElse(isNamed);
         return isInProfile
                 ? keysOr(fromProfile(null))
                 : DefaultCredentialsProvider.builder()

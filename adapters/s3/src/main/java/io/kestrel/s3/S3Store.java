@@ -13,6 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.io.DirectBufferInputStream;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -53,7 +54,7 @@ public final class S3Store implements Store {
 
     private final Supplier<IntUnaryOperator> pacers;
     private final Duration silence;
-    private Session session;
+    private volatile Session session;
 
     /** A bucket with Object Lock refuses a write without an MD5, which costs other buckets' users half a core at peak. */
     private volatile boolean wantsMd5;
@@ -200,10 +201,16 @@ public final class S3Store implements Store {
         return session().client;
     }
 
-    private synchronized Session session() {
+    /** The search for credentials may be slow to fail, so it holds no lock. */
+    private Session session() {
+        Session known = session;
+        return known != null ? known : session(Credentials.find(profile));
+    }
+
+    private synchronized Session session(AwsCredentialsProvider credentials) {
         if (session == null) {
             S3ClientBuilder builder = S3Client.builder()
-                    .credentialsProvider(Credentials.provider(profile))
+                    .credentialsProvider(credentials)
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                     .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                     .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import java.io.IOException;
@@ -247,6 +248,19 @@ class S3StoreTest {
         }
 
         assertThat(objects.keySet()).contains(undeletable).containsAll(names.subList(13, 40));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 7L << 40})
+    void holdOnAnIndexKeepsItsSegmentsDataInAnyHistory(long history) {
+        List<String> names = addSegments(0, 20, SEGMENT_BYTES).stream()
+                .map(name -> HistoryStore.nameIn(history, name))
+                .toList();
+        objects.clear();
+        names.forEach(name -> objects.put(name, Map.of()));
+        objects.put(names.get(11), Map.of(HOLD, "ON"));
+        assertThatThrownBy(() -> store.deleteInOrder(names)).hasMessageContaining("legal hold");
+        assertThat(objects.keySet()).containsExactlyElementsOf(names.subList(10, 40));
     }
 
     private Store newStore(Duration silence) {

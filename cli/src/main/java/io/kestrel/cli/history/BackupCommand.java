@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -54,6 +55,12 @@ public final class BackupCommand implements Runnable {
             paramLabel = "N",
             description = "Segments that are copied at once, each on a core (default: 2).")
     int parallel = 2;
+
+    @Option(
+            names = "--start",
+            paramLabel = "POSITION",
+            description = "For a first backup: leave out the segments before that, as when some are lost for good.")
+    Long from;
 
     @Option(
             names = "--timeout",
@@ -105,7 +112,10 @@ public final class BackupCommand implements Runnable {
                     new BackupStore(target, cluster, host.memory()),
                     coldTier,
                     timeout.toNanos());
-            return backup.run(this::inParallel, new AuditProgress(line, "position"));
+            return backup.run(
+                    from == null ? OptionalLong.empty() : OptionalLong.of(from),
+                    this::inParallel,
+                    new AuditProgress(line, "position"));
         } catch (Finding finding) {
             throw new KestrelException(
                     "The backup fails its check at position " + finding.position() + ": " + finding.getMessage()

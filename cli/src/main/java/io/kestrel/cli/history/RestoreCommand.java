@@ -6,18 +6,21 @@ import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.ColdStores;
 import io.kestrel.cli.cluster.RevokedKeysFile;
+import io.kestrel.cli.process.Errors;
 import io.kestrel.cli.process.Output;
 import io.kestrel.cli.process.ProgressLine;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.client.os.KeyFile;
 import io.kestrel.server.audit.Finding;
 import io.kestrel.server.audit.Head;
 import io.kestrel.server.backup.Restore;
 import io.kestrel.server.backup.RestoreSource;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
+import io.kestrel.transport.Key;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -74,7 +77,7 @@ public final class RestoreCommand implements Runnable {
     @Option(
             names = "--key",
             paramLabel = "FILE",
-            description = "The nodes' key, to check the source's signatures. Default: beside the cluster file.")
+            description = "A node.key that may have signed the source, besides the one beside the cluster file.")
     Path keyFile;
 
     /**
@@ -108,6 +111,11 @@ public final class RestoreCommand implements Runnable {
                             + "; put back a sound copy of that part, leave it out with --start, or restore from another backup.",
                     finding);
         }
+        if (!result.holes().isEmpty()) {
+            Errors.say(
+                    "The source lacks the segments at positions " + result.holes()
+                            + ", so replays will fail there, and no earlier head vouches for what follows them; put them back if any copy is left.");
+        }
         Head head = result.head();
         output.print(
                 "%s %s positions %d to %d, verified. The stream has %d messages, and ends at %s.%nhead %s%n"
@@ -125,6 +133,7 @@ public final class RestoreCommand implements Runnable {
                         .put("position", head.position())
                         .put("head", head.hash().toString())
                         .put("messages", result.messages())
+                        .put("missing_segments", result.holes().size())
                         .put("until", result.lastTime().toString()));
     }
 
@@ -139,8 +148,7 @@ public final class RestoreCommand implements Runnable {
         }
         try (Store store = own.map(it -> ColdStores.open(cluster, it, -1))
                 .orElseGet(() -> ColdStores.openFolder(cluster, Path.of(from)))) {
-            RestoreSource source =
-                    RestoreSource.open(host, cluster, store, own.isPresent(), () -> options.nodeKey(keyFile));
+            RestoreSource source = RestoreSource.open(host, cluster, store, own.isPresent(), this::nodeKeys);
             if (!trustUnsigned) {
                 source.requireProof(kept, this::requireTrusted);
             }
@@ -175,6 +183,13 @@ public final class RestoreCommand implements Runnable {
                     "The backup was signed by key " + id
                             + ", which is no admin key, so it may be forged; if `kestrel key list` shows that as the key which takes your backups, name it with --signed-by.");
         }
+    }
+
+    /** After a change of key, the last full segment may be signed under the earlier one, and what follows it under the present one. */
+    private List<Key> nodeKeys() {
+        return keyFile != null && Files.isReadable(options.file().resolveSibling(KeyFile.NODE))
+                ? List.of(options.nodeKey(keyFile), options.nodeKey(null))
+                : List.of(options.nodeKey(keyFile));
     }
 
     /** The nodes will not read that store, so what it knows of revocations goes to the file that --accept-loss reads. */

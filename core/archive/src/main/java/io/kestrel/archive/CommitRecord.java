@@ -57,6 +57,11 @@ public final class CommitRecord implements AutoCloseable {
         this.commit = Objects.requireNonNullElseGet(file.read(), Commit::new);
     }
 
+    /** The ID of the history that the record is of. */
+    public synchronized long history() {
+        return commit.history;
+    }
+
     /** 0 if nothing is recorded of that history. */
     public synchronized long position(long history) {
         return commit.history == history ? commit.position : 0;

@@ -11,6 +11,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Finds a place in the stream by bisecting over the strides, each of which starts with its time and message count. */
 public final class Seeker {
     private static final long NONE = -1;
+    /** Damage that no listing shows is walked stride by stride, as a sound one may lie anywhere in it. This bounds that walk. */
+    private static final int MISSES_BEFORE_GALLOPING = 1024;
 
     private final StreamReader reader;
     private final Geometry geometry;
@@ -107,8 +109,8 @@ public final class Seeker {
     }
 
     /**
-     * Or the oldest if there is none; or the negative result of a read that failed. Strides that are missing are left out, by
-     * galloping past them, so that a hole in the cold tier fails only the searches whose answer is in it.
+     * Or the oldest if there is none; or the negative result of a read that failed. Strides that are missing are passed
+     * over, so that a hole in the cold tier fails only the searches whose answer is in it.
      */
     private long lastStrideWhere(Predicate<Batch> holds, long oldest, long commit) {
         long low = oldest;
@@ -118,8 +120,9 @@ public final class Seeker {
             long middle = geometry.strideEnd(low + (high - low - 1) / 2);
             long probe = middle;
             int bytes = reader.readAsHint(probe, stride);
-            for (long step = geometry.strideBytes(); bytes == StreamReader.MISSING && probe < high; step *= 2) {
-                probe = Math.min(high, probe + step);
+            for (int misses = 0; bytes == StreamReader.MISSING && probe < high; misses++) {
+                long step = (long) geometry.strideBytes() << Math.max(0, misses - MISSES_BEFORE_GALLOPING);
+                probe = Math.min(high, Math.max(probe + step, reader.nextAfterMissing(probe)));
                 bytes = reader.readAsHint(probe, stride);
             }
             if (bytes == StreamReader.MISSING) {
@@ -130,7 +133,7 @@ public final class Seeker {
                 low = probe;
             } else {
                 beyond = probe;
-                high = probe - geometry.strideBytes();
+                high = middle - geometry.strideBytes();
             }
         }
         int lowBytes = low == oldest ? 0 : confirm(low, holds);

@@ -4,9 +4,11 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
+import java.io.UncheckedIOException;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.LoggerFactory;
 
 /**
  * Supplies the files of a node's {@link Segments}. It recycles an expired file where it can and creates one otherwise, and on a full
@@ -216,9 +218,27 @@ final class SegmentFiles {
     }
 
     private boolean hasExpiredFile() {
-        while (!listed.isEmpty() && listed.first() < segments.oldest() && !isOnDisk(listed.first())) {
+        while (!listed.isEmpty() && listed.first() < segments.oldest() && !isReusable(listed.first())) {
             listed.pollFirst();
         }
         return !listed.isEmpty() && listed.first() < segments.oldest();
+    }
+
+    /** Nothing is needed from an expired file, so one that cannot be opened is deleted, or else passed over. */
+    private boolean isReusable(long expired) {
+        try {
+            return isOnDisk(expired);
+        } catch (Disk.CannotOpen _) {
+            try {
+                disk.delete(Segments.name(expired));
+            } catch (UncheckedIOException e) {
+                LoggerFactory.getLogger(SegmentFiles.class)
+                        .warn(
+                                "The expired file {} can be neither reused nor deleted, so remove it: {}",
+                                Segments.name(expired),
+                                e.getMessage());
+            }
+            return false;
+        }
     }
 }

@@ -134,6 +134,11 @@ public final class StreamReader implements Strides {
         return strideSource.isMissing(stride) ? MISSING : UNREADABLE;
     }
 
+    /** See {@link StrideSource#nextAfterMissing}. */
+    long nextAfterMissing(long stride) {
+        return strideSource.nextAfterMissing(stride, geometry);
+    }
+
     /** As {@link #read}, but a withheld stride is read too. Its bytes may be forged, so no answer may rest on them. */
     int readAsHint(long stride, UnsafeBuffer into) {
         return read(stride, into, false);

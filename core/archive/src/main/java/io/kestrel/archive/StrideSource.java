@@ -1,5 +1,6 @@
 package io.kestrel.archive;
 
+import io.kestrel.log.Geometry;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Where the strides that have left memory are kept. Any thread may use it, and may be blocked by it. */
@@ -53,6 +54,11 @@ public interface StrideSource {
     /** Just after a read of that stride has failed: whether no sound copy is within reach, from which it could be put back. */
     default boolean isMissing(long stride) {
         return false;
+    }
+
+    /** The first stride after that missing one which may be here. */
+    default long nextAfterMissing(long stride, Geometry geometry) {
+        return stride + geometry.strideBytes();
     }
 
     /** The stride's copy in the term buffers did not verify. */

@@ -8,6 +8,7 @@ import io.kestrel.log.Place;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,47 @@ class SeekerTest {
 
         assertThat(result(From.position(position))).isEqualTo(Place.Result.UNAVAILABLE);
         assertThat(archive.segments.damaged()).containsExactly(0L);
+    }
+
+    @Test
+    void timeAndNumberAreFoundInAStrideBetweenAnyTwoHoles() {
+        int strideBytes = Archive.GEOMETRY.strideBytes();
+        archive.commitUntil(12L * Archive.SEGMENT);
+        for (long at = 0; at < archive.terms.floor(); at += strideBytes) {
+            long sound = at;
+            long position = archive.positions.stream()
+                    .filter(each -> each > sound)
+                    .toList()
+                    .get(1);
+            int number = archive.positions.indexOf(position) + 1;
+            Seeker amongHoles = new Seeker(
+                    new StreamReader(archive.terms, new OneStride(archive.segments, sound), archive.geometry),
+                    archive.memory);
+            for (From from : List.of(From.number(number), new From(From.Kind.TIME, 10L * number))) {
+                assertThat(amongHoles.find(from)).isEqualTo(seeker.find(from));
+            }
+        }
+    }
+
+    /** Every other stride is missing. */
+    private record OneStride(StrideSource all, long sound) implements StrideSource {
+        @Override
+        public long oldest() {
+            return 0;
+        }
+
+        @Override
+        public boolean read(long stride, UnsafeBuffer into, int pieceBytes) {
+            return stride == sound && all.read(stride, into, pieceBytes);
+        }
+
+        @Override
+        public boolean isMissing(long stride) {
+            return stride != sound;
+        }
+
+        @Override
+        public void onDamage(long stride) {}
     }
 
     private Place.Result result(From from) {

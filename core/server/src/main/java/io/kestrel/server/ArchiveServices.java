@@ -32,9 +32,11 @@ import io.kestrel.server.tiering.RecyclingCheck;
 import io.kestrel.server.tiering.RepairFromCold;
 import io.kestrel.server.tiering.ScrubSchedule;
 import io.kestrel.server.tiering.SetAsideRelease;
+import io.kestrel.server.tiering.StartWithinReach;
 import io.kestrel.server.tiering.StoreScrubber;
 import io.kestrel.server.tiering.StoreSurvey;
 import io.kestrel.server.tiering.StoredRevocations;
+import io.kestrel.server.tiering.StoredSeals;
 import io.kestrel.server.tiering.TailSchedule;
 import io.kestrel.server.tiering.TailUploader;
 import io.kestrel.server.tiering.TieringContext;
@@ -70,6 +72,7 @@ final class ArchiveServices implements Retention.Custody {
     private final ColdScrub scrub;
     private final ScrubSchedule schedule;
     private final ColdAccess access;
+    private final StoredSeals storedSeals = new StoredSeals();
     private final TailSchedule tail;
     private final Network digestNetwork;
 
@@ -117,7 +120,19 @@ final class ArchiveServices implements Retention.Custody {
         UploadLease lease = new UploadLease(node, peers, retention::isShort, window::isUploading);
 
         DigestWorker.Parts parts = new DigestWorker.Parts(
-                storage, writer, digester, digestQuorum, peers, expiryRule, lease, leads, tier, scrub, tail, rereads);
+                storage,
+                writer,
+                digester,
+                digestQuorum,
+                peers,
+                expiryRule,
+                lease,
+                leads,
+                tier,
+                scrub,
+                tail,
+                rereads,
+                storedSeals);
         List<Worker> workers = new ArrayList<>(List.of(new DigestWorker(node, digestNetwork, parts)));
         Memory memory = node.host().memory();
         workers.add(worker(
@@ -177,7 +192,7 @@ final class ArchiveServices implements Retention.Custody {
                                 ::advance));
             }
             if (store.copies().size() > 1) {
-                workers.add(worker("disk-cold-alias", _ -> storage.guard::reviewAliases));
+                workers.addAll(workersOfAList(tiering));
             }
             workers.add(worker("disk-cold-damage", _ -> tiering::reviewScrub));
             workers.add(worker("disk-cold-survey", _ -> new StoreSurvey(node, tiering)::advance));
@@ -192,12 +207,32 @@ final class ArchiveServices implements Retention.Custody {
                 return () -> Boolean.logicalOr(check.advance(), repair.advance());
             }));
             workers.add(worker("disk-cold-expiry", network -> new ColdExpiry(node, network, tiering)::advance));
-            workers.add(worker("disk-cold-aside", network -> new SetAsideRelease(node, network, tiering)::advance));
+            workers.add(worker("disk-cold-aside", network -> {
+                SetAsideRelease release = new SetAsideRelease(node, network, tiering);
+                BooleanSupplier seals = storedSeals.fetcher(node, tiering);
+                return () -> Boolean.logicalOr(release.advance(), seals.getAsBoolean());
+            }));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
                 workers.add(worker("disk-cold-" + i, this::addColdReader));
                 workers.add(
                         worker("disk-uploader-" + i, network -> new Uploader(node, network, tiering, window)::advance));
             }
+        }
+        return workers;
+    }
+
+    /** A store that hangs may keep every reading thread, so each such store brings as many spare ones into use. */
+    private List<Worker> workersOfAList(TieringContext tiering) {
+        List<Worker> workers = new ArrayList<>();
+        workers.add(worker("disk-cold-alias", _ -> storage.guard::reviewAliases));
+        workers.add(worker("disk-cold-start", _ -> new StartWithinReach(node, tiering)::advance));
+        int streams = node.settings().cold().streams();
+        for (int i = streams; i < streams * store.copies().size(); i++) {
+            int stalled = i / streams;
+            workers.add(worker("disk-cold-" + i, network -> {
+                BooleanSupplier reader = addColdReader(network);
+                return () -> storage.guard.stalledStores() >= stalled && reader.getAsBoolean();
+            }));
         }
         return workers;
     }

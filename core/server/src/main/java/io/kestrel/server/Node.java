@@ -412,7 +412,7 @@ public final class Node implements AutoCloseable {
                 storage.scheduler.gate(ReadClass.SCRUB, network),
                 storage.scheduler.gate(ReadClass.REPLAY, network),
                 archiveServices.rereads,
-                () -> node.peerUpstream(network),
+                () -> node.memberUpstream(network),
                 storage.segments,
                 storage.terms,
                 reader,

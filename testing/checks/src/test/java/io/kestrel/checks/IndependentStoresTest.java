@@ -11,16 +11,20 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
 import io.kestrel.client.SettingsBuilder;
+import io.kestrel.log.Counter;
+import io.kestrel.log.From;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.ClusterAudit;
 import io.kestrel.server.audit.Finding;
 import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Bucket;
+import io.kestrel.sim.world.ObjectDamage;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -117,6 +121,103 @@ class IndependentStoresTest extends ColdScenario {
         publish(100);
         assertThatThrownBy(new Recoveries(cluster)::seal).hasMessageContaining("does not yet have the stream");
         assertThat(cluster.trace).anyMatch(line -> line.contains("is the same place as"));
+    }
+
+    @Test
+    void sealAfterARestoreWaitsUntilEachStoreHasWhatItMissedInAnOutage() {
+        begin(Disaster.withMirror(9, Long.MAX_VALUE));
+        publish(100);
+        cluster.mirror.trouble(_ -> true, 1, 0);
+        publish(400);
+        cluster.world.runFor(40 * SECOND);
+        cluster.mirror.heal();
+        cluster.mirror.refuseWrites(name -> Index.segmentOf(name) == 3 * SEGMENT_BYTES);
+        Recoveries operator = new Recoveries(cluster);
+        cluster.sites.forEach(Site::wipe);
+        operator.restore(cluster.sites.getFirst(), cluster.bucket, null, Audit.Progress.NONE);
+        operator.acceptLoss();
+        assertThatThrownBy(operator::seal).hasMessageContaining("does not yet have the stream");
+        cluster.mirror.refuseWrites(_ -> false);
+        cluster.world.runFor(60 * SECOND);
+        operator.seal();
+    }
+
+    @Test
+    void objectThatCanBeNeitherOpenedNorReplacedIsReportedAndHoldsUpNoOther() {
+        begin(Disaster.withMirror(5, Long.MAX_VALUE));
+        publish(1200);
+        byte[] forbidden = cluster.mirror
+                .objects()
+                .ceilingEntry(Index.stem(2 * SEGMENT_BYTES))
+                .getValue();
+        cluster.mirror.refuseReads(bytes -> bytes == forbidden);
+        cluster.mirror.refuseWrites(name -> Index.segmentOf(name) == 2 * SEGMENT_BYTES);
+        cluster.world.runFor(60 * SECOND);
+        assertThat(total(Counter.COLD_DAMAGED_SEGMENTS)).isPositive();
+        damage(cluster.bucket, 5, ObjectDamage.OBJECT_ROTS);
+        assertThat(cluster.world.runUntil(() -> total(Counter.COLD_COPIES_MENDED) > 0, 90 * SECOND))
+                .isTrue();
+    }
+
+    @Test
+    void readsThatHangInOneStoreLeaveThreadsForTheOther() {
+        begin(Disaster.withMirror(6, Long.MAX_VALUE));
+        publish(1200);
+        // A simulated thread can stop in the middle of a call only from its second hang on.
+        for (long hangNs : new long[] {2 * SECOND, 3600 * SECOND}) {
+            cluster.bucket.hangCalls(hangNs);
+            List<Disaster.Reader> early = IntStream.range(0, 4)
+                    .mapToObj(i -> From.position(writer.acknowledged.ceilingKey((long) i * SEGMENT_BYTES)))
+                    .flatMap(from -> cluster.readersOnEveryPath(from).stream())
+                    .toList();
+            cluster.world.runFor(12 * SECOND);
+            early.forEach(reader -> reader.program.kill());
+        }
+        requireWholeStream();
+    }
+
+    @Test
+    void nodesThatStartBesideAHungStoreLearnWhereTheStreamStarts() {
+        begin(Disaster.withMirror(7, 100 * SECOND));
+        publish(200);
+        cluster.world.runFor(90 * SECOND);
+        publish(1000);
+        cluster.world.runFor(25 * SECOND);
+        long start = segmentsIn(cluster.bucket).getFirst();
+        assertThat(start).isPositive();
+        cluster.mirror.hangCalls(SECOND);
+        cluster.sites.forEach(Site::start);
+        // As if it hung in its first call, which a simulated thread cannot.
+        cluster.sites.forEach(site -> site.hold("disk-cold-expiry", 3600 * SECOND));
+        cluster.world.runFor(2 * SECOND);
+        cluster.mirror.hangCalls(3600 * SECOND);
+        cluster.await(
+                "the start is known",
+                () -> cluster.sites.stream().allMatch(site -> site.counter(Counter.COLD_START) == start));
+    }
+
+    @Test
+    void nodeThatHadLetGoBySizeCallsNothingExpiredThatItsPeersHaveJustUploaded() {
+        begin(new Disaster(8, 3, false));
+        Site small = cluster.sites.getLast();
+        small.start(
+                fileWith(settings -> settings.expireBySize(true).diskBudgetBytes(10L * SEGMENT_BYTES)),
+                StartMode.NORMAL);
+        publish(1500);
+        cluster.bucket.refuseWrites(name -> Index.segmentOf(name) >= 0);
+        moveTo("bucket");
+        small.hold("disk-cold-expiry", 9 * SECOND);
+        cluster.bucket.refuseWrites(_ -> false);
+        cluster.await(
+                "the peers recycle",
+                () -> cluster.sites.stream().allMatch(site -> site.state().oldest() > 0));
+        cluster.world.runFor(2 * SECOND);
+        Disaster.Reader tied = cluster
+        .new Reader(
+                cluster.outside,
+                From.position(writer.acknowledged.firstKey()),
+                List.of(cluster.cluster.feedAddress(small.id)));
+        assertThat(tied.awaitOrError(writer.acknowledged.lastKey()).error).isNull();
     }
 
     private Cluster moveTo(String... stores) {

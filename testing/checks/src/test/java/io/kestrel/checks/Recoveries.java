@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
+import io.kestrel.client.Cluster;
 import io.kestrel.log.From;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.ClusterAudit;
@@ -23,6 +24,7 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 
 /** What an operator does to a {@link Disaster} to seal, back up and restore it, and the checks that follow. */
 record Recoveries(Disaster cluster) {
@@ -49,18 +51,24 @@ record Recoveries(Disaster cluster) {
     }
 
     Backup.Result backUp(Bucket to, Key key, Audit.Progress progress) {
+        return backUp(to, key, cluster.cluster, OptionalLong.empty(), progress);
+    }
+
+    /** With the operator's own cluster file. */
+    Backup.Result backUp(Bucket to, Key key, Cluster file, OptionalLong from, Audit.Progress progress) {
         Program tool = cluster.outside.start("backup");
         Host host = toolHost(tool);
-        BackupStore target = new BackupStore(to.connect(tool), cluster.cluster, host.memory());
-        return new Backup(() -> host, key, target, coldTier(tool), TIMEOUT_NS).run(Runnable::run, progress);
+        BackupStore target = new BackupStore(to.connect(tool), file, host.memory());
+        return new Backup(() -> host, key, target, file.settings().cold().exists() ? coldTier(tool) : null, TIMEOUT_NS)
+                .run(from, Runnable::run, progress);
     }
 
     /** As {@code kestrel restore} does by default. The kept head may be null. */
     Restore.Result restore(Site site, Bucket from, Head kept, Audit.Progress copying) {
         Program tool = site.host.start("restore");
         try {
-            RestoreSource source =
-                    RestoreSource.open(tool.host(), cluster.cluster, from.connect(tool), false, cluster::nodeKey);
+            RestoreSource source = RestoreSource.open(
+                    tool.host(), cluster.cluster, from.connect(tool), false, () -> List.of(cluster.nodeKey()));
             source.requireProof(kept);
             long start = from.equals(cluster.bucket) ? Long.MAX_VALUE : 0;
             return new Restore(cluster.cluster, source, site.smallFiles(tool))

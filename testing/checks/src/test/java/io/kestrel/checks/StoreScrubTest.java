@@ -63,6 +63,19 @@ class StoreScrubTest extends ColdScenario {
         assertThat(cluster.trace).noneMatch(line -> line.contains("has no sound copy"));
     }
 
+    @Test
+    void holderThatHasLostItsMountPassesTheLeaseOnThoughNoSegmentFills() {
+        publish(100);
+        Site holder = cluster.sites.stream()
+                .filter(site -> site.counter(Counter.UPLOAD_LEASE_HELD) > 0)
+                .findAny()
+                .orElseThrow();
+        cluster.bucket.unmount(holder.host::equals);
+        cluster.world.runFor(30 * SECOND);
+        assertThat(holder.counter(Counter.UPLOAD_LEASE_HELD)).isZero();
+        assertThat(total(Counter.UPLOAD_LEASE_HELD)).isOne();
+    }
+
     private void awaitPositive(Counter counter) {
         for (int seconds = 0; seconds < 60 && total(counter) == 0; seconds++) {
             cluster.world.runFor(SECOND);

@@ -270,11 +270,15 @@ class StoredTailTest {
     void coldTierAloneHasEveryMessageAfterAnOrderlyStop(int messages) {
         begin(messages).publish(60);
         operator.seal();
+        cluster.world.runFor(3 * SECOND);
         writer.publish(messages);
         cluster.world.runFor(SECOND / 2);
-        site(0).kill();
-        site(1).kill();
-        site(2).stop();
+        Site holder = cluster.sites.stream()
+                .filter(site -> site.counter(Counter.UPLOAD_LEASE_HELD) > 0)
+                .findAny()
+                .orElseThrow();
+        cluster.sites.stream().filter(site -> !site.equals(holder)).forEach(Site::kill);
+        holder.stop();
         operator.loseEveryDiskAndGoOn();
         assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
     }

@@ -152,8 +152,8 @@ class UnsignedRestoreTest {
 
         // No proof is asked for, as with --trust-unsigned.
         Program tool = first.host.start("restore");
-        RestoreSource source =
-                RestoreSource.open(tool.host(), cluster.cluster, vault.connect(tool), false, cluster::nodeKey);
+        RestoreSource source = RestoreSource.open(
+                tool.host(), cluster.cluster, vault.connect(tool), false, () -> List.of(cluster.nodeKey()));
         assertThatThrownBy(() -> new Restore(cluster.cluster, source, first.smallFiles(tool))
                         .run(0, earlier, (_, _, _) -> vault.objects().putAll(forgery), Audit.Progress.NONE))
                 .isInstanceOf(Finding.class);
@@ -257,8 +257,8 @@ class UnsignedRestoreTest {
         objects.putAll(early);
 
         Program tool = first.host.start("restore");
-        RestoreSource source =
-                RestoreSource.open(tool.host(), cluster.cluster, cluster.bucket.connect(tool), false, cluster::nodeKey);
+        RestoreSource source = RestoreSource.open(
+                tool.host(), cluster.cluster, cluster.bucket.connect(tool), false, () -> List.of(cluster.nodeKey()));
         source.requireProof(null);
         objects.clear();
         objects.putAll(late);

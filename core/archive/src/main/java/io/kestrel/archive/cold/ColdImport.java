@@ -101,6 +101,23 @@ public final class ColdImport {
                 .collect(Collectors.toSet());
     }
 
+    /**
+     * The stores of a list that have missed segments which a restored disk may not hold, as in an outage. A store is filled nearly in
+     * order, so a window just before the last few segments shows that.
+     */
+    public List<Store> storesThatAreBehind() {
+        if (cold.copies().size() == 1) {
+            return List.of();
+        }
+        long to = Math.max(Math.max(segments.oldest(), start), end - bytes(SEGMENTS_COPIED_AFRESH));
+        long from = Math.max(0, to - bytes(ColdTier.WINDOW_SEGMENTS));
+        return cold.copies().stream()
+                .filter(copy -> LongStream.iterate(from, at -> at < to, at -> at + bytes(1))
+                        .anyMatch(at -> copy.stored(at) == null && isStored(at)))
+                .map(StoreReader::store)
+                .toList();
+    }
+
     /** Whether the store has other bytes in the disk's last whole segment, or up to its last committed message. */
     public boolean hasParted(StreamReader disk) {
         long last = committed - bytes(1);

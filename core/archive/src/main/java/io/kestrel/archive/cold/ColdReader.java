@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -60,11 +62,13 @@ public final class ColdReader implements ColdSource {
     }
 
     /** As {@link #first}, among the stores that answer. It says where a reader can start, and not what the others lack. */
-    public long firstWithinReach() {
+    public long firstWithinReach(IntPredicate isStalled) {
         long first = Long.MAX_VALUE;
-        for (StoreReader copy : copies) {
+        for (int i = 0; i < copies.size(); i++) {
             try {
-                first = Math.min(first, firstIn(oldestNames(copy.store(), FIRST_NAMES)));
+                if (!isStalled.test(i)) {
+                    first = Math.min(first, firstIn(oldestNames(copies.get(i).store(), FIRST_NAMES)));
+                }
             } catch (UncheckedIOException _) {
                 // The caller has met that failure already.
             }
@@ -147,10 +151,23 @@ public final class ColdReader implements ColdSource {
 
     /** The first segment at or after that position that has an index, intact or not; -1 if there is none. */
     public long nextListed(long position) {
+        return nextListed(position, Index::isName);
+    }
+
+    /** No whole segment lies between that position's and this one, which is {@link Long#MAX_VALUE} if none follows. */
+    long endOfHole(long position) {
+        long index = nextListed(position + 1);
+        long object = index < 0
+                ? -1
+                : nextListed(index, name -> Index.segmentOf(name) >= 0 && name.endsWith(Index.OBJECT_SUFFIX));
+        return object < 0 ? Long.MAX_VALUE : object;
+    }
+
+    private long nextListed(long position, Predicate<String> isWanted) {
         for (String after = Index.stem(position); ; ) {
             List<String> names = store.list(after, NAMES_PER_PAGE);
             for (String name : names) {
-                if (Index.isName(name)) {
+                if (isWanted.test(name)) {
                     return Index.segmentOf(name);
                 }
             }

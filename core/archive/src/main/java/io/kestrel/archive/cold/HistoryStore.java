@@ -52,7 +52,7 @@ public final class HistoryStore implements Store {
     }
 
     /** The segment that an object of any history belongs to, or -1. */
-    static long segmentOf(String stored) {
+    public static long segmentOf(String stored) {
         return Index.segmentOf(withoutId(stored));
     }
 

@@ -92,7 +92,8 @@ public final class StallBreaker implements Store {
         }
     }
 
-    private synchronized boolean isStalled() {
+    @Override
+    public synchronized boolean isStalled() {
         return waitingCalls > 0 && clock.nanoTime() - silentSinceNs >= TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);
     }
 

@@ -62,6 +62,11 @@ public interface Store extends AutoCloseable {
         return false;
     }
 
+    /** Whether calls have lately only hung. It does not block, and only a {@link StallBreaker} can tell. */
+    default boolean isStalled() {
+        return false;
+    }
+
     /** Makes the calls that are waiting fail, if it can. */
     @Override
     default void close() {}

@@ -4,6 +4,7 @@ import io.kestrel.archive.Expiry;
 import io.kestrel.archive.StrideSource;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
+import io.kestrel.log.Geometry;
 import java.io.UncheckedIOException;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -68,6 +69,18 @@ public final class Tiers implements StrideSource {
     @Override
     public boolean isMissing(long stride) {
         return stride == missing;
+    }
+
+    @Override
+    public long nextAfterMissing(long stride, Geometry geometry) {
+        long next = stride + geometry.strideBytes();
+        try {
+            boolean isHole = stride < local.oldest() && cold.stored(geometry.segmentStart(stride)) == null;
+            return isHole ? Math.max(next, Math.min(local.oldest(), cold.endOfHole(stride))) : next;
+        } catch (UncheckedIOException e) {
+            tier.onFailure(e.getMessage());
+            return next;
+        }
     }
 
     @Override

@@ -57,10 +57,26 @@ public final class SourceDiagnosis {
         FeedSource active = sourceSelector.active();
         boolean isNode = active != null && active.hasOffered() && !active.has(Feeds.RELAY) && active.has(Feeds.CURRENT);
         if (isNode && Geometry.strideBytesOf(active.segmentBytes) != Geometry.strideBytesOf(segmentBytes)) {
-            throw new KestrelException("The nodes have segments of " + active.segmentBytes
-                    + " bytes, and this reader's cluster file says " + segmentBytes
-                    + "; give it the nodes' setting of segment.");
+            throw otherSegments(active);
         }
+    }
+
+    /** For a tool that works on whole segments. Any source that has some of the stream knows their size. */
+    public void requireSameSegments() {
+        for (FeedSource source : sourceSelector.sources) {
+            if (source.hasOffered()
+                    && !source.isOfOtherHistory
+                    && source.commit > 0
+                    && source.segmentBytes != segmentBytes) {
+                throw otherSegments(source);
+            }
+        }
+    }
+
+    private KestrelException otherSegments(FeedSource node) {
+        return new KestrelException(
+                "The nodes have segments of " + node.segmentBytes + " bytes, and this reader's cluster file says "
+                        + segmentBytes + "; give it the nodes' setting of segment.");
     }
 
     /** What a source has claimed to be wrong with this reader, if any has: a hint for an error message. */

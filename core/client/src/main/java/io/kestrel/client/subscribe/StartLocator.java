@@ -85,7 +85,8 @@ public final class StartLocator implements AutoCloseable {
     public static KestrelException missing(String what) {
         return new KestrelException(
                 what + " is missing or damaged in the cold tier, if there is one, and no node within reach has it;"
-                        + " have it restored, or read from a node that keeps more. `kestrel verify` names what is missing.");
+                        + " have it restored, or read from a node that keeps more, which may be down."
+                        + " `kestrel verify` names what is missing.");
     }
 
     public static KestrelException lost(String what, From place, History history) {

@@ -8,6 +8,7 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -54,6 +55,20 @@ public record StoredStream(
      */
     public Head confirm(Memory memory, Head head) {
         return verify(memory, end - 1, head, Audit.Progress.NONE).head();
+    }
+
+    /** The full segments in that range whose index or object is missing. */
+    public List<Long> missingSegments(long from, long to) {
+        return LongStream.iterate(
+                        from, at -> at < Math.min(to, geometry.segmentStart(end)), at -> at + geometry.segmentBytes())
+                .filter(at -> segments.stored(at) == null)
+                .boxed()
+                .toList();
+    }
+
+    /** The part before that segment. */
+    public StoredStream upTo(long segment) {
+        return new StoredStream(name, geometry, segments, tail, history, start, segment);
     }
 
     private Finding lack(long position) {

@@ -25,6 +25,7 @@ import io.kestrel.transport.Key;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -78,10 +79,11 @@ public final class Backup {
     /**
      * Backs up all that is committed by now.
      *
+     * @param from a position in the segment with which a first backup starts; by default the oldest that has not expired
      * @param inParallel runs its argument on any number of threads, waits for them all, and throws what any of them did
      * @param progress is called by those threads
      */
-    public Result run(Consumer<Runnable> inParallel, Audit.Progress progress) {
+    public Result run(OptionalLong from, Consumer<Runnable> inParallel, Audit.Progress progress) {
         if (StoreIdentity.readFrom(target.store(), host.memory()) != null) {
             throw new KestrelException(target.store().location()
                     + " is a cold store, from which the nodes delete; back up to a folder of its own.");
@@ -96,7 +98,7 @@ public final class Backup {
             try (ClusterReader nodes = newReader()) {
                 Cut cut = nodes.cut();
                 requireSameHistory(earlier, cut);
-                return extend(isFirst ? begin(cut, nodes.start()) : earlier, cut, nodes, inParallel, progress);
+                return extend(isFirst ? begin(cut, from, nodes) : earlier, cut, nodes, inParallel, progress);
             } catch (ClusterReader.Expired e) {
                 if (!isFirst || attempt == ATTEMPTS_OF_FIRST_BACKUP) {
                     throw e;
@@ -113,9 +115,22 @@ public final class Backup {
         }
     }
 
+    /** The last full segment is always taken, as its seal starts the head's hash. */
+    private long startAt(long position, Cut cut) {
+        long offset = cut.history().offsetOf(position);
+        if (offset < 0 || offset > cut.end()) {
+            throw new KestrelException(
+                    "The stream has no position " + position + "; give --start one that `kestrel sub` shows.");
+        }
+        return geometry.segmentStart(Math.min(offset, Math.max(0, cut.end() - geometry.segmentBytes())));
+    }
+
     /** Reserves the place for this stream and history, before any segment goes there. */
-    private Manifest begin(Cut cut, long start) {
-        Manifest empty = Manifest.of(cluster, new Cut(cut.streamId(), cut.history(), 0), start, Hash.ORIGIN, 0, key);
+    private Manifest begin(Cut cut, OptionalLong from, ClusterReader nodes) {
+        long expiredEnd = from.isPresent() ? 0 : nodes.start();
+        long start = from.isPresent() ? startAt(from.getAsLong(), cut) : expiredEnd;
+        Manifest empty =
+                Manifest.of(cluster, new Cut(cut.streamId(), cut.history(), 0), start, expiredEnd, Hash.ORIGIN, 0, key);
         empty.writeTo(target.store(), host.memory());
         new StoredHistories(target.store(), geometry, host.memory()).record(cut.history());
         return empty;
@@ -145,7 +160,7 @@ public final class Backup {
         inParallel.accept(() ->
                 copySegments(cut, next, segment -> progress.at(firstNew, Math.max(firstNew, segment), cut.end())));
 
-        Manifest manifest = Manifest.of(cluster, cut, earlier.start(), hash, timeNs, key);
+        Manifest manifest = Manifest.of(cluster, cut, earlier.start(), earlier.expiredEnd(), hash, timeNs, key);
         StoredStream written = target.stream(manifest);
         if (firstNew < unfinished) {
             written.confirm(host.memory(), new Head(firstNew, beforeNew));

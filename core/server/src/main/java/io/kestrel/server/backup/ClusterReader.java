@@ -104,6 +104,7 @@ final class ClusterReader implements AutoCloseable {
         upstream.keepToStream(leader.streamId());
         upstream.keepTo(leader.history());
         Place _ = seek(From.LIVE);
+        upstream.diagnosis().requireSameSegments();
         require(
                 await(() -> upstream.latestHistory().id() == leader.history(), () -> {}),
                 "No node supplies the stream");
@@ -127,7 +128,8 @@ final class ClusterReader implements AutoCloseable {
     /** The seal of a full segment, from a node that knows a majority to have the same. */
     SegmentDigest seal(long segment) {
         return ask(node -> hasSeal(node, segment), () -> archives.ask(segment, -1, cut.streamId()))
-                .orElseThrow(() -> failure("No node has a majority's seal of the segment at position " + segment))
+                .orElseThrow(() -> failure("No node has a majority's seal of the segment at position " + segment
+                        + " (if that is lost for good, `backup --start` can leave it out)"))
                 .imprint();
     }
 
@@ -193,7 +195,9 @@ final class ClusterReader implements AutoCloseable {
         nextStride = -1;
         throw upstream.diagnosis().expiredBefore() >= 0
                 ? new Expired(stride)
-                : failure("No node supplies position " + stride);
+                : upstream.diagnosis().isMissing()
+                        ? missing("Position " + cut.history().positionOf(stride))
+                        : failure("No node supplies position " + stride);
     }
 
     /** Whether the nodes have a cold tier, whatever this tool's cluster file says. */
@@ -231,6 +235,9 @@ final class ClusterReader implements AutoCloseable {
         upstream.seek(from, nowNs());
         await(() -> upstream.place() != null, () -> {});
         Place place = upstream.place();
+        if (place != null && place.result() == Place.Result.MISSING) {
+            throw missing("The start of the stream");
+        }
         require(place != null && place.result() == Place.Result.FOUND, "No node supplies the stream");
         return place;
     }
@@ -268,6 +275,12 @@ final class ClusterReader implements AutoCloseable {
     private static KestrelException failure(String what) {
         return new KestrelException(
                 what + "; see `kestrel status`, check that this key is still valid, and run this again.");
+    }
+
+    private static KestrelException missing(String what) {
+        return new KestrelException(what
+                + " is missing on every node within reach, and `kestrel verify` says how much is; if that is lost for good,"
+                + " back up what follows it to a new folder, with --start.");
     }
 
     private long nowNs() {

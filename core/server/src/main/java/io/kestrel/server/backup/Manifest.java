@@ -13,6 +13,7 @@ import io.kestrel.server.audit.Head;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.ReadLimit;
+import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -20,23 +21,34 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * @param cut its end is 0 until the first backup to that place has finished
  * @param start the first segment
+ * @param expiredEnd all before this had expired. It is stored, after the MAC, only if the operator chose a later start
  * @param hash stands for every byte before the cut's end
  * @param timeNs when the cut was made, in nanoseconds since 1970
  * @param author the key that took the backup. The nodes' key can derive its secret
- * @param mac covers all the rest, under that secret
+ * @param mac covers all the rest but {@code expiredEnd}, under that secret
  */
 public record Manifest(
-        long clusterId, int segmentBytes, Cut cut, long start, Hash hash, long timeNs, Grant author, Hash mac) {
+        long clusterId,
+        int segmentBytes,
+        Cut cut,
+        long start,
+        long expiredEnd,
+        Hash hash,
+        long timeNs,
+        Grant author,
+        Hash mac) {
     static final String NAME = "manifest";
 
     private static final long MAGIC = 0x4B45_5354_424B_0001L;
     private static final int MAX_BYTES = 4096;
 
     /** A manifest that is signed by that key. */
-    static Manifest of(Cluster cluster, Cut cut, long start, Hash hash, long timeNs, Key key) {
+    static Manifest of(Cluster cluster, Cut cut, long start, long expiredEnd, Hash hash, long timeNs, Key key) {
         int segmentBytes = cluster.settings().segmentBytes();
-        Manifest draft = new Manifest(cluster.id(), segmentBytes, cut, start, hash, timeNs, key.grant(), Hash.ORIGIN);
-        return new Manifest(cluster.id(), segmentBytes, cut, start, hash, timeNs, key.grant(), draft.macUnder(key));
+        Manifest draft = new Manifest(
+                cluster.id(), segmentBytes, cut, start, expiredEnd, hash, timeNs, key.grant(), Hash.ORIGIN);
+        return new Manifest(
+                cluster.id(), segmentBytes, cut, start, expiredEnd, hash, timeNs, key.grant(), draft.macUnder(key));
     }
 
     /** Null if the store has none. Throws if it is damaged, or does not fit that cluster. */
@@ -47,19 +59,12 @@ public record Manifest(
             return null;
         }
         Fields in = new Fields(buffer);
-        if (new Checksum().checkedBytes(buffer, 0, length) < 0 || in.nextLong() != MAGIC) {
+        int checkedBytes = new Checksum().checkedBytes(buffer, 0, length);
+        if (checkedBytes < 0 || in.nextLong() != MAGIC) {
             throw new KestrelException("The file named " + NAME + " in " + store.location()
                     + " is damaged; put back a sound copy, or use another backup.");
         }
-        Manifest found = new Manifest(
-                in.nextLong(),
-                in.nextInt(),
-                new Cut(in.nextLong(), History.fromWords(in.nextLongs()), in.nextLong()),
-                in.nextLong(),
-                nextHash(in),
-                in.nextLong(),
-                Grant.decode(in.nextLong(), in.nextInt(), in.nextInt(), in.nextInt(), ReadLimit.NONE),
-                nextHash(in));
+        Manifest found = read(in, checkedBytes);
         if (found.clusterId != cluster.id()) {
             throw new KestrelException(
                     store.location() + " holds another cluster's backup; pass that cluster's file, or another folder.");
@@ -71,6 +76,19 @@ public record Manifest(
         return found;
     }
 
+    private static Manifest read(Fields in, int bytes) {
+        long clusterId = in.nextLong();
+        int segmentBytes = in.nextInt();
+        Cut cut = new Cut(in.nextLong(), History.fromWords(in.nextLongs()), in.nextLong());
+        long start = in.nextLong();
+        Hash hash = nextHash(in);
+        long timeNs = in.nextLong();
+        Grant author = Grant.decode(in.nextLong(), in.nextInt(), in.nextInt(), in.nextInt(), ReadLimit.NONE);
+        Hash mac = nextHash(in);
+        long expiredEnd = in.written().length < bytes ? Math.min(start, in.nextLong()) : start;
+        return new Manifest(clusterId, segmentBytes, cut, start, expiredEnd, hash, timeNs, author, mac);
+    }
+
     public Head head() {
         return new Head(cut.position(), hash);
     }
@@ -80,15 +98,18 @@ public record Manifest(
     }
 
     /** Throws unless a key that descends from the nodes' key, and that may take a backup, has signed this. */
-    void requireSignature(Key nodeKey) {
-        if (author == null || !author.mayReadEverything() || !mac.equals(macUnder(nodeKey.issue(author)))) {
+    void requireSignature(List<Key> nodeKeys) {
+        if (author == null
+                || !author.mayReadEverything()
+                || nodeKeys.stream().noneMatch(nodeKey -> mac.equals(macUnder(nodeKey.issue(author))))) {
             throw new UnsignedException("The backup's " + NAME);
         }
     }
 
     void writeTo(Store store, Memory memory) {
         UnsafeBuffer buffer = memory.allocate(MAX_BYTES);
-        int length = put(putSignedFields(buffer), mac).written().length;
+        Fields out = put(putSignedFields(buffer), mac);
+        int length = (expiredEnd == start ? out : out.putLong(expiredEnd)).written().length;
         store.put(NAME, buffer, new Checksum().append(buffer, 0, length));
     }
 

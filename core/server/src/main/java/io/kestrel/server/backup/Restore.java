@@ -37,8 +37,10 @@ public final class Restore {
     /**
      * @param head stands for all that was restored
      * @param wasPresent the folder held this restore already, and was only verified
+     * @param holes the positions of the segments just before the start that the source lacks
      */
-    public record Result(long start, Head head, long messages, Instant lastTime, boolean wasPresent) {}
+    public record Result(
+            long start, Head head, long messages, Instant lastTime, boolean wasPresent, List<Long> holes) {}
 
     private final Cluster cluster;
     private final Geometry geometry;
@@ -63,15 +65,19 @@ public final class Restore {
     /**
      * Can be run again after any failure, and keeps the segments that it had copied.
      *
-     * @param from the position whose segment is the first that is wanted. The last few are always restored, as a start reads them
+     * @param from the position whose segment is the first that is wanted. The last few are always restored, as a start reads them,
+     *     but not across a hole before that position, which a site leaves if it is lost while uploads finish out of order
      * @param kept a head that the source must bear out; may be null
      * @throws Finding if the source is damaged
      */
     public Result run(long from, Head kept, Audit.Progress copying, Audit.Progress verifying) {
         long latestStart = Math.max(stream.start(), Retention.expirableEnd(geometry, stream.end()));
-        long start =
-                Math.clamp(geometry.segmentStart(Audit.offsetOf(from, stream.history())), stream.start(), latestStart);
-        Head trusted = kept == null ? null : trustedHeadFrom(start, kept);
+        long wanted = geometry.segmentStart(Audit.offsetOf(from, stream.history()));
+        List<Long> holes = stream.missingSegments(latestStart, wanted);
+        long start = holes.isEmpty()
+                ? Math.clamp(wanted, stream.start(), latestStart)
+                : holes.getLast() + geometry.segmentBytes();
+        Head trusted = kept == null ? null : trustedHeadFrom(start, kept, holes);
         Head head = source.head() != null ? source.head() : computeHead();
         Chain last = lastBatch();
         int epoch = last.batch().epoch();
@@ -92,11 +98,19 @@ public final class Restore {
                 head,
                 last.messages(),
                 Instant.EPOCH.plusNanos(last.timeNs()),
-                isUsed);
+                isUsed,
+                holes.stream().map(stream.history()::positionOf).toList());
     }
 
-    /** The kept head; or, if that lies before the restored part, a later head to which the source's seals lead from it. */
-    private Head trustedHeadFrom(long start, Head kept) {
+    /** The kept head; or, if that lies before the restored part, a later head to which the source's seals lead from it. Null if a hole parts the two. */
+    private Head trustedHeadFrom(long start, Head kept, List<Long> holes) {
+        long keptAt = Audit.offsetOf(kept.position(), stream.history());
+        for (long hole : holes) {
+            if (keptAt <= hole) {
+                Head _ = stream.upTo(hole).confirm(files.memory(), kept);
+                return null;
+            }
+        }
         Head lastSealed = stream.confirm(files.memory(), kept);
         return lastSealed != null && Audit.offsetOf(kept.position(), stream.history()) < start ? lastSealed : kept;
     }

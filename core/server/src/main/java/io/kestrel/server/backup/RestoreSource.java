@@ -71,12 +71,13 @@ public record RestoreSource(
 
     /**
      * @param isListed the cluster file names it as a cold store. Those of the first releases have no identity that would show that
-     * @param nodeKey is asked for only if the store is a cold store, or signatures are checked
+     * @param nodeKeys any of them may vouch for the source. They are asked for only if the store is a cold store, or signatures are checked
      */
-    public static RestoreSource open(Host host, Cluster cluster, Store store, boolean isListed, Supplier<Key> nodeKey) {
+    public static RestoreSource open(
+            Host host, Cluster cluster, Store store, boolean isListed, Supplier<List<Key>> nodeKeys) {
         StoreIdentity identity = StoreIdentity.readFrom(store, host.memory());
         if (identity != null || isListed) {
-            return ofColdStore(host, cluster, store, identity, nodeKey.get());
+            return ofColdStore(host, cluster, store, identity, nodeKeys.get());
         }
         if (Manifest.readFrom(store, cluster, host.memory()) == null && StoreIdentity.holdsStream(store)) {
             throw new KestrelException(store.location()
@@ -89,15 +90,15 @@ public record RestoreSource(
                 backup.stream(manifest),
                 manifest.cut().streamId(),
                 manifest.head(),
-                manifest.start(),
+                manifest.expiredEnd(),
                 List.of(),
                 manifest.author(),
-                () -> manifest.requireSignature(nodeKey.get()));
+                () -> manifest.requireSignature(nodeKeys.get()));
     }
 
     /** Goes by the same rules as a node that accepts a loss on that store. */
     private static RestoreSource ofColdStore(
-            Host host, Cluster cluster, Store store, StoreIdentity identity, Key nodeKey) {
+            Host host, Cluster cluster, Store store, StoreIdentity identity, List<Key> nodeKeys) {
         if (identity != null && identity.clusterId() != cluster.id()) {
             throw new KestrelException(
                     "The cold store " + store.location()
@@ -114,7 +115,10 @@ public record RestoreSource(
                 () -> history);
 
         long streamId = identity == null ? StreamId.UNKNOWN : identity.streamId();
-        IndexSigner signer = ColdAccess.signer(nodeKey.root(), () -> streamId);
+        List<IndexSigner> signers = nodeKeys.stream()
+                .flatMap(key -> ColdAccess.signers(key, () -> streamId).stream())
+                .toList();
+        IndexSigner signer = signers.getFirst();
         StoredTail tail = new StoredTail(store, StoredTail.FOLDER, geometry, memory, signer).list(streamId, history);
         SealCheck seals = new SealCheck(signer, new ProvenObjects(), _ -> null, _ -> false, host.clock(), () -> {});
         ColdReader segments = new ColdReader(view, geometry, memory, seals, _ -> {});
@@ -139,6 +143,6 @@ public record RestoreSource(
                 expiredEnd,
                 Arrays.stream(revoked).boxed().toList(),
                 null,
-                () -> stored.requireSignatures(ColdAccess.signers(nodeKey, () -> streamId), memory));
+                () -> stored.requireSignatures(signers, memory));
     }
 }

@@ -106,7 +106,7 @@ public final class PeerRetryLookup implements Worker {
         }
         if (upstream == null) {
             ring = new Ring(node.host().memory().allocate(geometry.strideBytes()));
-            upstream = node.peerUpstream(network);
+            upstream = node.memberUpstream(network);
         }
         if (!isSearching) {
             isSearching = true;

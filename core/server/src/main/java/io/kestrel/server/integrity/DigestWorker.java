@@ -15,6 +15,7 @@ import io.kestrel.server.retention.UnconfirmedOrders;
 import io.kestrel.server.runtime.Identity;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.ColdScrub;
+import io.kestrel.server.tiering.StoredSeals;
 import io.kestrel.server.tiering.TailSchedule;
 import io.kestrel.server.tiering.UploadLease;
 import io.kestrel.transport.Grant;
@@ -58,7 +59,8 @@ public final class DigestWorker implements Worker {
             ColdTier tier,
             ColdScrub scrub,
             TailSchedule tail,
-            DiskRereads rereads) {
+            DiskRereads rereads,
+            StoredSeals storedSeals) {
         /** For any thread: this node has all before this, and a majority has sealed it alike. */
         public long agreedEnd() {
             long here = Math.min(writer.durable(), storage.knownCommit());
@@ -101,6 +103,7 @@ public final class DigestWorker implements Worker {
         this.peerMac = ArchiveStatusClient.mac(node.key(), node.cluster());
         this.statusClient =
                 new ArchiveStatusClient(node.host(), network, node.directory(), node.key(), this::onAccount);
+        statusClient.includeStandbys();
         this.ranges = new RangeResponder(node, network, parts.storage, parts.writer::durable);
         this.orders = new UnconfirmedOrders(
                 parts.storage.terms, parts.storage.replicatedState::isRevoked, parts.expiryRule::take);
@@ -193,10 +196,16 @@ public final class DigestWorker implements Worker {
                 ? node.identity(parts.storage.replicatedState.streamId(), history)
                         .compare(node.identity(heard.expiryOrder().streamId(), heard.history()))
                 : Identity.Match.OTHER_FOUNDERS;
+        if (match != Identity.Match.SAME && match != Identity.Match.NOT_YET_KNOWN) {
+            return;
+        }
+        if (!node.members().isVoter(heard.slot())) {
+            // A standby's word counts only for what it keeps.
+            parts.peers.onAccount(heard);
+            return;
+        }
         if (match == Identity.Match.SAME) {
             parts.storage.segments.expiry().extendTo(heard.expiredEnd());
-        } else if (match != Identity.Match.NOT_YET_KNOWN) {
-            return;
         }
         if (parts.storage.guard != null) {
             parts.storage.guard.onAccount(heard, match == Identity.Match.SAME);
@@ -290,6 +299,11 @@ public final class DigestWorker implements Worker {
     private void answer(long to, PacketMac mac) {
         ColdTier tier = parts.tier;
         SegmentDigest imprint = query.segment() > digester.frontier() ? null : digester.get(query.segment());
+        boolean isCold =
+                tier != null && query.segment() >= tier.start() && query.segment() < parts.storage.segments.oldest();
+        if (imprint == null && isCold && mac != peerMac) {
+            imprint = parts.storedSeals.take(query.segment());
+        }
         imprint = imprint == null ? digester.last() : imprint;
         ExpiryOrder order = parts.expiryRule.order();
         ArchiveStatus.Confirmation confirmation = parts.tail.confirmation();

@@ -99,6 +99,20 @@ public final class StoreGuard {
         return record.generation();
     }
 
+    /** For any thread: whether that store of a list hangs, so that reads pass it by. */
+    public boolean isStalled(int storeNumber) {
+        return stores.get(storeNumber).store.isStalled();
+    }
+
+    /** For any thread. */
+    public int stalledStores() {
+        int count = 0;
+        for (int i = 0; i < stores.size(); i++) {
+            count += isStalled(i) ? 1 : 0;
+        }
+        return count;
+    }
+
     /** For any thread: see {@link StoreAdoption#probe}. */
     public long probe() {
         return adoption.probe();

@@ -16,6 +16,7 @@ import io.kestrel.log.Chain;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
 import io.kestrel.server.ownership.HistoryToRestore;
+import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.ColdAccess;
 import io.kestrel.server.tiering.StoredExpiry;
@@ -70,6 +71,10 @@ final class ColdRestore {
         if (cold.end() > replicatedState.commit() && !storage.mode.trustsUnsigned()) {
             cold.requireSignatures(ColdAccess.signers(node.key(), replicatedState::streamId));
         }
+        // The nodes take all before their disks to be in every store, so a seal must wait for the survey.
+        cold.storesThatAreBehind()
+                .forEach(behind ->
+                        behind.put(StoreClaims.UNFILLED, node.host().memory().allocate(Long.BYTES), 1));
         boolean hasIt = cold.end() == 0
                 || (cold.end() <= chain.position() && replicatedState.epochs().before(cold.end()) == cold.lastEpoch());
         if (!hasIt) {

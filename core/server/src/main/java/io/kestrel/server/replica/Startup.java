@@ -199,8 +199,12 @@ final class Startup implements Recovery.Listener {
 
     /** The log's own markers may say less, and a log is sometimes cut back to what it knows to be committed. */
     private void takeRecordedCommit() {
-        long history = storage.history().id();
         CommitRecord record = segments.commitRecord();
+        // A folder enters a history before it commits anything there, and what precedes that history's start stays
+        // committed.
+        boolean isInherited = record.history() < storage.history().id()
+                && record.position(record.history()) <= storage.history().start();
+        long history = isInherited ? record.history() : storage.history().id();
         long position = record.position(history);
         if (position <= chain.position() && replicatedState.epochs().before(position) == record.epoch(history)) {
             replicatedState.onCommit(position);

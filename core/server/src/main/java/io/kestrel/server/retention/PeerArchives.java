@@ -14,6 +14,9 @@ public final class PeerArchives {
     /** Well within the time for which clients and retries wait before they believe that something is missing. */
     private static final long OVERDUE_NS = 3 * MAX_QUERY_GAP_NS;
 
+    /** Readers wait this long for a silent member that keeps more, as it may only be paused or restarting. */
+    private static final long PAUSE_NS = TimeUnit.MINUTES.toNanos(1);
+
     private static final int TICKS_UNTIL_SILENT = 20;
 
     private final NodeContext node;
@@ -29,6 +32,7 @@ public final class PeerArchives {
     private volatile long retentionInForceNs = Long.MAX_VALUE;
 
     private volatile boolean hasSeenLoss;
+    private long keptAtListing = Long.MAX_VALUE;
 
     public PeerArchives(NodeContext node) {
         this.node = node;
@@ -156,17 +160,19 @@ public final class PeerArchives {
      */
     public synchronized long expiredEnd(long recordedEnd, long oldest) {
         long end = Math.min(recordedEnd, oldest);
-        long doubtedFrom = Long.MAX_VALUE;
-
+        long doubtedFrom = keptAtListing;
         long mostKeptBytes = Math.max(sizeLimits[node.slot()], furthest(peer -> sizeLimits[peer.slot()]));
         for (int id = 0; id < statuses.length; id++) {
             ArchiveStatus peer = live(id);
-
-            if (peer == null && node.members().isVoter(id) && sizeLimits[id] > mostKeptBytes) {
-                end = Math.min(end, statuses[id] == null ? 0 : statuses[id].oldest());
+            long keptFrom = keptBy(id, oldest);
+            if (!answers(id) && sizeLimits[id] > mostKeptBytes) {
+                long mayKeepFrom = statuses[id] == null ? 0 : statuses[id].oldest();
+                if (node.members().isMember(id) && node.nowNs() - Math.max(startedNs, heardNs[id]) < PAUSE_NS) {
+                    doubtedFrom = Math.min(doubtedFrom, mayKeepFrom);
+                } else if (node.members().isVoter(id)) {
+                    end = Math.min(end, mayKeepFrom);
+                }
             }
-            // What a peer has from before a gap is no start of the stream.
-            long keptFrom = peer == null || peer.commit() < oldest ? Long.MAX_VALUE : peer.oldest();
             if (node.nowNs() - heardNs[id] < OVERDUE_NS) {
                 end = Math.min(end, keptFrom);
             } else {
@@ -188,6 +194,29 @@ public final class PeerArchives {
         return oldest > 0 && (isTooSoon || Math.max(doubtedFrom, aged) < end || (needsMajority && !majorityAnswers()))
                 ? -1
                 : end;
+    }
+
+    /** Where the members that answer, standbys too, keep the stream from, given the oldest position that this node has in any tier. */
+    public synchronized long keptFrom(long oldest) {
+        long from = Long.MAX_VALUE;
+        for (int id = 0; id < statuses.length; id++) {
+            from = Math.min(from, keptBy(id, oldest));
+        }
+        return from;
+    }
+
+    /**
+     * The cold tier's start has been taken from a listing. What a peer has let go since may be in the store by now.
+     *
+     * @param keptBefore {@link #keptFrom}, as of just before the listing
+     */
+    public synchronized void onStoreListed(long keptBefore) {
+        keptAtListing = keptBefore;
+    }
+
+    /** What a peer has from before a gap is no start of the stream. */
+    private long keptBy(int id, long oldest) {
+        return answers(id) && statuses[id].commit() >= oldest ? statuses[id].oldest() : Long.MAX_VALUE;
     }
 
     /** No peer that answers has anything before this on its disk; {@link Long#MAX_VALUE} if none answers. */
@@ -212,7 +241,11 @@ public final class PeerArchives {
 
     /** Null for this node, for one that is no voter, and for a peer that has fallen silent. */
     public synchronized ArchiveStatus live(int id) {
-        return node.members().isVoter(id) && node.nowNs() - heardNs[id] < silenceNs() ? statuses[id] : null;
+        return node.members().isVoter(id) && answers(id) ? statuses[id] : null;
+    }
+
+    private boolean answers(int id) {
+        return statuses[id] != null && node.nowNs() - heardNs[id] < silenceNs();
     }
 
     private long silenceNs() {

@@ -100,7 +100,17 @@ public record NodeContext(
 
     /** Reads the committed stream from the other voters. */
     public Upstream peerUpstream(Network network) {
+        return upstream(network, List.of());
+    }
+
+    /** As {@link #peerUpstream}, and from the standbys too, which may have the only copy. They may be far away, so this is for a few strides. */
+    public Upstream memberUpstream(Network network) {
+        return upstream(network, cluster().memberList().standbyIds());
+    }
+
+    private Upstream upstream(Network network, List<Integer> standbys) {
         List<Long> feeds = new ArrayList<>(cluster().feeds(0, host.random()));
+        standbys.forEach(standby -> feeds.add(cluster().feedAddress(standby)));
         feeds.remove(Long.valueOf(cluster().feedAddress(id)));
         Upstream upstream = new Upstream(host, network, settings(), key, feeds, false);
         if (!isVoter()) {

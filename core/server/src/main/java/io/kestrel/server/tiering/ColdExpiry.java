@@ -10,7 +10,9 @@ import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +34,7 @@ public final class ColdExpiry {
     private final SegmentAges ages;
     private final List<StoredExpiry> stored;
     private final ColdStart start;
+    private final StartWithinReach startWithinReach;
     private final ColdJob job;
 
     private long reviewDueNs = Long.MIN_VALUE;
@@ -40,6 +43,7 @@ public final class ColdExpiry {
     private long reviewedOrder;
     private long reviewedHistory;
     private int reviewedResets;
+    private long reviewedOnPeers;
 
     public ColdExpiry(NodeContext node, Network network, TieringContext parts) {
         StreamReader reader = parts.readers().apply(network);
@@ -53,6 +57,7 @@ public final class ColdExpiry {
         SegmentAges gapAges = parts.newAges(node, cold, reader);
         this.stored = StoredExpiry.ofEachStore(node, parts, gapAges);
         this.start = new ColdStart(node, parts, cold, gapAges);
+        this.startWithinReach = new StartWithinReach(node, parts);
         this.job = new ColdJob(node, parts.tier(), this::review);
     }
 
@@ -67,7 +72,10 @@ public final class ColdExpiry {
         long ordered = parts.expiryRule().orderedEnd();
         long history = parts.expiryRule().history();
         int resets = segments.resets();
+        long onPeers = parts.peers().keptFrom(parts.tier().start());
         if (!parts.tier().takeDoubt()
+                && Math.min(onPeers, parts.tier().start())
+                        == Math.min(reviewedOnPeers, parts.tier().start())
                 && expired == reviewedExpiry
                 && ordered == reviewedOrder
                 && history == reviewedHistory
@@ -80,17 +88,19 @@ public final class ColdExpiry {
         reviewedHistory = history;
         reviewedResets = resets;
         long oldest = segments.oldest();
-        List<String> names = oldestNames(oldest);
+        reviewedOnPeers = onPeers;
+        List<String> names = oldestNames();
         long first = ColdReader.firstIn(names);
         for (StoredExpiry copy : stored) {
             copy.explainStart(first);
             start.passInherited(first, copy.end());
         }
         start.review(first, oldest);
+        parts.peers().onStoreListed(onPeers);
         parts.tier().setStillOwedFrom(stillOwedFrom(names, first));
         long limit = Math.min(oldest, parts.peers().oldest());
         boolean deleted = first < limit && expire(names, limit, oldest);
-        if (first != Long.MAX_VALUE) {
+        if (first != Long.MAX_VALUE && node.isVoter()) {
             // The store may have been full at the deletion, or been set up after something had expired.
             stored.forEach(copy -> copy.extendTo(Math.min(segments.expiry().end(), first)));
         }
@@ -137,8 +147,12 @@ public final class ColdExpiry {
         List<Long> recorded =
                 old.stream().filter(segment -> segment < reviewedExpiry).toList();
         int count = recorded.isEmpty() ? 0 : names.indexOf(Index.name(recorded.getLast())) + 1;
-        for (int from = 0; from < count; from += NAMES_PER_BATCH) {
-            int to = Math.min(count, from + NAMES_PER_BATCH);
+        for (int from = 0, to; from < count; from = to) {
+            to = Math.min(count, from + NAMES_PER_BATCH);
+            // A batch ends with an index, so that the store sees all of a segment's objects together.
+            while (!Index.isName(names.get(to - 1))) {
+                to++;
+            }
             stored.forEach(copy -> copy.extendTo(reviewedExpiry));
             if (!parts.lease().mayUpload() || !delete(names.subList(from, to))) {
                 return false;
@@ -171,7 +185,7 @@ public final class ColdExpiry {
     }
 
     /**
-     * Returns whether all have gone. After a failure it goes through them one by one, to find the object that is refused and to bring
+     * Returns whether all have gone. After a failure it goes segment by segment, to find the one that is refused and to bring
      * every store of a list up to it. So it does while a store is too full for its record of expiry, which follows as soon as it fits.
      */
     private boolean delete(List<String> batch) {
@@ -183,41 +197,43 @@ public final class ColdExpiry {
         } catch (UncheckedIOException e) {
             LOG.debug("A batch of deletions has failed: {}", e.getMessage());
         }
-        return batch.stream().allMatch(this::delete);
+        return batch.stream()
+                .collect(Collectors.groupingBy(Index::segmentOf, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .allMatch(this::deleteSegment);
     }
 
     /**
      * An object that the store will not delete, as under a legal hold, is no outage. What follows it stays too, as readers
      * and audits take the first object for the start of the stream, and a gap after that for a loss.
      */
-    private boolean delete(String name) {
+    private boolean deleteSegment(List<String> names) {
         stored.forEach(copy -> copy.extendTo(reviewedExpiry));
         try {
-            store.delete(name);
+            store.deleteInOrder(names);
+            stored.forEach(copy -> copy.extendTo(reviewedExpiry));
             return true;
         } catch (UncheckedIOException e) {
             if (node.nowNs() >= warningDueNs) {
                 warningDueNs = node.nowNs() + WARNING_GAP_NS;
                 LOG.warn(
                         "{} has expired, but stays in the cold tier with all that follows it: {}",
-                        name,
+                        names.getFirst(),
                         e.getMessage());
             }
             return false;
         }
     }
 
-    /** Nothing expires while a store of the list is down, but readers of the others must still learn what has expired before. */
-    private List<String> oldestNames(long oldest) {
+    private List<String> oldestNames() {
         try {
-            return cold.oldestNames(NAMES_PER_SWEEP);
+            List<String> names = cold.oldestNames(NAMES_PER_SWEEP);
+            parts.lease().onListing(true);
+            return names;
         } catch (UncheckedIOException e) {
-            long first = cold.copies().size() > 1 ? cold.firstWithinReach() : Long.MAX_VALUE;
-            if (first != Long.MAX_VALUE) {
-                long expiredEnd = Math.min(Math.min(first, oldest), parts.keptFrom());
-                segments.expiry().extendTo(expiredEnd);
-                parts.tier().setStart(Math.max(parts.tier().start(), expiredEnd));
-            }
+            parts.lease().onListing(false);
+            startWithinReach.review();
             throw e;
         }
     }

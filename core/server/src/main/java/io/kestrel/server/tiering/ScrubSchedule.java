@@ -106,7 +106,10 @@ public final class ScrubSchedule {
     synchronized void giveBack(long segment, boolean isSound, int objectBytes, long pauseNs) {
         taken.remove(segment);
         chargeBytes = Math.max(objectBytes, LEAST_CHARGE_BYTES);
-        retryDueNs = isSound && segment == retried ? Long.MIN_VALUE : retryDueNs;
+        if (segment == retried) {
+            // The gap follows the pause, or a segment that keeps failing would take every turn.
+            retryDueNs = isSound ? Long.MIN_VALUE : node.nowNs() + pauseNs + RETRY_GAP_NS;
+        }
         pausedUntilNs = Math.max(pausedUntilNs, node.nowNs() + Math.max(pauseNs, isSound ? 0 : PAUSE_AFTER_FAILURE_NS));
     }
 

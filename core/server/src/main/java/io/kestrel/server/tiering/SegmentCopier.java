@@ -1,7 +1,6 @@
 package io.kestrel.server.tiering;
 
 import io.kestrel.archive.DigestCatalog;
-import io.kestrel.archive.Disk;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
@@ -17,8 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Gives every store of the cold tier a sound copy of one segment at a time, from another store or from this node's disk. It
- * throws what the stores do, and belongs to one thread.
+ * Gives every store of the cold tier a sound copy of one segment at a time, from another store or from this node's disk. On a standby
+ * it only looks. It throws what the stores do, and belongs to one thread.
  */
 final class SegmentCopier {
     private final NodeContext node;
@@ -69,7 +68,7 @@ final class SegmentCopier {
                     parts.guard().confirm();
                 }
                 SegmentDigest seal = ownSeal(segment);
-                boolean isPacked = (!uploads.isEmpty() && packer.holds(seal)) || packFromDisk(seal);
+                boolean isPacked = node.isVoter() && ((!uploads.isEmpty() && packer.holds(seal)) || packFromDisk(seal));
                 if (isPacked) {
                     store(store, existing, onWritten);
                 }
@@ -114,6 +113,9 @@ final class SegmentCopier {
         if (seal == null || unsound.stream().anyMatch(copy -> copy.condition == Condition.FOREIGN)) {
             parts.digester().doubt(segment);
         }
+        if (!node.isVoter()) {
+            return false;
+        }
         List<Found> mended = new ArrayList<>();
         new Failover<>(unsound).each(copy -> {
             if (!mayReplace(copy, sound)) {
@@ -140,16 +142,14 @@ final class SegmentCopier {
         return copy.condition == Condition.DAMAGED || (sound != null && !cold.isSigned(copy.index));
     }
 
-    /** A copy that twice cannot be read, though its store answers a listing each time, may lie on a bad sector, and counts as damaged. */
+    /** A copy that twice cannot be read, though its store answers a listing each time, may lie on a bad sector or have another owner, and counts as damaged. */
     private Found examineTwice(StoreReader store, long segment, SegmentDigest seal) {
         Index index = null;
         for (int attempt = 0; attempt < 2; attempt++) {
             try {
                 index = store.index(segment);
                 return new Found(store, index, condition(store, index, seal));
-            } catch (Disk.CannotOpen e) {
-                parts.scrub().onSuspect(segment);
-                throw e;
+
             } catch (UncheckedIOException _) {
                 parts.scrub().onSuspect(segment);
                 store.store().list(1);

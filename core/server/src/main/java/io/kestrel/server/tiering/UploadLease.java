@@ -34,6 +34,11 @@ public final class UploadLease {
     /** Far longer than an upload should take, and soon enough for the next holder to store each message within a minute. */
     private static final long HUNG_NS = TimeUnit.SECONDS.toNanos(30);
 
+    /** The holder also expires and surveys, so a node is unfit once its listings have failed for this long, with or without uploads. */
+    private static final long LISTINGS_FAIL_NS = TimeUnit.SECONDS.toNanos(5);
+    /** Likewise if none has ended for this long, which allows for a round of deletions in a slow store. */
+    private static final long LISTINGS_HANG_NS = TimeUnit.MINUTES.toNanos(10);
+
     private static final long PACE_WINDOW_NS = TimeUnit.SECONDS.toNanos(10);
     /** Uploads end in bursts, so fewer than this say little of their pace. */
     private static final int PACE_WINDOW_SEGMENTS = 8;
@@ -70,6 +75,7 @@ public final class UploadLease {
     private volatile boolean mayUpload;
     private volatile long failedUntilNs = Long.MIN_VALUE;
     private volatile long writtenNs = Long.MIN_VALUE;
+    private volatile long mustListByNs = Long.MAX_VALUE;
     private long highestNumber;
     private long claimDueNs = Long.MAX_VALUE;
     /** The lease whose holder is being timed. */
@@ -128,6 +134,12 @@ public final class UploadLease {
     /** An object has been written, so this node's uploads do not hang, though none may have ended yet. */
     void onWritten() {
         writtenNs = node.nowNs();
+    }
+
+    /** For the thread of {@link ColdExpiry}, which lists the stores every few seconds. */
+    void onListing(boolean succeeded) {
+        mustListByNs =
+                succeeded ? node.nowNs() + LISTINGS_HANG_NS : Math.min(mustListByNs, node.nowNs() + LISTINGS_FAIL_NS);
     }
 
     void onUpload(boolean succeeded) {
@@ -256,7 +268,8 @@ public final class UploadLease {
             keptUpNs = nowNs;
         }
         boolean isCutOff = nowNs - keptUpNs > ticksNs(TICKS_UNTIL_CUT_OFF);
-        isFit = node.isVoter() && storedEnd >= 0 && nowNs >= failedUntilNs && !isHung && !isCutOff;
+        boolean reachesStore = storedEnd >= 0 && nowNs >= failedUntilNs && nowNs < mustListByNs;
+        isFit = node.isVoter() && reachesStore && !isHung && !isCutOff;
         lastStoredEnd = storedEnd;
         lastAgreedEnd = agreedEnd;
     }

@@ -1,5 +1,6 @@
 package io.kestrel.sim.world;
 
+import io.kestrel.archive.Disk;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import java.io.IOException;
@@ -244,7 +245,7 @@ public final class Bucket {
             begin();
             byte[] bytes = seen().get(name);
             if (bytes != null && isUnreadable.test(bytes)) {
-                throw new UncheckedIOException("permission denied", new IOException());
+                throw new Disk.CannotOpen(new UncheckedIOException("permission denied", new IOException()));
             }
             int count = bytes == null ? MISSING : Math.clamp(bytes.length - offset, 0, length);
             if (count > 0) {
