@@ -337,6 +337,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-242: a late call from an uncommitted founding ended publishers](wrong-242-a-late-call-ended-publishers.md)
 - [wrong-411: `seal` and `backup` took the operator's segment size for the nodes'](wrong-411-a-tool-took-another-segment-size.md)
 - [wrong-412: a second restore from one backup gave its last messages new positions](wrong-412-a-second-restore-moved-messages.md)
+- [wrong-428: `verify` from a distant host called healthy nodes old copies](wrong-428-verify-called-healthy-nodes-old-copies.md)
+- [wrong-429: `verify` passed while the unfinished stride was damaged](wrong-429-verify-passed-a-damaged-last-stride.md)
 - [slow-402: replays get unequal turns](slow-402-replays-get-unequal-turns.md)
 - [Six seeds of 2467017b that the simulator misjudged](false-alarms-of-2467017b.md)
 - [other-287: a change of the nodes' key lifted caps](other-287-a-change-of-key-lifted-caps.md)

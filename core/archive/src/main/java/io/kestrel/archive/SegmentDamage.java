@@ -49,6 +49,13 @@ public final class SegmentDamage {
         }
     }
 
+    /** The unfinished stride is only reported, as the log's writer repairs it from memory. */
+    public void onDamagedTail(long stride) {
+        lastDamaged = stride;
+        counters.increment(Counter.DAMAGED_STRIDES);
+        LOG.warn("The archive is damaged at or after position {}; it will be written again", stride);
+    }
+
     boolean isMissing(long stride) {
         // Asking the peers takes seconds a stride, so one answer stands for the whole run of damage.
         StrideSet.Run run = damaged.runOf(stride);

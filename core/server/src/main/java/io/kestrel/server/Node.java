@@ -408,7 +408,6 @@ public final class Node implements AutoCloseable {
         Scrubber scrubber = new Scrubber(
                 host,
                 settings.scrubBytesPerSecond(),
-                counters,
                 storage.scheduler.gate(ReadClass.SCRUB, network),
                 storage.scheduler.gate(ReadClass.REPLAY, network),
                 archiveServices.rereads,

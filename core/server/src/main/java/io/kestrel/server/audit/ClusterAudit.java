@@ -166,12 +166,13 @@ public final class ClusterAudit implements AutoCloseable {
     }
 
     ArchiveStatus freshAccount(int node, long segment) {
-        answers.clear();
-        return account(node, segment);
+        freshAccounts(segment);
+        return answers.get(node);
     }
 
     private List<ArchiveStatus> freshAccounts(long segment) {
         answers.clear();
+        asker.forgetQueries();
         return accounts(segment);
     }
 

@@ -120,6 +120,11 @@ public final class ArchiveStatusClient {
         socket.flush();
     }
 
+    /** From now on, no answer to an earlier query counts. */
+    public void forgetQueries() {
+        Arrays.fill(answered, nonce);
+    }
+
     public void includeStandbys() {
         asksStandbys = true;
     }

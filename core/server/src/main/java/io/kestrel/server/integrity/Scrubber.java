@@ -9,8 +9,6 @@ import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.StrideSet;
 import io.kestrel.client.feed.Upstream;
-import io.kestrel.log.Counter;
-import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
@@ -20,8 +18,6 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Finds rot by re-reading the archive as fast as the operator and the {@link io.kestrel.server.disk.DiskScheduler} allow, and replaces damaged strides with a peer's.
@@ -29,7 +25,6 @@ import org.slf4j.LoggerFactory;
  * first round is hurried.
  */
 public final class Scrubber {
-    private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(10);
     /** A small archive is not worth reading over and over. */
@@ -42,7 +37,6 @@ public final class Scrubber {
 
     private static final long SAVE_GAP_NS = TimeUnit.SECONDS.toNanos(2);
 
-    private final Counters counters;
     private final ReadGate scrubGate;
     private final ReadGate rereadGate;
     private final DiskRereads rereads;
@@ -88,7 +82,6 @@ public final class Scrubber {
     public Scrubber(
             Host host,
             long bytesPerSecond,
-            Counters counters,
             ReadGate scrubGate,
             ReadGate rereadGate,
             DiskRereads rereads,
@@ -99,7 +92,6 @@ public final class Scrubber {
             DigestVerifier digestVerifier,
             long durable,
             Runnable rewriteTail) {
-        this.counters = counters;
         this.random = host.random();
         this.scrubGate = scrubGate;
         this.rereadGate = rereadGate;
@@ -248,8 +240,7 @@ public final class Scrubber {
         long start = geometry.strideStart(end);
         int bytes = (int) (end - start);
         if (!isIntact(start, bytes)) {
-            LOG.warn("The archive is damaged at or after position {}; it will be written again", start);
-            counters.increment(Counter.DAMAGED_STRIDES);
+            segments.damage().onDamagedTail(start);
             rewriteTail.run();
         }
     }

@@ -15,7 +15,7 @@ public final class PeerArchives {
     private static final long OVERDUE_NS = 3 * MAX_QUERY_GAP_NS;
 
     /** Readers wait this long for a silent member that keeps more, as it may only be paused or restarting. */
-    private static final long PAUSE_NS = TimeUnit.MINUTES.toNanos(1);
+    private static final long PAUSE_NS = TimeUnit.SECONDS.toNanos(10);
 
     private static final int TICKS_UNTIL_SILENT = 20;
 
