@@ -11,6 +11,9 @@ A node gained its standing without segments that the others then kept after all.
 
 **Fix.** The leader lets expiry by age wait for a member that is in touch and still needs the oldest segment (`CopyHold`). That keeps more, and never less. It waits for 10 s at most, and only while a third of its room is free.
 
+That alone passed the test once, and failed it after an unrelated change. The copy then ran at exactly the stream's rate: whenever it reached a follower's start, it moved to that follower, was overtaken, and went back to the leader.
+So a reader that is being served no longer moves to a node that is about to expire its position (`SourceSelector`).
+
 **What is left.** Expiry by size has no room to wait in, so the bug stays open for `expire_by_size`.
 
 **Test.** `CopyAgainstExpiryTest`. Its case by age failed before, and its case by size is expected to fail.

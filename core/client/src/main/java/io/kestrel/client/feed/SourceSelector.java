@@ -23,6 +23,9 @@ final class SourceSelector {
 
     private static final long SETTLING_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long FORGIVEN_NS = TimeUnit.SECONDS.toNanos(10);
+    /** About four seconds of the stream at its peak. */
+    private static final long EXPIRY_MARGIN_BYTES = 1L << 30;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     /** In order of preference. {@link MemberSources} replaces them when the members change. */
@@ -143,7 +146,9 @@ final class SourceSelector {
         activeHasServed |= avoidsCrowds && fitness() == Fitness.FOLLOWER;
         FeedSource best = active;
         for (FeedSource source : sources) {
-            int order = isRecent(source) ? fitness(source).compareTo(fitness(best)) : -1;
+            int order = isRecent(source) && !mayExpireSoonerAt(source)
+                    ? fitness(source).compareTo(fitness(best))
+                    : -1;
             best = order > 0 || (order == 0 && mayReplace(source, best)) ? source : best;
         }
         best = waitsForRelay(best) ? active : best;
@@ -249,6 +254,15 @@ final class SourceSelector {
             }
         }
         return nowNs - nodeIsBestSinceNs < patienceNs;
+    }
+
+    /** A move costs round trips, in which a node that keeps less than the present source would expire what is needed, and send the reader back. */
+    private boolean mayExpireSoonerAt(FeedSource other) {
+        return other.oldest > active.oldest
+                && !other.has(Feeds.RELAY)
+                && active.holds(needed)
+                && needed - other.oldest < Math.min(EXPIRY_MARGIN_BYTES, (other.commit - other.oldest) / 2)
+                && fitness().compareTo(Fitness.LEADER) >= 0;
     }
 
     private boolean anyHasOfferedMoreSince(long askedNs) {
