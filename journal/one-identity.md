@@ -19,4 +19,5 @@ present history, and still compare the other two parts themselves.
 - Snapshots of volumes that are started on other hosts without `--from-backup` go on as after a power loss, with the real added members in their list (loss-441). To a node, that looks just like a founder's new address.
 - A left-over flag still accepts a loss once every member is up (loss-440). A second restore uses the same flag on the same node, and nothing tells the two apart.
 - Before its loss, a drill's node may repair a damaged stride from a real added voter.
+- A peer's list is believed by its version alone, though a history that was given up may have the higher ID (hang-443).
 - The model of a loss has no standbys. These rules are argued, and tested in the simulator.

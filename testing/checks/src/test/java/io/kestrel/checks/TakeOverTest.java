@@ -10,6 +10,7 @@ import io.kestrel.client.status.NodeState.Role;
 import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
 import io.kestrel.server.replica.StartMode;
+import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.World;
 import java.util.List;
 import java.util.stream.Stream;
@@ -233,6 +234,32 @@ class TakeOverTest extends StandbyScenario {
 
         assertThat(lost.ids()).contains(3);
         assertThat(membersToldTo(lost).ids()).containsExactly(0, 1, 2);
+    }
+
+    /** Slow clocks cause a blind jump, so the history that is given up has the higher ID, and its lists have the higher versions. */
+    @Test
+    @KnownIssue("hang-443")
+    void listOfAnEarlierHistoryWithAHigherIdDoesNotKeepTheClusterFromLeading() {
+        beginWithoutStandby(false);
+        writer.program.kill();
+        cluster.sites.subList(0, 2).forEach(Site::wipe);
+        cluster.sites.forEach(site -> site.host.jumpWallClock(-3600 * World.SECOND));
+        cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.ACCEPT_LOSS));
+        cluster.awaitHealthy();
+        cluster.sites.forEach(site -> site.host.jumpWallClock(3600 * World.SECOND));
+        make(MemberChange.add(secondFile.endpoint(3)));
+        cluster.world.runFor(World.SECOND);
+        Site last = cluster.sites.getLast();
+        Folder earlier = last.backUp();
+        cluster.sites.forEach(Site::wipe);
+        cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.ACCEPT_LOSS));
+        cluster.awaitHealthy();
+
+        last.comeBackWith(earlier);
+        last.start();
+        cluster.world.runFor(5 * World.SECOND);
+
+        assertThat(cluster.hasLeader()).isTrue();
     }
 
     @Test
