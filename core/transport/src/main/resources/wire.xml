@@ -5,7 +5,7 @@
   docs/wire.md has the rules for growth, and the numbers that are reserved.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.kestrel.transport.wire"
-                   id="19283" version="7" byteOrder="littleEndian">
+                   id="19283" version="8" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -113,16 +113,15 @@
     <field name="relayFirstClient" id="5" type="int32"/>
     <field name="relayLastClient" id="6" type="int32"/>
     <field name="isAnswer" id="7" type="int8" description="Or a replayed answer would go back and forth between two nodes"/>
-    <!-- The rest lies in what 0.2.0 sends as zeroed padding, so it needs no sinceVersion. -->
-    <field name="ticketWord" id="8" type="int64" description="Unless 0, the question is whether a node would still issue this ticket to the reader below"/>
-    <field name="keyId" id="9" type="int64"/>
-    <field name="role" id="10" type="int32"/>
-    <field name="firstClient" id="11" type="int32"/>
-    <field name="lastClient" id="12" type="int32"/>
-    <field name="firstTopic" id="13" type="int64"/>
-    <field name="endTopic" id="14" type="int64"/>
-    <field name="hasOwnClients" id="15" type="int8"/>
-    <field name="ticketVerdict" id="16" type="int8" description="In the answer to that: 1 if it would, 2 if the reader's key is retired"/>
+    <field name="ticketWord" id="8" type="int64" sinceVersion="8" description="Unless 0, the question is whether a node would still issue this ticket to the reader below"/>
+    <field name="keyId" id="9" type="int64" sinceVersion="8"/>
+    <field name="role" id="10" type="int32" sinceVersion="8"/>
+    <field name="firstClient" id="11" type="int32" sinceVersion="8"/>
+    <field name="lastClient" id="12" type="int32" sinceVersion="8"/>
+    <field name="firstTopic" id="13" type="int64" sinceVersion="8"/>
+    <field name="endTopic" id="14" type="int64" sinceVersion="8"/>
+    <field name="hasOwnClients" id="15" type="int8" sinceVersion="8"/>
+    <field name="ticketVerdict" id="16" type="int8" sinceVersion="8" description="In the answer to that: 1 if it would, 2 if the reader's key is retired"/>
   </sbe:message>
 
   <!-- Between a connection and a lane, both ways. -->
@@ -163,6 +162,7 @@
     <field name="position" id="3" type="int64"/>
     <field name="request" id="4" type="int32"/>
     <field name="result" id="5" type="int32"/>
+    <field name="expiredMessages" id="6" type="int64" sinceVersion="8" description="For an expired number, how many messages precede the position; otherwise 0"/>
   </sbe:message>
   <sbe:message name="Demand" id="22" description="Followed by the gaps">
     <field name="session" id="1" type="int64"/>

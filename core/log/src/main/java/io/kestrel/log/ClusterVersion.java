@@ -9,7 +9,7 @@ public final class ClusterVersion {
     public static final int FIRST = 7;
 
     /** The newest that this build can follow. It equals the version in wire.xml. */
-    public static final int NEWEST = 7;
+    public static final int NEWEST = 8;
 
     private ClusterVersion() {}
 

@@ -3,10 +3,11 @@ package io.kestrel.log;
 /**
  * The answer to a {@link From}.
  *
- * @param batch where reading must start, so that the checksum can be verified; for a failure, {@link #expiredMessages}
+ * @param batch where reading must start, so that the checksum can be verified
  * @param position where delivery starts; for a failure, the oldest position kept or the end of the stream
+ * @param expiredMessages for an expired message number, how many messages precede the position; 0 if the source has not said
  */
-public record Place(Result result, long batch, long position) {
+public record Place(Result result, long batch, long position, long expiredMessages) {
     /** The order is part of the wire format. */
     public enum Result {
         FOUND,
@@ -19,18 +20,17 @@ public record Place(Result result, long batch, long position) {
         MISSING
     }
 
+    public Place(Result result, long batch, long position) {
+        this(result, batch, position, 0);
+    }
+
     public static Place at(long batch) {
         return new Place(Result.FOUND, batch, batch);
     }
 
     /** The answer to an expired message number, where so many messages precede the oldest position kept. */
     public static Place expired(long oldest, long messagesBefore) {
-        return new Place(Result.EXPIRED, messagesBefore, oldest);
-    }
-
-    /** For {@link Result#EXPIRED}: how many messages precede {@link #position}, or 0 if the source has not said. */
-    public long expiredMessages() {
-        return batch;
+        return new Place(Result.EXPIRED, 0, oldest, messagesBefore);
     }
 
     public static Place failure(Result result, long position) {

@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
  * still issue it. A key from the relay's own root needs no such check, as the relay is retired with it.
  */
 final class RetiredKeys {
-    /** A Receipt's {@code ticketVerdict}. It is 0 in one that is about a revocation. */
+    /** A Receipt's {@code ticketVerdict}. It is 0 in one that is about a revocation, and negative from version 7. */
     static final byte STILL_ISSUED = 1;
 
     static final byte RETIRED = 2;
@@ -121,7 +121,7 @@ final class RetiredKeys {
     /** Takes the open datagram, and returns false unless it answers one of these checks. */
     boolean onReceipt() {
         Shown shown = byRequest.get(wire.session());
-        if (shown == null || !wire.read(in) || in.ticketVerdict() == 0 || !wire.bears(mac)) {
+        if (shown == null || !wire.read(in) || in.ticketVerdict() <= 0 || !wire.bears(mac)) {
             return false;
         }
         if (in.ticketVerdict() == RETIRED) {

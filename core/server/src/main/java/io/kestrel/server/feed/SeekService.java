@@ -128,7 +128,8 @@ final class SeekService {
                 .batch(place.batch())
                 .position(place.position())
                 .request(request)
-                .result(place.result().ordinal());
+                .result(place.result().ordinal())
+                .expiredMessages(place.expiredMessages());
         subscriberSession.session.send(feed.wire, feed.socket);
     }
 }
