@@ -17,11 +17,15 @@ record ReaderName(long clusterId, String requested) {
     private static final int HEX_DIGITS = 9;
     private static final Pattern ACCEPTED = Pattern.compile("[KT][0-9A-F]{" + HEX_DIGITS + "}");
 
-    /** Empty if that cannot be the name of a reading session. */
+    /**
+     * Empty if that cannot be the name of a reading session. A {@link PublisherName} may begin with a small k or t, but never with a capital.
+     * Only the cluster's own name counts in either case, as release 0.2.0 allowed that.
+     */
     static Optional<ReaderName> parse(String session, long clusterId) {
         return Optional.of(new ReaderName(clusterId, session.toUpperCase(Locale.ROOT)))
                 .filter(name -> name.takesAnyStream()
-                        || ACCEPTED.matcher(name.requested).matches());
+                        || ACCEPTED.matcher(session).matches()
+                        || name.requested.equals(name.nameOf(clusterId)));
     }
 
     /**
@@ -39,14 +43,17 @@ record ReaderName(long clusterId, String requested) {
      * @throws KestrelException if the login named another stream
      */
     String acceptIn(long streamId) {
-        long id = StreamId.isFromEarlyRelease(streamId) ? clusterId : streamId;
-        String name = (isTimed() ? "T" : "K") + HexFormat.of().withUpperCase().toHexDigits(id, HEX_DIGITS);
+        String name = nameOf(StreamId.isFromEarlyRelease(streamId) ? clusterId : streamId);
         if (!takesAnyStream() && !requested.equals(name)) {
             throw new KestrelException(
                     "That session belongs to another stream, as when the cluster has been formatted again;"
                             + " reconcile what you have read, then log in with a blank session.");
         }
         return name;
+    }
+
+    private String nameOf(long id) {
+        return (isTimed() ? "T" : "K") + HexFormat.of().withUpperCase().toHexDigits(id, HEX_DIGITS);
     }
 
     private boolean takesAnyStream() {

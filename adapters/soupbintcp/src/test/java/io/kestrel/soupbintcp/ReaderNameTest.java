@@ -32,6 +32,13 @@ class ReaderNameTest {
         assertThatThrownBy(() -> accept(earlierName, second)).hasMessageContaining("another stream");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"k9780392c2", "t9780392C2"})
+    void publishersNameIsNotTakenForAReaders(String session) {
+        assertThat(PublisherName.parse(session)).isPresent();
+        assertThat(ReaderName.parse(session, CLUSTER_ID)).isEmpty();
+    }
+
     private static String accept(String session, long streamId) {
         return ReaderName.parse(session, CLUSTER_ID).orElseThrow().acceptIn(streamId);
     }
