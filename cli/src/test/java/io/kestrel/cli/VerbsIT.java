@@ -82,6 +82,28 @@ class VerbsIT {
     }
 
     @Test
+    void lineThatIsNotBase64KeepsItsNumberForTheMendedRerun() {
+        cluster.pub("YQ==\nYg== \nYw==\n", "--client=4120", "--base64", "--seq=1")
+                .failsWith(1, "not base64");
+        cluster.pub("YQ==\nYg==\nYw==\n", "--client=4120", "--base64", "--seq=1")
+                .succeeds();
+
+        assertThat(cluster.replay("--client=4120")).map(Entry::payload).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void pubWithAClosedStdinPublishesNothing() {
+        ProcessBuilder shell = new ProcessBuilder(
+                "sh", "-c", "exec \"$0\" pub --client=4130 <&-", System.getProperty("kestrel.launcher"));
+        shell.environment().put("KESTREL_CLUSTER", cluster.file.toString());
+        try (Run pub = new Run(cluster.folder, shell)) {
+            pub.failsWith(1, "Cannot read stdin");
+        }
+
+        assertThat(cluster.replay("--client=4130")).isEmpty();
+    }
+
+    @Test
     void pubCarriesOnAfterTheLastNumberAndARetryGetsItsFirstPosition() {
         List<JsonNode> first = cluster.pub("a\nb\n", "--client=3").succeeds().json();
         List<JsonNode> again =

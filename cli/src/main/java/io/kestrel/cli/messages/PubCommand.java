@@ -135,7 +135,9 @@ public final class PubCommand implements Callable<Integer> {
         try {
             publishLines(gateway);
             unprinted.put(END);
-        } catch (IOException | InterruptedException | RuntimeException e) {
+        } catch (IOException e) {
+            Termination.exit(Errors.report(new KestrelException("Cannot read stdin (" + e.getMessage() + ").", e)));
+        } catch (InterruptedException | RuntimeException e) {
             Termination.exit(Errors.report(e));
         }
     }
@@ -148,10 +150,12 @@ public final class PubCommand implements Callable<Integer> {
         for (byte[] text = reader.next(); text != null; text = reader.next()) {
             byte[] line = base64 ? decode(text) : text;
             if (line == null) {
-                refuse("the line is not base64");
+                refuse(firstSeq == null ? Outcome.NO_SEQ : firstSeq + numbered++, "the line is not base64");
             } else if (line.length == 0 || line.length > maxBytes) {
-                refuse("the line is " + (line.length == 0 ? "empty" : "too long") + "; a message has 1 to " + maxBytes
-                        + " bytes");
+                refuse(
+                        Outcome.NO_SEQ,
+                        "the line is " + (line.length == 0 ? "empty" : "too long") + "; a message has 1 to " + maxBytes
+                                + " bytes");
             } else if (firstSeq == null) {
                 unprinted.put(gateway.publishAsync(line));
             } else {
@@ -169,8 +173,8 @@ public final class PubCommand implements Callable<Integer> {
         }
     }
 
-    private void refuse(String reason) throws InterruptedException {
-        unprinted.put(CompletableFuture.completedFuture(new Outcome.Refused(Outcome.NO_SEQ, reason)));
+    private void refuse(long seq, String reason) throws InterruptedException {
+        unprinted.put(CompletableFuture.completedFuture(new Outcome.Refused(seq, reason)));
     }
 
     private void printOutcomes() throws InterruptedException {
