@@ -5,19 +5,17 @@ import io.kestrel.client.publish.LivenessProber;
 import io.kestrel.client.publish.NodeSession;
 import io.kestrel.client.publish.Outbox;
 import io.kestrel.client.publish.UplinkLimit;
-import io.kestrel.log.StreamId;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Pipe;
+import io.kestrel.transport.PresencePace;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Socket;
-import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +57,7 @@ public final class Connection implements AutoCloseable {
     private final RequestTracker requests;
     private final UplinkLimit uplink;
     private final PresenceSender presence;
+    private final KnownLeader leader = new KnownLeader();
     private final LivenessProber prober = new LivenessProber();
     private final Socket.Listener receiver = this::onDatagram;
     private final int maxPayloadBytes;
@@ -70,22 +69,6 @@ public final class Connection implements AutoCloseable {
     private boolean haveMembersChanged;
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
-    private long history;
-    /**
-     * That of the first leader that has answered a request. Numbers and positions mean nothing in another stream. Until that answer, the
-     * stream's founding may be uncommitted, and the next leader may draw another ID.
-     */
-    private long streamId = StreamId.UNKNOWN;
-
-    private long leadersStreamId = StreamId.UNKNOWN;
-    private boolean hasMetOtherStream;
-    private int epoch;
-    private NodeSession leader;
-    /** The pipe on which the leader announced itself; it is worthless once its line has another. */
-    private Pipe leaderPipe;
-    /** A node that has said since that it leads, but with which this client has no pipe; or null. */
-    private NodeSession leaderWithoutPipe;
-
     private long attempt;
     private long beginDueNs = Long.MAX_VALUE;
     private boolean begun;
@@ -100,8 +83,7 @@ public final class Connection implements AutoCloseable {
         this.maxPayloadBytes = cluster.settings().geometry().maxPayloadBytes();
         this.hasNodesKeyId = Key.isNodesId(key.grant().keyId());
         this.requests = new RequestTracker(host, key.grant(), options, maxPayloadBytes);
-        this.presence = new PresenceSender(
-                wire, socket, requests.publishers, cluster.settings().gatewayTimeoutNs(), clock.nanoTime());
+        this.presence = new PresenceSender(wire, socket, requests.publishers, clock.nanoTime());
         this.uplink = new UplinkLimit(options.timeoutNs());
         this.members = new MemberSessions(host, cluster, key, options.via(), wire, socket);
         followMembers();
@@ -184,7 +166,7 @@ public final class Connection implements AutoCloseable {
             followMembers();
             onPublishersChanged();
         }
-        if (hasMetOtherStream) {
+        if (leader.hasMetOtherStream) {
             requests.endAll(Failure.OTHER_STREAM);
         }
         if (requests.outbox.deadlineNs() <= atNs || requests.outbox.firstWasGivenUp()) {
@@ -196,16 +178,16 @@ public final class Connection implements AutoCloseable {
         }
         requests.attend(atNs);
         work += sendRequests();
-        long probeDueNs = prober.probeIfOverdue(requests.outbox, lines, leader, atNs);
+        long probeDueNs = prober.probeIfOverdue(requests.outbox, lines, leader.line, atNs);
         long nextNs = Math.min(Math.min(requests.deadlineNs(atNs), probeDueNs), Math.max(beginDueNs, atNs + 1));
-        if (leader != null && leader.handshake.isChallenged()) {
+        if (leader.line != null && leader.line.handshake.isChallenged()) {
             // The next Hello ends the present session, and a report that followed it would be dropped.
-            long _ = presence.poll(leader, atNs);
+            long _ = presence.poll(leader.line, atNs);
         }
         for (NodeSession line : lines) {
             nextNs = Math.min(nextNs, line.poll(atNs));
         }
-        dueNs = Math.min(nextNs, presence.poll(leader, atNs));
+        dueNs = Math.min(nextNs, presence.poll(leader.line, atNs));
         socket.flush();
         return work;
     }
@@ -219,12 +201,12 @@ public final class Connection implements AutoCloseable {
 
     /** How the leader is reached at present; {@link Via#AUTO} if none is known. */
     public Via via() {
-        return leader == null ? Via.AUTO : leader.sharesMemory() ? Via.SHM : Via.UDP;
+        return leader.line == null ? Via.AUTO : leader.line.sharesMemory() ? Via.SHM : Via.UDP;
     }
 
     /** Whether messages go through this host's relay at present, as the setting {@code publish_relay} asks. {@link #via} then says {@link Via#SHM}. */
     public boolean isRelayed() {
-        return leader != null && leader.isRelayed();
+        return leader.line != null && leader.line.isRelayed();
     }
 
     /** What a node has claimed to be wrong with this connection, if any has: a hint for an error message. */
@@ -234,7 +216,7 @@ public final class Connection implements AutoCloseable {
 
     /** A clause for an error message, if this connection knows of no leader that it can talk to, and some node speaks another wire version. */
     public Optional<String> versionMismatch() {
-        boolean hasLeader = leader != null && !leader.handshake.isRunning();
+        boolean hasLeader = leader.line != null && !leader.line.handshake.isRunning();
         return hasLeader ? Optional.empty() : members.versionMismatch();
     }
 
@@ -255,7 +237,7 @@ public final class Connection implements AutoCloseable {
         if (!closed) {
             closed = true;
             try {
-                presence.sayClosing(leader);
+                presence.sayClosing(leader.line);
                 requests.close();
             } finally {
                 for (NodeSession line : lines) {
@@ -269,26 +251,16 @@ public final class Connection implements AutoCloseable {
 
     /** Whether the cluster is known to have accepted a loss of messages at some time. */
     boolean hasSeenLoss() {
-        return history != 0;
+        return leader.history != 0;
     }
 
     long history() {
-        return history;
+        return leader.history;
     }
 
     /** Null unless this client cannot understand a node, or insists on shared memory and has none with the last node that said it leads. */
     String whyLeaderIsOutOfReach() {
-        for (NodeSession line : lines) {
-            if (line.refusedAnswer != null && (leader == null || line == leader)) {
-                return line.refusedAnswer;
-            }
-        }
-        String why = leaderWithoutPipe == null ? null : leaderWithoutPipe.whyNoPipe(nowNs);
-        return why == null
-                ? versionMismatch().orElse(null)
-                : "this client insists on shared memory, and has none with the leader, node "
-                        + leaderWithoutPipe.node + " (" + why
-                        + "); allow UDP, or mend that, then retry";
+        return leader.whyOutOfReach(lines, nowNs).or(this::versionMismatch).orElse(null);
     }
 
     Publisher open(int client, boolean twin, FenceRequest opening, Publisher.Listener listener) {
@@ -377,16 +349,13 @@ public final class Connection implements AutoCloseable {
 
     /** No datagram announces an answer that comes through shared memory. */
     private boolean watchesMemory() {
-        return leader != null && leader.sharesMemory() && !requests.isEmpty();
+        return leader.line != null && leader.line.sharesMemory() && !requests.isEmpty();
     }
 
     private void followMembers() {
         haveMembersChanged = false;
         lines = members.update();
-        if (!Arrays.asList(lines).contains(leader)) {
-            leader = null;
-            leaderPipe = null;
-        }
+        leader.forgetUnlessAmong(lines);
     }
 
     /** Once an answer is overdue, any node's pipe may hold news, since a new leader announces itself in its own. Unsent requests wait for room in the leader's. */
@@ -395,7 +364,7 @@ public final class Connection implements AutoCloseable {
             return false;
         }
         for (NodeSession line : lines) {
-            if ((line == leader || prober.isOverdue())
+            if ((line == leader.line || prober.isOverdue())
                     && line.answers() != null
                     && line.answers().readable() > 0) {
                 return true;
@@ -409,7 +378,7 @@ public final class Connection implements AutoCloseable {
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
-        members.onDatagram(buffer, offset, length, epoch, nowNs);
+        members.onDatagram(buffer, offset, length, leader.epoch, nowNs);
     }
 
     private int readAnswers(NodeSession line) {
@@ -418,7 +387,7 @@ public final class Connection implements AutoCloseable {
         for (int i = 0; i < count && !closed && line.answers() == pipe; i++) {
             Answer kind = Answer.kind(pipe.in(), pipe.consumed());
             if (kind == Answer.UNKNOWN_MANDATORY) {
-                refuseAnswer(line, Answer.code(pipe.in(), pipe.consumed()));
+                leader.refuseAnswer(line, Answer.code(pipe.in(), pipe.consumed()));
             }
             int answered = Answer.count(pipe.in(), pipe.consumed());
             long value = Answer.value(pipe.in(), pipe.consumed());
@@ -430,48 +399,26 @@ public final class Connection implements AutoCloseable {
                 line.history = value;
             } else if (kind == Answer.STREAM) {
                 line.streamId = value;
+            } else if (kind == Answer.GATEWAY_TIMEOUT) {
+                line.presenceGapNs = PresencePace.gapNs(value);
             } else if (kind == Answer.MEMBERS) {
                 haveMembersChanged |= members.onMembersWord(line, value, answered);
             } else if (kind == Answer.LEADING) {
                 onLeading(line, (int) value);
-            } else if (pipe == leaderPipe) {
+            } else if (pipe == leader.pipe) {
                 onAnswer(kind, answered, value);
             }
         }
         return count;
     }
 
-    /** An unknown answer may have settled any number of requests, so nothing more of its session is believed. */
-    private void refuseAnswer(NodeSession line, int code) {
-        line.refusedAnswer = "node " + line.node + " sent an answer of kind " + code + ", which this client ("
-                + VersionRange.CURRENT + ") does not know; upgrade the client, then retry";
-        if (line == leader) {
-            leaderPipe = null;
-        }
-    }
-
-    /** Never back to an earlier history or epoch: that leader may not know of this connection's fences. */
     private void onLeading(NodeSession line, int leaderEpoch) {
-        int order = line.history != history ? Long.compare(line.history, history) : Integer.compare(leaderEpoch, epoch);
-        // Only a successor may replace a founding that was never committed.
-        if (StreamId.differ(line.streamId, streamId)
-                || (order < 0 && StreamId.differ(line.streamId, leadersStreamId))) {
-            hasMetOtherStream = hasMetOtherStream || line.confirmStream();
-            return;
+        KnownLeader.Change change = leader.onLeading(line, leaderEpoch);
+        if (change == KnownLeader.Change.NEW_LEADER) {
+            requests.onNewLeader();
+            presence.onNewLeader();
         }
-        if (line.pipe() == null) {
-            leaderWithoutPipe = order >= 0 ? line : leaderWithoutPipe;
-        } else if (order > 0 || (order == 0 && line.pipe() != leaderPipe)) {
-            leaderWithoutPipe = null;
-            if (order > 0) {
-                requests.onNewLeader();
-                presence.onNewLeader();
-            }
-            history = line.history;
-            epoch = leaderEpoch;
-            leadersStreamId = line.streamId;
-            leader = line;
-            leaderPipe = line.pipe();
+        if (change != KnownLeader.Change.NONE) {
             beginAgain(nowNs);
         }
     }
@@ -485,7 +432,7 @@ public final class Connection implements AutoCloseable {
             requests.onLookUp(value);
             beginAgain(nowNs + AGAIN_NS);
         } else if (begun) {
-            streamId = leader.streamId;
+            leader.keepToStream();
             prober.onAnswer(nowNs);
             uplink.onAnswer(requests.waitedNs(nowNs));
             requests.onAnswer(kind, count, value);
@@ -501,28 +448,28 @@ public final class Connection implements AutoCloseable {
     }
 
     private int sendRequests() {
-        if (!requests.outbox.awaitsAnswer() && beginDueNs == Long.MAX_VALUE && leader != null && begun) {
+        if (!requests.outbox.awaitsAnswer() && beginDueNs == Long.MAX_VALUE && leader.line != null && begun) {
             prober.waitFrom(nowNs);
         }
-        if (leader == null || leader.pipe() != leaderPipe || leaderPipe == null) {
+        if (leader.line == null || leader.line.pipe() != leader.pipe || leader.pipe == null) {
             return 0;
         }
         if (beginDueNs != Long.MAX_VALUE) {
             if (nowNs < beginDueNs) {
                 return 0;
             }
-            if (leaderPipe.writable() < Request.HEADER_BYTES) {
+            if (leader.pipe.writable() < Request.HEADER_BYTES) {
                 beginDueNs = nowNs + AGAIN_NS;
                 return 0;
             }
-            Request.putHeader(leaderPipe.out(), leaderPipe.written(), Request.BEGIN, epoch, attempt, 0, 0);
-            leaderPipe.write(Request.HEADER_BYTES);
+            Request.putHeader(leader.pipe.out(), leader.pipe.written(), Request.BEGIN, leader.epoch, attempt, 0, 0);
+            leader.pipe.write(Request.HEADER_BYTES);
             beginDueNs = Long.MAX_VALUE;
             prober.waitFrom(nowNs);
         }
-        int count = requests.sendInto(leaderPipe);
-        int inPipeBytes = leaderPipe.out().capacity() - leaderPipe.writable();
-        uplink.poll(leaderPipe.written() - inPipeBytes, inPipeBytes + requests.outbox.unsentBytes(), nowNs);
+        int count = requests.sendInto(leader.pipe);
+        int inPipeBytes = leader.pipe.out().capacity() - leader.pipe.writable();
+        uplink.poll(leader.pipe.written() - inPipeBytes, inPipeBytes + requests.outbox.unsentBytes(), nowNs);
         requests.credit.limitTo(uplink.bytes());
         return count;
     }

@@ -94,6 +94,7 @@ public final class Gateway {
     /**
      * Asks for an {@link Event.Kind#TIME} in the stream, stamped at or after that time, and returns at once. The request replaces this
      * gateway's last one. It stands until then, and each new leader writes the event once more, so withdraw it when it has been met.
+     * While it stands, a gateway that has yet to open goes on trying, beyond the timeout.
      */
     public void requestTime(Instant time) {
         gatewayWorker.requestTime(

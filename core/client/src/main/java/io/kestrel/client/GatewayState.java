@@ -38,7 +38,7 @@ final class GatewayState implements Publisher.Listener {
 
     private volatile Publisher publisher;
     private long wantedUntilNs = Long.MIN_VALUE;
-    private long wantedTimeNs = Publisher.NO_TIME;
+    private volatile long wantedTimeNs = Publisher.NO_TIME;
     private volatile boolean hasOpened;
     private volatile long lastSequenced;
     private volatile int resumeCode;
@@ -59,8 +59,14 @@ final class GatewayState implements Publisher.Listener {
         return Optional.ofNullable(publisher).flatMap(Publisher::endedBy);
     }
 
+    /** For any thread: whether it has displaced the client ID's holder, or may yet without a further call. */
     boolean mayFence() {
-        return fenceRequest.mayFence();
+        return opensForTime() || fenceRequest.mayFence();
+    }
+
+    /** Whether it must go on asking for the client ID, as a leader believes only the holder's request for the time. */
+    boolean opensForTime() {
+        return wantedTimeNs != Publisher.NO_TIME && !hasOpened && endedBy().isEmpty();
     }
 
     boolean isNotResumed() {
@@ -81,15 +87,27 @@ final class GatewayState implements Publisher.Listener {
      */
     void openUntil(long deadlineNs) {
         wantedUntilNs = Math.max(wantedUntilNs, deadlineNs);
+        openAgain();
+    }
+
+    /** Asks for the client ID even if that has been refused. */
+    void openAgain() {
         if (publisher != null && !hasOpened) {
-            publisher.openUntil(wantedUntilNs);
+            publisher.openUntil(openingDeadlineNs());
         }
+    }
+
+    private long openingDeadlineNs() {
+        return opensForTime() ? Long.MAX_VALUE : wantedUntilNs;
     }
 
     void requestTime(long timeNs) {
         wantedTimeNs = timeNs;
         if (publisher != null) {
             publisher.requestTime(timeNs);
+            if (!hasOpened) {
+                fenceRequest.deadlineNs = openingDeadlineNs();
+            }
         }
     }
 
@@ -103,7 +121,7 @@ final class GatewayState implements Publisher.Listener {
         if (publisher == null && connection.outbox().hasRoomForControl()) {
             publisher = connection.open(client, twin, fenceRequest, this);
             publisher.requestTime(wantedTimeNs);
-            publisher.openUntil(wantedUntilNs);
+            openAgain();
         }
         if (publisher == null || publisher.state() == Publisher.State.OPENING) {
             return false;
@@ -119,7 +137,7 @@ final class GatewayState implements Publisher.Listener {
     void stopOpening(String obstacle, long nowNs) {
         if (publisher != null && wantedUntilNs > nowNs) {
             wantedUntilNs = nowNs;
-            publisher.openUntil(nowNs);
+            publisher.openUntil(openingDeadlineNs());
             endOpening(obstacle);
         }
     }

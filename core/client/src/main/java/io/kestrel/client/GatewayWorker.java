@@ -3,23 +3,18 @@ package io.kestrel.client;
 import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.log.Topic;
 import io.kestrel.log.os.LentMemory;
-import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Worker;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -34,19 +29,6 @@ final class GatewayWorker implements Worker {
 
     private static final int ROOM_BYTES = 768 << 10;
     private static final int OFFERS_PER_CYCLE = 1024;
-    private static final String NOT_SENT =
-            "no majority could be reached in time, or the cluster is overloaded; check `kestrel status`, then retry";
-
-    /** A caller's wish that a gateway be open by then. It is told what stands in the way, or null. */
-    private record Wish(GatewayState gatewayState, long deadlineNs, CompletableFuture<String> obstacle) {}
-
-    private record TimeRequest(GatewayState gatewayState, long timeNs) {}
-
-    private record Question(int client, long query, CompletableFuture<Long> answer) {
-        void abandon() {
-            answer.completeExceptionally(new KestrelException("This client has ended."));
-        }
-    }
 
     private final NanoClock clock;
     private final Network network;
@@ -55,10 +37,10 @@ final class GatewayWorker implements Worker {
     private final long timeoutNs;
     private final Set<Thread> owners;
 
-    private final Queue<Wish> wishes = new ConcurrentLinkedQueue<>();
-    private final Queue<Question> questions = new ConcurrentLinkedQueue<>();
-    private final Queue<TimeRequest> timeRequests = new ConcurrentLinkedQueue<>();
-    private final Set<GatewayState> opening = new LinkedHashSet<>();
+    private final HandOver handOver;
+    private final ConnectionDiagnosis diagnosis;
+    private final GatewayOpener opener;
+
     private final Queue<PendingMessage> arriving = new ConcurrentLinkedQueue<>();
     /** The gateways that have a backlog, and some whose backlog has just gone. */
     private final Set<GatewayState> backlogged = new LinkedHashSet<>();
@@ -88,13 +70,7 @@ final class GatewayWorker implements Worker {
     private volatile int roomBytes = ROOM_BYTES;
 
     private int sharedRoomBytes = ROOM_BYTES;
-    private int unansweredQuestions;
     private boolean hasOwner;
-    private volatile Rejection rejection;
-    /** What is known to keep this client from the leader, or null. */
-    private volatile String cause;
-
-    private volatile String ended;
 
     /** @param owners the threads of all of a client's gateway workers, none of which may wait for any */
     GatewayWorker(Host host, Cluster cluster, Key key, Kestrel.Options options, Set<Thread> owners) {
@@ -116,67 +92,37 @@ final class GatewayWorker implements Worker {
             throw e;
         }
         this.movedNs = clock.nanoTime();
+        this.handOver = new HandOver(network);
+        this.diagnosis = new ConnectionDiagnosis(connection);
+        this.opener = new GatewayOpener(connection, diagnosis, handOver, clock, timeoutNs);
     }
 
     /** Any thread. */
     GatewayState open(int client, boolean twin, FenceRequest terms) {
         GatewayState gatewayState = new GatewayState(client, twin, terms, overdue);
-        var _ = wishOpen(gatewayState);
+        var _ = opener.wishOpen(gatewayState);
         return gatewayState;
     }
 
     /** Any thread. */
     Optional<Failure> endOf(GatewayState gatewayState) {
-        return gatewayState.endedBy().or(() -> ended == null ? Optional.empty() : Optional.of(Failure.CLOSED));
+        return gatewayState
+                .endedBy()
+                .or(() -> Optional.ofNullable(handOver.ended).map(_ -> Failure.CLOSED));
     }
 
     /** Any thread. */
     void awaitOpen(GatewayState gatewayState) {
-        if (gatewayState.hasOpened()) {
-            return;
-        }
-        requireMayBlock();
-        String obstacle = wishOpen(gatewayState)
-                .completeOnTimeout(NOT_SENT, timeoutNs, TimeUnit.NANOSECONDS)
-                .join();
-        if (obstacle != null) {
-            // What a leader has answered stands, whatever another node has claimed.
-            boolean timedOut = obstacle.equals(NOT_SENT);
-            boolean isRevoked = gatewayState.endedBy().orElse(null) == Failure.REVOKED;
-            Rejection claimed = isRevoked ? Rejection.REVOKED : timedOut ? rejection : null;
-            String reason = timedOut ? Objects.requireNonNullElse(cause, obstacle) : obstacle;
-            String message = "Cannot publish as client " + gatewayState.client + ": " + reason + ".";
-            if (gatewayState.mayFence()) {
-                throw new UnsettledOpeningException(message + " Whoever had the client ID may have been fenced.");
-            }
-            if (gatewayState.isNotResumed()) {
-                throw new NotResumedException(message);
-            }
-            throw claimed == null ? new KestrelException(message) : new TurnedAwayException(message, claimed);
+        if (!gatewayState.hasOpened()) {
+            requireMayBlock();
+            opener.awaitOpen(gatewayState);
         }
     }
 
     /** Any thread. */
     Holder holder(int client) {
         requireMayBlock();
-        long askedNs = clock.nanoTime();
-        CompletableFuture<Long> fence = ask(client, HolderQuery.FENCE);
-        CompletableFuture<Long> lastSeq = ask(client, HolderQuery.LAST_SEQ);
-        try {
-            long value = fence.join();
-            return new Holder(
-                    client,
-                    HolderQuery.kind(value),
-                    HolderQuery.generation(value),
-                    HolderQuery.resumeCode(value),
-                    lastSeq.join(),
-                    askedNs);
-        } catch (CompletionException _) {
-            Rejection claimed = rejection;
-            String reason = ended != null ? ended : Objects.requireNonNullElse(cause, NOT_SENT);
-            String message = "Cannot publish as client " + client + ": " + reason + ".";
-            throw claimed == null ? new KestrelException(message) : new TurnedAwayException(message, claimed);
-        }
+        return opener.holder(client);
     }
 
     /** Any thread. */
@@ -198,7 +144,7 @@ final class GatewayWorker implements Worker {
         boolean isHeld = gatewayState.waitingBytes.addAndGet(PendingMessage.weightBytes(bytes)) > roomBytes;
         PendingMessage pendingMessage =
                 new PendingMessage(gatewayState, seq, topic, bytes.clone(), isHeld, clock.nanoTime());
-        if (!handOver(pendingMessage, arriving)) {
+        if (!handOver.offer(pendingMessage, arriving)) {
             abandon(pendingMessage);
         }
         return pendingMessage;
@@ -206,7 +152,7 @@ final class GatewayWorker implements Worker {
 
     /** Any thread. */
     void requestTime(GatewayState gatewayState, long timeNs) {
-        handOver(new TimeRequest(gatewayState, timeNs), timeRequests);
+        opener.requestTime(gatewayState, timeNs);
     }
 
     void requireMayBlock() {
@@ -220,18 +166,14 @@ final class GatewayWorker implements Worker {
      * as it may hold a lock that a callback needs.
      */
     void end(String reason) {
-        if (ended == null) {
-            ended = reason;
+        if (handOver.ended == null) {
+            handOver.ended = reason;
             prompt.forEach(this::abandon);
             delayed.forEach(this::abandon);
-            opening.forEach(gatewayState -> gatewayState.endOpening(reason));
             for (PendingMessage pendingMessage; (pendingMessage = arriving.poll()) != null; ) {
                 abandon(pendingMessage);
             }
-            for (Wish wish; (wish = wishes.poll()) != null; ) {
-                wish.obstacle.complete(reason);
-            }
-            questions.forEach(Question::abandon);
+            opener.end(reason);
             connection.close();
             network.close();
             memory.close();
@@ -250,10 +192,7 @@ final class GatewayWorker implements Worker {
             owners.add(Thread.currentThread());
         }
         int work = connection.poll();
-        if (!opening.isEmpty() || unansweredQuestions > 0) {
-            opening.removeIf(gatewayState -> gatewayState.pollOpening(connection));
-            noteCause();
-        }
+        opener.pollOpenings();
         long nowNs = clock.nanoTime();
         if (connection.isRefusedAPlace()) {
             turnAwayUnsent(nowNs);
@@ -270,12 +209,7 @@ final class GatewayWorker implements Worker {
         if (!overdue.isEmpty()) {
             pollOverdue(nowNs);
         }
-        work += sendBacklogs(nowNs)
-                + takeWishes()
-                + takeTimeRequests()
-                + takeQuestions()
-                + takeArrivals(nowNs)
-                + expire(delayed, nowNs);
+        work += sendBacklogs(nowNs) + opener.takeRequests(nowNs) + takeArrivals(nowNs) + expire(delayed, nowNs);
         sizeRoom(nowNs);
         return work;
     }
@@ -310,32 +244,11 @@ final class GatewayWorker implements Worker {
         roomBytes = jammed ? ROOM_BYTES : sharedRoomBytes / Math.max(1, backlogged.size());
     }
 
-    private CompletableFuture<String> wishOpen(GatewayState gatewayState) {
-        Wish wish = new Wish(gatewayState, clock.nanoTime() + timeoutNs, new CompletableFuture<>());
-        if (!handOver(wish, wishes)) {
-            wish.obstacle.complete(ended);
-        }
-        return wish.obstacle;
-    }
-
-    /** Returns false if this has ended, and the item is still the caller's. Otherwise the owner takes it, or {@link #end} does. */
-    private <T> boolean handOver(T item, Queue<T> queue) {
-        if (ended != null) {
-            return false;
-        }
-        queue.add(item);
-        if (ended != null) {
-            return !queue.remove(item);
-        }
-        network.wake();
-        return true;
-    }
-
     private void abandon(PendingMessage pendingMessage) {
         if (pendingMessage.isSent) {
-            pendingMessage.settle(new Outcome.Unknown(pendingMessage.seq, ended));
+            pendingMessage.settle(new Outcome.Unknown(pendingMessage.seq, handOver.ended));
         } else {
-            pendingMessage.gatewayState.failUnsent(pendingMessage, ended);
+            pendingMessage.gatewayState.failUnsent(pendingMessage, handOver.ended);
         }
         pendingMessage.releaseCaller();
     }
@@ -360,17 +273,17 @@ final class GatewayWorker implements Worker {
 
     private void timeOut(PendingMessage pendingMessage) {
         if (pendingMessage.isSent) {
-            pendingMessage.gatewayState.giveUp(pendingMessage, diagnose(Failure.TIMED_OUT.reason()));
+            pendingMessage.gatewayState.giveUp(pendingMessage, diagnosis.explain(Failure.TIMED_OUT.reason()));
         } else {
             jammed |= pendingMessage.hold != null && movedNs <= pendingMessage.calledNs;
-            turnAway(pendingMessage, diagnose(NOT_SENT));
+            turnAway(pendingMessage, diagnosis.whyNotSent());
         }
     }
 
     /** Nobody should wait out a timeout for an answer that the leader has given already. */
     private void turnAwayUnsent(long nowNs) {
-        String reason = diagnose(NOT_SENT);
-        opening.forEach(gatewayState -> gatewayState.stopOpening(NOT_SENT, nowNs));
+        String reason = diagnosis.whyNotSent();
+        opener.stopOpenings(nowNs);
         for (GatewayState gatewayState : backlogged) {
             while (!gatewayState.backlog.isEmpty()) {
                 turnAway(gatewayState.backlog.element(), reason);
@@ -391,56 +304,6 @@ final class GatewayWorker implements Worker {
         }
     }
 
-    private int takeWishes() {
-        int count = 0;
-        for (Wish wish; (wish = wishes.poll()) != null; count++) {
-            wish.gatewayState.tellWhenOpen(wish.obstacle);
-            openUntil(wish.gatewayState, wish.deadlineNs);
-        }
-        return count;
-    }
-
-    private int takeTimeRequests() {
-        int count = 0;
-        for (TimeRequest request; (request = timeRequests.poll()) != null; count++) {
-            request.gatewayState.requestTime(request.timeNs);
-            if (!request.gatewayState.hasOpened() && request.timeNs != Publisher.NO_TIME) {
-                openUntil(request.gatewayState, clock.nanoTime() + timeoutNs);
-            }
-        }
-        return count;
-    }
-
-    private CompletableFuture<Long> ask(int client, long query) {
-        Question question = new Question(client, query, new CompletableFuture<>());
-        if (!handOver(question, questions)) {
-            question.abandon();
-        }
-        return question.answer.orTimeout(timeoutNs, TimeUnit.NANOSECONDS);
-    }
-
-    private int takeQuestions() {
-        int count = 0;
-        for (; !questions.isEmpty() && connection.outbox().hasRoomForControl(); count++) {
-            Question question = questions.remove();
-            unansweredQuestions++;
-            var _ = connection.askHolder(question.client, question.query).whenComplete((value, closed) -> {
-                unansweredQuestions--;
-                if (closed == null) {
-                    question.answer.complete(value);
-                } else {
-                    question.abandon();
-                }
-            });
-        }
-        return count;
-    }
-
-    private void openUntil(GatewayState gatewayState, long deadlineNs) {
-        gatewayState.openUntil(deadlineNs);
-        opening.add(gatewayState);
-    }
-
     private int takeArrivals(long nowNs) {
         int count = 0;
         for (; count < OFFERS_PER_CYCLE && !arriving.isEmpty(); count++) {
@@ -449,7 +312,7 @@ final class GatewayWorker implements Worker {
             boolean jams = jammed || (pendingMessage.hold != null && nowNs - movedNs >= timeoutNs);
             // A message that fails at once must not leave an opening behind, which would fence after its outcome.
             if (!gatewayState.hasOpened() && !jams) {
-                openUntil(gatewayState, pendingMessage.calledNs + timeoutNs);
+                opener.openUntil(gatewayState, pendingMessage.calledNs + timeoutNs);
             }
             if (gatewayState.backlog.isEmpty()
                     && gatewayState.isReadyFor(pendingMessage)
@@ -466,7 +329,7 @@ final class GatewayWorker implements Worker {
                 if (gatewayState.lacksRoomFor(pendingMessage, nowNs)) {
                     turnAway(pendingMessage, Failure.FULL.reason());
                 } else if (jammed) {
-                    turnAway(pendingMessage, diagnose(NOT_SENT));
+                    turnAway(pendingMessage, diagnosis.whyNotSent());
                 }
             }
         }
@@ -491,7 +354,7 @@ final class GatewayWorker implements Worker {
                 boolean overdraws = leftNs < timeoutNs / 2 && (isDraining ? !maySkip : !pendingMessage.holdsCaller());
                 if (maySkip && leftNs < timeoutNs / 8) {
                     // Otherwise every turn would go to a gateway's oldest message, and none would be answered in time.
-                    turnAway(pendingMessage, diagnose(NOT_SENT));
+                    turnAway(pendingMessage, diagnosis.whyNotSent());
                 } else if (offer(pendingMessage, overdraws)) {
                     gatewayState.backlog.remove();
                 } else {
@@ -522,18 +385,5 @@ final class GatewayWorker implements Worker {
     private void release(PendingMessage pendingMessage) {
         pendingMessage.gatewayState.waitingBytes.addAndGet(-pendingMessage.weightBytes);
         pendingMessage.releaseCaller();
-    }
-
-    private String diagnose(String reason) {
-        connection.endPublishersIfRevoked();
-        noteCause();
-        return Objects.requireNonNullElse(cause, reason);
-    }
-
-    private void noteCause() {
-        String outOfReach = connection.whyLeaderIsOutOfReach();
-        Rejection claimed = outOfReach == null ? connection.rejection().orElse(null) : null;
-        rejection = claimed;
-        cause = claimed == null ? outOfReach : "a node turned this client away, as " + claimed.advice();
     }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.client.publish.NodeSession;
+import io.kestrel.transport.PresencePace;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -15,35 +16,30 @@ import java.util.concurrent.TimeUnit;
  * keep to the size that every path carries.
  */
 final class PresenceSender {
-    private static final int REPORTS_PER_TIMEOUT = 6;
-    private static final long MAX_GAP_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long MIN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int BACKOFF = 4;
 
     private final Wire wire;
     private final Socket socket;
     private final List<Publisher> publishers;
-    private final long usualGapNs;
     private final PresenceEncoder presence = new PresenceEncoder();
     private final PresenceEntryEncoder entry = new PresenceEntryEncoder();
     private long serial;
     private long sentNs;
-    private long gapNs;
+    private long backoffNs = PresencePace.MAX_GAP_NS;
     private long periodStartNs;
 
-    PresenceSender(Wire wire, Socket socket, List<Publisher> publishers, long gatewayTimeoutNs, long nowNs) {
+    PresenceSender(Wire wire, Socket socket, List<Publisher> publishers, long nowNs) {
         this.wire = wire;
         this.socket = socket;
         this.publishers = publishers;
-        this.usualGapNs = Math.min(MAX_GAP_NS, gatewayTimeoutNs / REPORTS_PER_TIMEOUT);
-        this.gapNs = usualGapNs;
         this.sentNs = nowNs;
         this.periodStartNs = nowNs;
     }
 
     /** Reports at once, and again with exponential backoff in case that is lost. */
     void hurry() {
-        gapNs = MIN_GAP_NS;
+        backoffNs = MIN_GAP_NS;
     }
 
     void onNewLeader() {
@@ -56,13 +52,14 @@ final class PresenceSender {
 
     /** Returns when to call again. {@code leader} is null if none is known. */
     long poll(NodeSession leader, long nowNs) {
-        if (nowNs - sentNs >= gapNs) {
-            endPeriodIfDue(nowNs);
+        long usualGapNs = leader == null ? PresencePace.MAX_GAP_NS : leader.presenceGapNs;
+        if (nowNs - sentNs >= Math.min(backoffNs, usualGapNs)) {
+            endPeriodIfDue(usualGapNs, nowNs);
             send(leader, false);
             sentNs = nowNs;
-            gapNs = Math.min(usualGapNs, BACKOFF * gapNs);
+            backoffNs = Math.min(PresencePace.MAX_GAP_NS, BACKOFF * backoffNs);
         }
-        return sentNs + gapNs;
+        return sentNs + Math.min(backoffNs, usualGapNs);
     }
 
     /** If this is lost, the gateways are reported as silent instead. */
@@ -71,7 +68,7 @@ final class PresenceSender {
     }
 
     /** A hurried report repeats the last period's share of time held back, as a moment would say little. */
-    private void endPeriodIfDue(long nowNs) {
+    private void endPeriodIfDue(long usualGapNs, long nowNs) {
         if (nowNs - periodStartNs >= usualGapNs) {
             for (int i = 0; i < publishers.size(); i++) {
                 publishers.get(i).share.endPeriod(nowNs - periodStartNs);

@@ -57,6 +57,8 @@ public enum Answer {
     STREAM(24),
     /** Unasked, from any node: one word of the committed list of members. The count says how many more follow. */
     MEMBERS(128),
+    /** Unasked, from any node: its {@code gateway_timeout} in nanoseconds, if that needs more than the slowest {@link PresencePace}. */
+    GATEWAY_TIMEOUT(130),
     /** Never sent: stands for a later version's kind that answers no request, and is skipped. */
     UNKNOWN_OPTIONAL(-1),
     /** Never sent: stands for a later version's kind without which no further answer can be matched with its request. */

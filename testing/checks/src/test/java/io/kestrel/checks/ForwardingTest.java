@@ -16,6 +16,7 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.server.forwarding.Forwarder;
+import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.Weather;
 import io.kestrel.transport.Address;
@@ -77,6 +78,33 @@ class ForwardingTest {
     @Test
     void relayThatWakesFromAStallDoublesNothing() {
         assertOutlives(() -> relay.pause(), () -> relay.resume());
+    }
+
+    /** A lane sends each change of credit unasked. Here a duplicate of its last datagram stands for that. */
+    @Test
+    void gatewaysLeaveARelayThatHearsTheLeaderButCannotReachIt() {
+        Sender sender = sender(1, false);
+        List<Datagram> heard = new ArrayList<>();
+        int leader = Address.ip(rig.cluster.peerAddress(rig.leader()));
+        rig.tap(datagram -> {
+            if (relay.listensOn(datagram.to()) && Address.ip(datagram.from()) == leader) {
+                heard.add(datagram);
+            }
+        });
+        sender.publish(1);
+        Datagram unasked = heard.getLast();
+        rig.hosts.forEach(node -> rig.fabric.cut(rig.outside, node));
+        rig.tap(datagram -> {
+            if (sender.program.listensOn(datagram.from())) {
+                rig.fabric.deliver(datagram, 50 * US);
+            }
+        });
+        IntStream.range(0, 10).forEach(i -> rig.fabric.deliver(unasked, i * 100L * MS));
+
+        assertThat(sender.offer()).isTrue();
+        rig.world.runFor(800 * MS);
+
+        assertThat(sender.positions).hasSize(2);
     }
 
     @Test

@@ -267,7 +267,7 @@ class StreamEventsTest {
         return listen(rig);
     }
 
-    private static List<Event> listen(Rig rig) {
+    static List<Event> listen(Rig rig) {
         List<Event> heard = new ArrayList<>();
         Subscriber.Options options = Subscriber.Options.DEFAULTS.with(Filter.NONE.withEvents());
         rig.subscribe(rig.outside.start("reader"), From.START, options, new Subscriber.Handler() {

@@ -49,6 +49,10 @@ public final class PlainClient {
             return gatewayState.lastSequenced();
         }
 
+        public void requestTime(long timeNs) {
+            gatewayWorker.requestTime(gatewayState, timeNs);
+        }
+
         public void publish(byte[] bytes) {
             publish(Outcome.NO_SEQ, bytes);
         }

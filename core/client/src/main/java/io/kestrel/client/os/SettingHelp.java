@@ -44,7 +44,7 @@ public record SettingHelp(String name, String defaultValue, String limits, Strin
             case "behind_after" ->
                 "How long a live subscriber's next message may wait before the subscriber is told that it has fallen behind. Each subscriber goes by its own cluster file.";
             case "gateway_timeout" ->
-                "How long the leader must hear nothing from a gateway before the stream reports it as silent. Give gateways the same value as the nodes.";
+                "How long the leader must hear nothing from a gateway before the stream reports it as silent. Gateways learn it from the nodes.";
             case "retention" ->
                 "A segment is deleted once all of it is older than this. A shorter value [takes effect after a wait](archive.md).";
             case "disk_budget" ->

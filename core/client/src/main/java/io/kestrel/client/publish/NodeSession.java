@@ -12,6 +12,7 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Pipe;
+import io.kestrel.transport.PresencePace;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
@@ -55,6 +56,9 @@ public final class NodeSession {
     public long streamId;
     /** Null unless the node has sent, in this session, a mandatory answer that this client does not know. Then it says which. */
     public String refusedAnswer;
+
+    /** By the node's {@code gateway_timeout} if it has told that, and otherwise by this client's. */
+    public long presenceGapNs;
 
     private final Host host;
     private final Memory memory;
@@ -103,6 +107,7 @@ public final class NodeSession {
         this.socket = socket;
         this.via = via;
         this.proof = key.write();
+        this.presenceGapNs = PresencePace.gapNs(cluster.settings().gatewayTimeoutNs());
         int windowBytes = cluster.settings().sessionWindowBytes();
         UnsafeBuffer rings = memory.allocateForSession(windowBytes + Answer.ringBytes(windowBytes));
         this.out = new Ring(new UnsafeBuffer(rings, 0, windowBytes));
@@ -269,7 +274,8 @@ public final class NodeSession {
             wire.begin(new CarryingEncoder()).session(session.id()).gateway(handshake.gateway());
             session.send(wire, socket);
         }
-        long gapNs = silent && nowNs - silentSinceNs < SILENCE_NS ? MAX_PROBE_GAP_NS : KEEP_ALIVE_NS;
+        // Only a probe reveals that a new leader's announcement was lost, so probes keep the pace of presence.
+        long gapNs = silent && nowNs - silentSinceNs < SILENCE_NS ? MAX_PROBE_GAP_NS : presenceGapNs;
         probe(gapNs, nowNs);
         if (pipe != null && pipe != udp) {
             pipe.flush(nowNs);

@@ -49,6 +49,10 @@ final class LaneLink implements AutoCloseable {
     private int nextTurn;
     private long movedNs;
     private long sweepDueNs;
+    private long acknowledged;
+    /** A lane sends credit unasked, so only an acknowledgment shows that it hears this relay. */
+    private long unacknowledgedSinceNs = Long.MAX_VALUE;
+
     private long inUseUntilNs = Long.MIN_VALUE;
     private long idleSweepGapNs = IDLE_SWEEP_GAP_NS;
 
@@ -82,7 +86,7 @@ final class LaneLink implements AutoCloseable {
     }
 
     boolean hasFailed(long nowNs) {
-        return isBroken || isStarved() || nowNs - inTouchNs() > TIMEOUT_NS;
+        return isBroken || isStarved() || nowNs - Math.min(inTouchNs(), unacknowledgedSinceNs) > TIMEOUT_NS;
     }
 
     /** Moves bytes both ways, and returns whether there were any. */
@@ -142,6 +146,7 @@ final class LaneLink implements AutoCloseable {
             sweep(nowNs);
         }
         trunk.flush();
+        noteAcknowledgments(nowNs);
         return pipe.consumed() + pipe.written() != before;
     }
 
@@ -179,6 +184,16 @@ final class LaneLink implements AutoCloseable {
                 : Math.max(
                         PACES_PER_SWEEP * pipe.paceNs(),
                         Math.min(IDLE_SWEEP_GAP_NS, SWEEP_GAP_NS_PER_TUNNEL * tunnels.size()));
+    }
+
+    private void noteAcknowledgments(long nowNs) {
+        long latest = pipe.written() - unacknowledgedBytes();
+        if (latest == pipe.written()) {
+            unacknowledgedSinceNs = Long.MAX_VALUE;
+        } else if (latest != acknowledged || unacknowledgedSinceNs == Long.MAX_VALUE) {
+            unacknowledgedSinceNs = nowNs;
+        }
+        acknowledged = latest;
     }
 
     private int roomBytes() {

@@ -16,15 +16,17 @@ final class LaneTunnel implements Trunk.Receiver {
 
     private final long name;
     private final Lane lane;
-    private final PublisherSessions sessions;
     private boolean isClosed;
 
-    LaneTunnel(RelaySession relay, int number, long name, Lane lane, PublisherSessions sessions) {
+    LaneTunnel(RelaySession relay, int number, long name, Lane lane) {
         this.relay = relay;
         this.name = name;
         this.lane = lane;
-        this.sessions = sessions;
         this.tunnel = relay.trunk.open(number, name, this);
+    }
+
+    boolean isClosed() {
+        return isClosed;
     }
 
     boolean isClaimedBy(long claimedName) {
@@ -47,8 +49,5 @@ final class LaneTunnel implements Trunk.Receiver {
     @Override
     public void onClosed() {
         isClosed = true;
-        if (user != null) {
-            sessions.close(user);
-        }
     }
 }

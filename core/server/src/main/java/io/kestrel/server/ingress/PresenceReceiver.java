@@ -37,7 +37,7 @@ final class PresenceReceiver {
             GatewayReports.Holder holder = leadership.gateways.holder(entry.client(), entry.token());
             if (holder == null
                     || !grant.mayPublishAs(entry.client())
-                    || !holder.advanceSerial(entry.token(), presence.serial())) {
+                    || !holder.advanceSerial(entry.token(), sender.session.id(), presence.serial())) {
                 continue;
             }
             holder.heldBackPercent = entry.heldBackPercent();

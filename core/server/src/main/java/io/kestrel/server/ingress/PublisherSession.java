@@ -168,6 +168,11 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
         return true;
     }
 
+    /** The session's first answer. The client's cluster file may have a longer timeout than the one by which this node would judge it. */
+    void tellGatewayTimeout(long timeoutNs) {
+        answer(Answer.GATEWAY_TIMEOUT, timeoutNs);
+    }
+
     /** Tells the client who the members are, if they have changed. Returns whether it did so now. */
     boolean tellMembers(MemberList list) {
         if (list.version() <= toldMembersVersion) {

@@ -16,6 +16,7 @@ import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.MemoryPipe;
+import io.kestrel.transport.PresencePace;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Secret;
@@ -212,6 +213,11 @@ final class PublisherSessions implements Acceptor.Sessions {
             inMemory.add(publisherSession);
         }
         node.counters().increment(Counter.SESSIONS_OPENED);
+        long gatewayTimeoutNs = node.settings().gatewayTimeoutNs();
+        if (session.grant().mayPublish() && PresencePace.gapNs(gatewayTimeoutNs) < PresencePace.MAX_GAP_NS) {
+            publisherSession.tellGatewayTimeout(gatewayTimeoutNs);
+            lane.markDirty(publisherSession);
+        }
         lane.call(publisherSession);
     }
 

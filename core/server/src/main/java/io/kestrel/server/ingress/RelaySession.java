@@ -106,7 +106,7 @@ final class RelaySession extends PublisherSession {
             trunk.refuse(number);
         } else {
             gateway.withdrawTunnelOffer();
-            gateway.offeredTunnel = new LaneTunnel(this, number, random.nextLong(1, Long.MAX_VALUE), lane, sessions);
+            gateway.offeredTunnel = new LaneTunnel(this, number, random.nextLong(1, Long.MAX_VALUE), lane);
         }
     }
 

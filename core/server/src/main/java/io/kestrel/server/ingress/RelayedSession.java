@@ -8,6 +8,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * A gateway's session whose requests and answers go through its host's relay. All else is as for any session: it has the gateway's own key,
  * credit and share, and its signs of life and presence come straight from the gateway.
+ *
+ * <p>Once the tunnel has closed, the session sends nothing, so that the gateway replaces it. It takes presence reports until then.
  */
 final class RelayedSession extends PublisherSession {
     final TunnelPipe tunnelPipe;
@@ -48,6 +50,9 @@ final class RelayedSession extends PublisherSession {
 
     @Override
     boolean flush(int paceUs, long nowNs) {
+        if (tunnel.isClosed()) {
+            return false;
+        }
         if (tunnelPipe.flush(nowNs)) {
             boolean _ = relay.flush(paceUs, nowNs);
         }

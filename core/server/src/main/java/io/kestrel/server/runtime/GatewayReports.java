@@ -23,7 +23,7 @@ public final class GatewayReports {
         /** The standing request of each twin, or of the one gateway, by token. */
         private final Map<Long, TimeRequest> requests = new ConcurrentHashMap<>();
 
-        /** The serial of the latest report about each twin, or about the one gateway, by token. Null until one has come. */
+        /** The serial of the latest report about each twin, or about the one gateway, by token and random session ID. Null until one has come. */
         private Long2LongHashMap serials;
 
         /** Set by a lane, and cleared by the consensus thread. */
@@ -55,11 +55,13 @@ public final class GatewayReports {
          * For a lane. Returns false if the report is a replay, or was overtaken by a later one about the same gateway. Reports about
          * other gateways of its connection do not count, as the network may reorder them.
          */
-        public synchronized boolean advanceSerial(long token, long serial) {
+        public synchronized boolean advanceSerial(long token, long sessionId, long serial) {
             serials = serials == null ? new Long2LongHashMap(Long.MIN_VALUE) : serials;
-            boolean isLatest = serial > serials.get(token);
+            // Each connection counts for itself, and the loser of two resumptions may report the winner's token.
+            long reporter = token ^ sessionId;
+            boolean isLatest = serial > serials.get(reporter);
             if (isLatest) {
-                serials.put(token, serial);
+                serials.put(reporter, serial);
             }
             return isLatest;
         }
