@@ -179,6 +179,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-238: a search by time failed in a sound segment between two holes](wrong-238-a-search-failed-between-two-holes.md)
 - [wrong-239: a store was called forged after the nodes' key had changed in its last segment](wrong-239-a-true-store-was-called-forged.md)
 - [wrong-234: live gateways were `silent` after `gateway_timeout` was shortened, or when their relay stopped](wrong-234-live-gateways-were-silent.md)
+- [wrong-235: after a change of source, a reader that polled every 1.9 s got stale messages untold](wrong-235-a-periodic-reader-was-not-told.md)
 - [wrong-246: `verify` blamed a healthy node for a revoked key](wrong-246-verify-blamed-a-node.md)
 - [wrong-247: a twin on a full cluster was told that it skips ahead](wrong-247-a-twin-was-told-it-skips-ahead.md)
 - [wrong-248: a SoupBinTCP reader was told to log in at a byte position](wrong-248-told-a-byte-position.md)
@@ -303,7 +304,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-272: a hole stopped a first `backup`, and `restore`](hang-272-a-hole-stopped-backups-and-restores.md)
 - [hang-273: a credentials file that appeared after the start was never read](hang-273-late-credentials-were-never-read.md)
 - [hang-278: a request for the time was dropped if its gateway started in an outage](hang-278-a-time-request-was-dropped.md)
+- [hang-279: a reader with no source was never told](hang-279-a-reader-with-no-source-was-not-told.md)
 - [hang-280: gateways stayed with a relay that could not reach the leader](hang-280-gateways-stayed-with-a-mute-relay.md)
+- [hang-281: readers stayed with, or returned to, a relay that supplied nothing](hang-281-readers-stayed-with-a-mute-relay.md)
 - [hang-282: a publisher that was revoked while cut off never ended](hang-282-a-revoked-publisher-never-ended.md)
 - [hang-267: after a restore, running clients kept a lost list of members](hang-267-clients-kept-a-lost-list.md)
 - [hang-268: new founders took in an earlier stream's members or store](hang-268-founders-took-an-earlier-streams-members.md)
@@ -316,6 +319,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-408: a bucket that hung kept a service from starting](hang-408-a-hung-bucket-held-a-services-start.md)
 - [hang-442: new IDs with only a cold tier waited for the lost founders](hang-442-new-ids-waited-for-the-lost-founders.md)
 - [hang-417: after a repeated restore, `status` said to discard the only whole copy](hang-417-status-said-to-discard-the-backup.md)
+- [hang-283: `sub --to TIME` with a filter did not end](hang-283-a-filtered-sub-did-not-end.md)
 - [hang-418: a SoupBinTCP publisher's name was taken for a reader's](hang-418-a-publisher-was-taken-for-a-reader.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)

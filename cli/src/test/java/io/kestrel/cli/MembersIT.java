@@ -44,8 +44,11 @@ class MembersIT {
                             .succeeds()
                             .stdout())
                     .contains("node 3");
+            Run tied = cluster.run("sub", "--from=start", "--node", standby);
+            Run.until("the standby has a reader", () -> !tied.stdout().isEmpty());
             cluster.run("member", "remove", standby).succeeds();
             cluster.awaitRemoval(standby);
+            tied.failsWith(1, "has left the cluster");
         }
     }
 

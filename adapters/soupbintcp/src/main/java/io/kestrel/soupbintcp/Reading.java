@@ -111,7 +111,11 @@ final class Reading implements Service {
         waiting = null;
         if (subscription.isBehind() != wasBehind) {
             wasBehind = !wasBehind;
-            notices.add(wasBehind ? "Fell behind: what follows is stale, but nothing is skipped." : "Caught up.");
+            String fellBehind = subscription
+                    .whyNoSource()
+                    .map(why -> "Fell behind. " + why)
+                    .orElse("Fell behind: what follows is stale, but nothing is skipped.");
+            notices.add(wasBehind ? fellBehind : "Caught up.");
         }
         return message.map(this::payload);
     }

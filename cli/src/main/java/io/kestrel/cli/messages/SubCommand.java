@@ -13,7 +13,6 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.Endpoint;
 import io.kestrel.client.os.Hosts;
-import io.kestrel.client.status.StatusClient;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.log.StreamId;
@@ -24,9 +23,11 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,7 +47,6 @@ public final class SubCommand implements Runnable {
     private static final Duration LEADER_PATIENCE = Duration.ofSeconds(5);
     private static final Duration SOURCE_PATIENCE = Duration.ofSeconds(15);
     private static final Duration LOOK_AROUND = Duration.ofMillis(200);
-    private static final Duration EARLY_ASK_GAP = Duration.ofSeconds(1);
 
     @Mixin
     ClientOptions options;
@@ -116,12 +116,10 @@ public final class SubCommand implements Runnable {
     @Mixin
     Output output;
 
-    private boolean wasTurnedAway;
-    private boolean hadOtherVersion;
+    /** What has been said of the present lack of a source. */
+    private final Set<String> toldReasons = new HashSet<>();
     /** Null once it has warned. */
     private Deadline sharesMemoryBy = new Deadline(LEADER_PATIENCE);
-
-    private Deadline nextEarlyAsk = new Deadline(EARLY_ASK_GAP);
 
     public static From parsePlace(String text) {
         try {
@@ -154,12 +152,8 @@ public final class SubCommand implements Runnable {
         Stdout out = new Stdout();
         StreamPrinter printer = new StreamPrinter(out, output.json, to);
         boolean endsAtTime = to != null && to.kind() == From.Kind.TIME;
-        // The survey's answers lie unread between looks, so on the subscriber's network they would keep it from
-        // sleeping.
         try (ProgressLine progress = new ProgressLine(true);
-                Network aside = endsAtTime ? host.networks().get() : null;
-                StatusClient statusClient =
-                        endsAtTime ? new StatusClient(host, aside, options.cluster(), options.key()) : null;
+                EndTime endTime = endsAtTime ? new EndTime(host, options.cluster(), options.key(), to, sources) : null;
                 Network network = host.networks().get();
                 Subscriber subscriber =
                         new Subscriber(host, network, options.cluster(), options.key(), from, sources)) {
@@ -168,7 +162,7 @@ public final class SubCommand implements Runnable {
                 Duration patience = Objects.requireNonNullElse(timeout, LEADER_PATIENCE);
                 printer.stopBefore(options.operator().requireLeader(patience).commit());
             }
-            follow(host, network, subscriber, statusClient, printer, out, progress);
+            follow(network, subscriber, endTime, printer, out, progress);
         } finally {
             out.flush();
         }
@@ -200,10 +194,9 @@ public final class SubCommand implements Runnable {
     }
 
     private void follow(
-            Host host,
             Network network,
             Subscriber subscriber,
-            StatusClient statusClient,
+            EndTime endTime,
             StreamPrinter printer,
             Stdout out,
             ProgressLine progress) {
@@ -228,7 +221,10 @@ public final class SubCommand implements Runnable {
                     requireHope(subscriber, stalled.hasPassed(), admitted.hasPassed());
                 }
                 warnIfLiveOverUdp(subscriber);
-                settleEndTime(host, statusClient, printer);
+                tellOfSource(subscriber);
+                if (endTime != null) {
+                    endTime.look(subscriber, printer);
+                }
                 lookAround = new Deadline(LOOK_AROUND);
             }
             network.await(subscriber.patienceNs());
@@ -243,16 +239,7 @@ public final class SubCommand implements Runnable {
         if (rejection == Rejection.REVOKED || isShutOut || (hopeless && rejection != null)) {
             throw new KestrelException("A node turned this subscriber away, as " + rejection.advice() + ".");
         }
-        boolean isTurnedAway = stalled && rejection != null && !subscriber.hasSource();
-        if (isTurnedAway && !wasTurnedAway) {
-            Errors.say("Waiting for a source: one turned this subscriber away, as " + rejection.advice() + ".");
-        }
-        wasTurnedAway = isTurnedAway;
         boolean hasOtherVersion = startIsOverdue && subscriber.versionMismatch().isPresent();
-        if (hasOtherVersion && !hadOtherVersion && subscriber.isLocated() && !hopeless) {
-            subscriber.versionMismatch().ifPresent(Errors::say);
-        }
-        hadOtherVersion = hasOtherVersion;
         if (hopeless || (hasOtherVersion && !subscriber.isLocated())) {
             throw new KestrelException(subscriber
                     .versionMismatch()
@@ -273,16 +260,12 @@ public final class SubCommand implements Runnable {
         }
     }
 
-    /**
-     * A quiet stream has no later message to show that a time has passed, so the leader is asked. This host's clock only says how often.
-     * The survey is null unless the end is a time, and is kept, as an answer may take any time.
-     */
-    private void settleEndTime(Host host, StatusClient statusClient, StreamPrinter printer) {
-        if (statusClient != null && (host.wallClock().nanoTime() > to.value() || nextEarlyAsk.hasPassed())) {
-            statusClient.askWhereTimeEnds(to.value());
-            statusClient.poll();
-            statusClient.stampedEnd().ifPresent(printer::stopBefore);
-            nextEarlyAsk = new Deadline(EARLY_ASK_GAP);
+    private void tellOfSource(Subscriber subscriber) {
+        if (subscriber.lacksSource() && toldReasons.add(subscriber.whyNoSource())) {
+            Errors.say(subscriber.whyNoSource());
+        } else if (!subscriber.lacksSource() && !toldReasons.isEmpty()) {
+            toldReasons.clear();
+            Errors.say("Found a source again.");
         }
     }
 }

@@ -15,7 +15,6 @@ import io.kestrel.log.Place;
 import io.kestrel.log.StreamId;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.CloseGuard;
-import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -23,6 +22,7 @@ import io.kestrel.transport.Rejection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -40,14 +40,8 @@ import org.agrona.concurrent.NanoClock;
  */
 public final class Subscriber implements AutoCloseable {
 
-    /** A reader that comes back after such a gap must be able to change its source at once, or it would take a poll for each step. */
-    private static final long LONG_GAP_NS = TimeUnit.SECONDS.toNanos(2);
-
     /** Several times what a live start takes. The source on this host may be cut off, and current for seconds yet. */
     private static final long CONFIRMATION_PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    private static final long RETURN_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final long NOT_RETURNING = Long.MIN_VALUE;
 
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -70,6 +64,15 @@ public final class Subscriber implements AutoCloseable {
 
         /** After falling behind, the subscriber has read all there is, or is within half of {@code behind_after}. */
         default void onCaughtUp(long position) {}
+
+        /**
+         * For {@code behind_after}, nothing has come and no source has been in touch with a leader, so the stream may have gone on.
+         * The subscriber keeps trying. {@link Subscriber#whyNoSource} has the reason.
+         */
+        default void onSourceLost(long position) {}
+
+        /** After {@link #onSourceLost}, the subscriber is served again. */
+        default void onSourceFound(long position) {}
     }
 
     /**
@@ -91,30 +94,6 @@ public final class Subscriber implements AutoCloseable {
             this(via, feeds, needsFirstFeed, Filter.ALL);
         }
 
-        /** For a key that may read only a part of the stream, {@link Filter#ALL} means that part. Such a key never uses shared memory. */
-        private Options within(Grant grant) {
-            if (!grant.maySubscribe()) {
-                throw new KestrelException("This key may not subscribe; make one that may with `kestrel key add`.");
-            }
-            if (grant.mayReadEverything()) {
-                return this;
-            }
-            Filter readable = grant.readable();
-            if (via == Via.SHM) {
-                throw new KestrelException(
-                        "This key may read only " + readable + ", so it cannot use shared memory; allow UDP.");
-            }
-            if (filter.passesAllMessages()) {
-                return new Options(
-                        Via.UDP, feeds, needsFirstFeed, filter.passesEvents() ? readable.withEvents() : readable);
-            }
-            if (!readable.covers(filter)) {
-                throw new KestrelException(
-                        "This key may read only " + readable + "; ask for less, or use another key.");
-            }
-            return new Options(Via.UDP, feeds, needsFirstFeed, filter);
-        }
-
         /** Over UDP the source applies the filter, and sends nothing else. */
         public Options with(Filter newFilter) {
             return new Options(via, feeds, needsFirstFeed, newFilter);
@@ -130,24 +109,24 @@ public final class Subscriber implements AutoCloseable {
     private final SubscriberSources sources;
     private final LocalStream local;
     private final BatchReader reader;
+    private final SourceWatch sourceWatch;
+    private final ReaderPauses pauses;
     private final Chain chain;
     private final StalenessTracker backlog;
     private final Cursor cursor;
 
     private boolean located;
 
-    private long polledNs;
-    private long returnedNs = NOT_RETURNING;
     private boolean polling;
 
     public Subscriber(Host host, Network network, Cluster cluster, Key key, From from, Options asked) {
-        Options options = asked.within(key.grant());
+        Options options = ReadRights.narrow(asked, key.grant());
         this.guard = network.closeGuard(this::release);
         this.clock = host.clock();
         NanoClock tick = host.ticks().get();
         this.from = from;
         this.createdNs = clock.nanoTime();
-        this.polledNs = createdNs;
+        this.pauses = new ReaderPauses(createdNs);
         this.via = options.via();
 
         this.chain = new Chain(cluster.settings().geometry());
@@ -156,7 +135,10 @@ public final class Subscriber implements AutoCloseable {
         this.cursor = new Cursor(from, options.filter(), backlog, clock);
         this.sources = new SubscriberSources(host, network, cluster, key, options, chain, cursor, backlog);
         this.local = sources.local;
-        this.locator = new StartLocator(from, () -> new StatusClient(host, network, sources.directory.cluster(), key));
+        Supplier<StatusClient> statusClients = () -> new StatusClient(host, network, sources.directory.cluster(), key);
+        this.locator = new StartLocator(from, statusClients);
+        this.sourceWatch = new SourceWatch(
+                sources, cursor, statusClients, cluster.settings().behindAfterNs());
         cursor.tellMembersTo(sources.directory);
         this.reader = new BatchReader(sources, chain, cursor, tick, from, this::locateAgain, createdNs);
     }
@@ -166,7 +148,7 @@ public final class Subscriber implements AutoCloseable {
      * poll goes on with the message after.
      *
      * @throws KestrelException if the starting place is not in the stream, or the next position is no longer kept or was lost, or
-     *     if the cluster serves another stream than the one that this has read
+     *     if the cluster serves another stream than the one that this has read, or if every node that it may use has left the cluster
      */
     public int poll(Handler handler) {
         CloseGuard.Entry entry = guard.enter();
@@ -218,31 +200,18 @@ public final class Subscriber implements AutoCloseable {
             sources.leaveMemory(nowNs);
             work = 1;
         } else if (local.terms() != null) {
-            sources.keepInTouch(nowNs - polledNs, nowNs);
+            sources.keepInTouch(pauses.sincePollNs(nowNs), nowNs);
             work = reader.pollMemory(handler, nowNs);
         } else {
             work = reader.pollUpstream(handler, nowNs);
         }
         reader.endPoll(work, nowNs);
-        return isReturning(nowNs) ? Math.max(1, work) : work;
-    }
-
-    /**
-     * A caller that polls now and then, until there is nothing to do, would take one step of a handshake each time, and its
-     * cookie would never be fresh. So after a long gap there is something to do until it has what a source says is waiting.
-     */
-    private boolean isReturning(long nowNs) {
-        returnedNs = nowNs - polledNs > LONG_GAP_NS ? nowNs : returnedNs;
-        polledNs = nowNs;
-        Upstream upstream = sources.upstream();
-        if (returnedNs != NOT_RETURNING
-                && (upstream == null
-                        || cursor.isClosed()
-                        || nowNs - returnedNs > RETURN_NS
-                        || (located && upstream.endAskedNs() >= returnedNs && chain.position() >= upstream.commit()))) {
-            returnedNs = NOT_RETURNING;
+        if (located && !cursor.isClosed()) {
+            sourceWatch.poll(handler, nowNs);
         }
-        return returnedNs != NOT_RETURNING;
+        return pauses.isReturning(cursor.isClosed() ? null : sources.upstream(), located ? chain.position() : -1, nowNs)
+                ? Math.max(1, work)
+                : work;
     }
 
     /** Whether the starting place has been found, so that {@link #position} means something. */
@@ -356,6 +325,19 @@ public final class Subscriber implements AutoCloseable {
         return local.terms() != null || (upstream != null && upstream.isServed());
     }
 
+    /** Whether {@link Handler#onSourceLost} has been called, and {@link Handler#onSourceFound} not since. Any thread may ask. */
+    public boolean lacksSource() {
+        return sourceWatch.lacksSource();
+    }
+
+    /** A sentence for when it {@linkplain #lacksSource lacks a source}. */
+    public String whyNoSource() {
+        return rejection()
+                .map(why -> "Waiting for a source: one turned this subscriber away, as " + why.advice() + ".")
+                .or(this::versionMismatch)
+                .orElse("Waiting for a source: none that is in touch with a leader answers; check `kestrel status`.");
+    }
+
     /** How long the owner may sleep in {@link Network#await}. Nothing wakes a reader of shared memory, so it naps. */
     public long patienceNs() {
         long nowNs = clock.nanoTime();
@@ -378,6 +360,7 @@ public final class Subscriber implements AutoCloseable {
             cursor.close();
             backlog.leaveSource(cursor.offset());
             locator.close();
+            sourceWatch.close();
             sources.close();
         }
     }

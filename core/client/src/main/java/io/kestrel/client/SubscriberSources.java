@@ -16,6 +16,7 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -158,6 +159,20 @@ final class SubscriberSources implements AutoCloseable {
         if (upstream != null) {
             upstream.close();
         }
+    }
+
+    /** Whether the present source is in touch with a leader. */
+    boolean isCurrent(long nowNs) {
+        return local.terms() != null ? local.terms().isCurrent(nowNs) : upstream != null && upstream.isCurrent();
+    }
+
+    /** Whether it may use only the nodes that it has named. */
+    boolean isTiedToNodes() {
+        return !feeds.mayUseAnyNode() && !feeds.wantsRelay();
+    }
+
+    boolean mayUseAnyFeedOf(Cluster latest) {
+        return !Collections.disjoint(feeds.asked(), latest.memberFeeds());
     }
 
     /** Whether the subscriber has left shared memory and could not open a socket. */

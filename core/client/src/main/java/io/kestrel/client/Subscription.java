@@ -128,10 +128,19 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     /**
      * Whether it was live, fell behind, and has not yet caught up. It falls behind when {@link #next} returns a message
      * that has been committed for longer than {@code behind_after}, or that has left memory. It has caught up when
-     * {@code next} finds nothing more, or returns a message of less than half that age. Any thread may ask.
+     * {@code next} finds nothing more, or returns a message of less than half that age. It is also behind while it {@linkplain #whyNoSource has no source}.
+     * Any thread may ask.
      */
     public boolean isBehind() {
-        return behind;
+        return behind || subscriber.lacksSource();
+    }
+
+    /**
+     * A sentence, if for {@code behind_after} nothing has come and no source has been in touch with a leader. The stream may have gone on,
+     * and {@link #next} keeps trying. For the thread that reads.
+     */
+    public Optional<String> whyNoSource() {
+        return subscriber.lacksSource() ? Optional.of(subscriber.whyNoSource()) : Optional.empty();
     }
 
     /**

@@ -49,6 +49,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     private final Setup setup;
     private final int version;
     private final Consumer<String> alerts;
+    private final SourceAlert sourceAlert;
     private final SnapshotFolder snapshots;
     private final SnapshotFolder.Mark start;
     private final OutputMatcher matcher;
@@ -74,12 +75,14 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     /**
      * Loads the newest snapshot into the service, which must be new. The copy only compares until it is promoted.
      *
-     * @param alerts takes a sentence for the operator about each snapshot that cannot be read or written, and about a handler that has thrown
+     * @param alerts takes a sentence for the operator about each snapshot that cannot be read or written, a handler that has thrown, and a long lack of a source
      */
     public ServiceCopy(Setup setup, Service service, Consumer<String> alerts) {
         this.setup = setup;
         this.version = service.version();
         this.alerts = alerts;
+        this.sourceAlert = new SourceAlert(
+                setup.inputs.host.clock(), why -> alerts.accept("Service " + setup.client + " cannot read. " + why));
         this.snapshots = new SnapshotFolder(setup.snapshots, setup.client);
         this.matcher = new OutputMatcher(setup.client);
         this.dispatcher = new InputDispatcher(
@@ -157,6 +160,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         matcher.match(handledEnd);
         work += isPromoted ? publish() : 0;
         work += wantsOutputs() ? poll(outputs, matcher) : 0;
+        sourceAlert.check(wantsOutputs() && outputs.lacksSource() ? outputs : inputs);
         matcher.match(handledEnd);
         if (startTimeNs == 0 && dispatcher.timeNs() != 0) {
             startTimeNs = dispatcher.timeNs();

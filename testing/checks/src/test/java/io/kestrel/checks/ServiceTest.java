@@ -281,6 +281,18 @@ class ServiceTest {
     }
 
     @Test
+    void copyThatHasLongHadNoSourceAlertsOnce() {
+        startCluster(new Rig());
+        Machine host = rig.fabric.addMachine();
+        start(host, new Counting(), false);
+        rig.world.runFor(SECOND);
+        rig.hosts.forEach(node -> rig.fabric.cut(node, host));
+        rig.world.runFor(13 * SECOND);
+
+        assertThat(alerts).singleElement().asString().contains("Waiting for a source");
+    }
+
+    @Test
     void loadIsGivenExactlyWhatSaveWrote() {
         startCluster();
         start(new Counting(), true);

@@ -21,7 +21,7 @@ final class FeedSource {
         LACKING,
         /** It has lost touch with the leader, and has nothing more to give. */
         STALE,
-        /** It has more, but has lately supplied none of it. */
+        /** It has lately had more, and supplied none of it. */
         STALLED,
         /** It has lost touch with the leader, but has more; or it is too slow for a catch-up. */
         USEFUL,
@@ -218,7 +218,8 @@ final class FeedSource {
         leastRoundTripNs = Math.clamp(nowNs - offerAskedNs, 0, leastRoundTripNs);
         // The two boot clocks keep their offset when either host sleeps.
         long sleptNs = bootNs - nowNs;
-        clock.onAnswer(offer.echoNs() + sleptNs, offer.bootTimeNs(), bootNs);
+        clock.onAnswer(
+                offer.echoNs() + sleptNs, offer.bootTimeNs(), bootNs, nowNs - Math.max(socketEmptyNs, offerAskedNs));
         offeredNs = clock.toLocalNs(offer.bootTimeNs()) - sleptNs;
         currentForNs = TimeUnit.MILLISECONDS.toNanos(offer.currentForMs());
         exchanges.onAnswer(offer.echoNs(), offer.timeNs());
@@ -290,7 +291,7 @@ final class FeedSource {
         if ((needed >= 0 && needed < oldest) || hasDeclined || isShunned(nowNs)) {
             return Fitness.LACKING;
         }
-        if (nowNs < stalledUntilNs && commit > needed) {
+        if (nowNs < stalledUntilNs && (commit > needed || has(Feeds.CURRENT))) {
             return Fitness.STALLED;
         }
         if (!has(Feeds.CURRENT)) {

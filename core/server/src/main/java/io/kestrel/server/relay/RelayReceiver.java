@@ -275,8 +275,8 @@ final class RelayReceiver implements Worker {
         }
         lease.passOn(terms, nowNs);
         feeds.setSourceIsInTouch(upstream.isInTouch());
-        // A source that has more and supplies none of it serves nobody, and the readers on this host may do better.
-        boolean getsOn = work > 0 || upstream.commit() <= chain.position();
+        // The readers on this host may do better than a source that supplies nothing, unless the stream is quiet.
+        boolean getsOn = work > 0 || (upstream.commit() <= chain.position() && upstream.isInTouch());
         hopefulUntilNs = getsOn && upstream.isServed() ? nowNs + SEARCH_NS : hopefulUntilNs;
         if (nowNs < hopefulUntilNs) {
             terms.markServedUntil(nowNs + leaseNs);

@@ -1,0 +1,79 @@
+package io.kestrel.client;
+
+import io.kestrel.client.status.StatusClient;
+import java.io.UncheckedIOException;
+import java.util.function.Supplier;
+
+/** Tells a {@link Subscriber}'s handler when it has no current source, as that would otherwise look like a quiet stream. */
+final class SourceWatch implements AutoCloseable {
+    /** No source is asked between two polls, so a gap between them counts for at most this part of the limit. */
+    private static final int STEPS_PER_LIMIT = 4;
+
+    private final SubscriberSources sources;
+    private final Cursor cursor;
+    private final Supplier<StatusClient> statusClients;
+    private final long limitNs;
+
+    private long offset = -1;
+    private long lookedNs;
+    private long waitedNs;
+    private volatile boolean lacksSource;
+    /** Asks for the members while a subscriber that is tied to some nodes has no source; otherwise null. */
+    private StatusClient statusClient;
+
+    SourceWatch(SubscriberSources sources, Cursor cursor, Supplier<StatusClient> statusClients, long limitNs) {
+        this.sources = sources;
+        this.cursor = cursor;
+        this.statusClients = statusClients;
+        this.limitNs = limitNs;
+    }
+
+    /** For any thread. */
+    boolean lacksSource() {
+        return lacksSource;
+    }
+
+    /**
+     * Called at the end of each poll, once the subscriber has found its place.
+     *
+     * @throws KestrelException if every node that it may use has left the cluster
+     */
+    void poll(Subscriber.Handler handler, long nowNs) {
+        boolean isServed = cursor.offset() != offset || sources.isCurrent(nowNs);
+        waitedNs = isServed ? 0 : waitedNs + Math.min(nowNs - lookedNs, limitNs / STEPS_PER_LIMIT);
+        offset = cursor.offset();
+        lookedNs = nowNs;
+        if (lacksSource && isServed) {
+            lacksSource = false;
+            close();
+            handler.onSourceFound(cursor.position());
+        } else if (lacksSource && sources.isTiedToNodes()) {
+            requireMember();
+        } else if (!lacksSource && waitedNs >= limitNs) {
+            lacksSource = true;
+            handler.onSourceLost(cursor.position());
+        }
+    }
+
+    @Override
+    public void close() {
+        if (statusClient != null) {
+            statusClient.close();
+            statusClient = null;
+        }
+    }
+
+    private void requireMember() {
+        try {
+            statusClient = statusClient == null ? statusClients.get() : statusClient;
+        } catch (UncheckedIOException noSocket) {
+            return;
+        }
+        statusClient.poll();
+        if (!sources.mayUseAnyFeedOf(statusClient.cluster())) {
+            throw new KestrelException(
+                    "Every node that this subscriber may use has left the cluster; resume at position "
+                            + cursor.position() + " from another.");
+        }
+    }
+}

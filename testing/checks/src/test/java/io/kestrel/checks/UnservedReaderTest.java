@@ -1,0 +1,136 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Message;
+import io.kestrel.client.Subscriber;
+import io.kestrel.log.From;
+import io.kestrel.server.relay.Relay;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** A reader that its source does not serve must find another, or be told. */
+class UnservedReaderTest implements Subscriber.Handler {
+    private final Rig rig = new Rig(Rig.realisticSettings(Map.of()));
+    private final Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+    private final Machine host = rig.fabric.addMachine();
+    private final Program reader = host.start("reader");
+    private final Key relayKey = rig.key(Grant.Role.RELAY, 0);
+    private final List<String> seen = new ArrayList<>();
+
+    @Test
+    void readerThatIsCutOffIsToldButNotOfAQuietStreamOrAFailOver() {
+        read(rig.cluster);
+        rig.programs[rig.leader()].kill();
+        rig.world.runFor(3 * SECOND);
+        assertThat(seen).isEmpty();
+
+        rig.hosts.forEach(node -> rig.fabric.cut(node, host));
+        rig.world.runFor(1300 * MS);
+        assertThat(seen).containsExactly("lost");
+
+        rig.hosts.forEach(node -> rig.fabric.mend(node, host));
+        rig.world.runFor(SECOND);
+        assertThat(seen).containsExactly("lost", "found");
+    }
+
+    @Test
+    void readerThatMeetsItsNewSourceOnlyBetweenLongPausesIsToldOfAStaleMessage() {
+        Program relay = readThroughRelayOn(host);
+        rig.hosts.forEach(node -> rig.fabric.lengthen(node, host, 20 * MS));
+        AtomicInteger polls = new AtomicInteger();
+        reader.tasks()
+                .forEach(task -> task.afterEachCycle(() -> {
+                    polls.incrementAndGet();
+                    task.hold(1900 * MS);
+                }));
+        relay.kill();
+        rig.world.runUntil(() -> polls.get() == 15, 30 * SECOND);
+        rig.world.runFor(50 * MS);
+        seen.clear();
+
+        sender.publish(1);
+        rig.world.runFor(1900 * MS);
+
+        assertThat(seen).startsWith("behind", "message");
+    }
+
+    @Test
+    void readerLeavesTheMemoryOfARevokedRelayThatOnlyACutOffNodeAnswers() {
+        readThroughRelayOn(host);
+        Machine stale = rig.hosts.get(rig.follower());
+        for (Machine node : rig.hosts) {
+            rig.fabric.cut(stale, node);
+            rig.fabric.cut(node, stale);
+        }
+        rig.world.runFor(3 * SECOND);
+        rig.revoke(relayKey);
+        rig.world.runFor(SECOND);
+
+        sender.publish(1);
+        rig.world.runFor(3 * SECOND);
+
+        assertThat(seen).contains("message");
+    }
+
+    @Test
+    void readerDoesNotSoonReturnToARelayThatSuppliedNothing() {
+        Machine relayHost = rig.fabric.addMachine();
+        readThroughRelayOn(relayHost);
+        rig.fabric.narrow(relayHost, host, 300);
+        sender.publish(1);
+        rig.await("it has left the relay", () -> seen.contains("message"));
+        rig.world.runFor(2 * SECOND);
+        seen.clear();
+
+        sender.publish(1);
+        rig.world.runFor(10 * MS);
+
+        assertThat(seen).containsExactly("message");
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        seen.add("message");
+    }
+
+    @Override
+    public void onFellBehind(long position) {
+        seen.add("behind");
+    }
+
+    @Override
+    public void onSourceLost(long position) {
+        seen.add("lost");
+    }
+
+    @Override
+    public void onSourceFound(long position) {
+        seen.add("found");
+    }
+
+    private Program readThroughRelayOn(Machine relayHost) {
+        Program program = relayHost.start("relay");
+        long address = relayHost.address(8000);
+        Relay relay = new Relay(program.host(), rig.cluster, relayKey, address, List.of(), new Relay.Options(1, -1));
+        relay.workers().forEach(program::run);
+        rig.await("the relay is current", relay::isCurrent);
+        read(new Cluster(rig.cluster.id(), rig.cluster.nodes(), List.of(address), rig.cluster.settings()));
+        return program;
+    }
+
+    private void read(Cluster cluster) {
+        Rig.subscribe(reader, cluster, rig.key(Grant.Role.SUBSCRIBE, 0), From.LIVE, Subscriber.Options.DEFAULTS, this);
+        rig.world.runFor(2 * SECOND);
+    }
+}
