@@ -359,5 +359,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-299: the Python reader printed `None` for each filtered message](other-299-python-printed-none.md)
 - [other-285: an idle forwarding relay had a healthy leader voted out](other-285-an-idle-relay-unseated-a-leader.md)
 - [hang-274: with no cold tier, a new distant standby never outran expiry](hang-274-a-distant-copy-never-outran-expiry.md)
+- [hang-427: after a `format`, a relay kept the earlier stream's members](hang-427-a-relay-kept-old-members.md)
 - [other-289: `key revoke NAME` failed for every renewed key](other-289-a-renewed-key-had-no-name.md)
 - [other-295: after a loss, an operator could not read without a majority](other-295-no-reading-without-a-majority-after-a-loss.md)

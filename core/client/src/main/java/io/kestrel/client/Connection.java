@@ -167,6 +167,7 @@ public final class Connection implements AutoCloseable {
             onPublishersChanged();
         }
         if (leader.hasMetOtherStream) {
+            members.onOtherStream();
             requests.endAll(Failure.OTHER_STREAM);
         }
         if (requests.outbox.deadlineNs() <= atNs || requests.outbox.firstWasGivenUp()) {

@@ -28,6 +28,7 @@ final class MemberSessions {
     private final NodePlaces places = new NodePlaces();
     private NodeSession[] sessions = {};
     private boolean isRelayRenounced;
+    private boolean hasMetOtherStream;
 
     MemberSessions(Host host, Cluster cluster, Key key, Via via, Wire wire, Socket socket) {
         this.wire = wire;
@@ -38,6 +39,14 @@ final class MemberSessions {
     /** Takes a word of that node's list of members, and returns whether they have changed. */
     boolean onMembersWord(NodeSession from, long word, int wordsLeft) {
         return directory.learn(from.onMembersWord(word, wordsLeft));
+    }
+
+    /** Keeps the program's next connection from starting with an earlier stream's members. */
+    void onOtherStream() {
+        if (!hasMetOtherStream) {
+            hasMetOtherStream = true;
+            directory.forget();
+        }
     }
 
     /** Opens a session with each new member, and closes that with each one that has left. Returns all that are now open. */

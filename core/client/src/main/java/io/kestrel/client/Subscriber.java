@@ -382,6 +382,7 @@ public final class Subscriber implements AutoCloseable {
     /** A subscriber that has no position yet may have learned the earlier stream's history from a relay, and forgets that. */
     private void turnToStream(long id) {
         if (located || streamId() != StreamId.UNKNOWN) {
+            sources.directory.forget();
             throw ContinuityCheck.otherStream(streamId(), id);
         }
         cursor.forgetHistory();

@@ -39,6 +39,10 @@ final class MemberSources {
                 Arrays.stream(selector.sources).map(source -> source.address).toList();
     }
 
+    void forget() {
+        directory.forget();
+    }
+
     /** Takes the open datagram. */
     void onMembers(Wire wire) {
         directory.learn(MemberDirectory.readDatagram(wire, new MembersDecoder()));
@@ -49,6 +53,8 @@ final class MemberSources {
         directory.learnFromProgram();
         Cluster cluster = directory.cluster();
         if (cluster.memberList().version() != version) {
+            // After a format, a former member may be the only source that has answered for the new stream.
+            boolean isLater = cluster.memberList().version() > version;
             version = cluster.memberList().version();
             List<Long> present = cluster.memberFeeds();
             List<Long> ofStandbys = cluster.memberList().standbyIds().stream()
@@ -56,7 +62,8 @@ final class MemberSources {
                     .toList();
             ofMembers.addAll(present);
             List<FeedSource> sources = new ArrayList<>(List.of(selector.sources));
-            sources.removeIf(source -> source != selector.active()
+            sources.removeIf(source -> isLater
+                    && source != selector.active()
                     && ofMembers.contains(source.address)
                     && !present.contains(source.address));
             List<Long> added = new ArrayList<>(present);

@@ -126,6 +126,12 @@ public final class Upstream implements AutoCloseable {
         monitor.updateSources();
     }
 
+    /** After {@link #followMembers}: as {@link MemberDirectory#forget}. */
+    public void forgetMembers() {
+        monitor.memberSources.forget();
+        monitor.updateSources();
+    }
+
     /** Tells the sources that this node has no vote, so that they do not hurry its copy at the log's expense. */
     public void markAsStandby() {
         statusSender.isStandby = true;

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicReference;
 /** The latest that one node, relay or client knows of the cluster's members. One thread changes it, and any may read it. */
 public final class MemberDirectory {
     private final Host host;
+    private final Cluster first;
     private final AtomicReference<MemberList> shared;
     private volatile Cluster cluster;
     private volatile MemberList committed;
@@ -22,6 +23,7 @@ public final class MemberDirectory {
 
     private MemberDirectory(Host host, Cluster first, AtomicReference<MemberList> shared) {
         this.host = host;
+        this.first = first;
         this.shared = shared;
         this.cluster = first;
         this.committed = first.memberList();
@@ -58,6 +60,14 @@ public final class MemberDirectory {
             shared.updateAndGet(known -> known == null || list.version() > known.version() ? list : known);
         }
         return isLater;
+    }
+
+    /** The cluster has been formatted again. What was learned of the earlier stream's members would outrank the new one's lists. */
+    public void forget() {
+        long learned = committed.version();
+        shared.updateAndGet(known -> known == null || known.version() <= learned ? null : known);
+        cluster = first;
+        committed = first.memberList();
     }
 
     /** For a node, whose latest list goes back when its log is cut, and which may know a later list than it passes on. */

@@ -146,6 +146,7 @@ final class RelayReceiver implements Worker {
         terms.setStreamId(id);
         terms.setHistory(History.ORIGINAL);
         upstream.keepToStream(id);
+        upstream.forgetMembers();
         upstream.keepTo(terms.historyId());
         upstream.commitTimes().clear();
         locateAgain();
