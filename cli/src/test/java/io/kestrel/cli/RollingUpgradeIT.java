@@ -75,7 +75,7 @@ class RollingUpgradeIT extends TwoReleases {
 
     @Test
     void versionIsRaisedOnlyOnceEveryMemberCanFollowAndThenStopsOlderProgramsHarmlessly() throws IOException {
-        try (ProcessCluster cluster = ProcessCluster.started(3);
+        try (ProcessCluster cluster = startedAtOldVersion();
                 Kestrel kestrel = cluster.connect(Via.UDP)) {
             String relayAddress = freeAddress();
             Run oldRelay = startRelay(cluster, OLD, relayAddress);

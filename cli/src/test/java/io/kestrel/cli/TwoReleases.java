@@ -29,6 +29,13 @@ abstract class TwoReleases {
         nextJar = output.lines().toList().getLast();
     }
 
+    /** A new cluster has the first version, and an upgrade may skip none. */
+    static ProcessCluster startedAtOldVersion() {
+        ProcessCluster cluster = ProcessCluster.started(3);
+        cluster.run("raise-version", "--yes", "--shut-out").succeeds();
+        return cluster;
+    }
+
     static void restart(ProcessCluster cluster, int id, int version) {
         cluster.node(id).terminate().succeeds();
         start(cluster, id, version);
