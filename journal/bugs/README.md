@@ -362,3 +362,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-427: after a `format`, a relay kept the earlier stream's members](hang-427-a-relay-kept-old-members.md)
 - [other-289: `key revoke NAME` failed for every renewed key](other-289-a-renewed-key-had-no-name.md)
 - [other-295: after a loss, an operator could not read without a majority](other-295-no-reading-without-a-majority-after-a-loss.md)
+- [other-436: `expire` waited for a slow member](other-436-expire-waited-for-a-slow-member.md)

@@ -92,6 +92,7 @@ public final class Retention {
 
     private final long oldestAtStart;
     private final UnsafeBuffer stride;
+    private final ExpiryRule rule;
     private final SegmentAges ages;
     private final SegmentAges startAges;
     private final AsideExpiry asideExpiry;
@@ -122,6 +123,7 @@ public final class Retention {
         this.reader = reader;
 
         this.stride = memory.allocate(geometry.strideBytes());
+        this.rule = rule;
         this.ages = newAges(rule);
         this.startAges = newAges(rule);
         this.asideExpiry =
@@ -242,7 +244,7 @@ public final class Retention {
                 : next <= Math.min(dueEnd, custody.heldEnd());
         boolean expires = next <= mayGoEnd
                 && (next <= custody.sealedEnd() || isBeyondRepair)
-                && (makesRoom || expiresByAge(next, durable, nowNs));
+                && (makesRoom || next <= rule.orderedEnd() || expiresByAge(next, durable, nowNs));
         boolean isStored = makesRoom && !policy.expireBySize();
         if (expires && !isStored && next > custody.checkedEnd()) {
             segments.expiry().extendTo(next);

@@ -78,6 +78,22 @@ class ManualExpiryTest {
     }
 
     @Test
+    void leaderCarriesOutAnOrderThoughAFollowerStillNeedsThoseSegments() {
+        start(false);
+        var slow = cluster.sites.stream()
+                .filter(site -> site.is(NodeState.Role.FOLLOWER))
+                .findFirst()
+                .orElseThrow();
+        slow.hold("disk-writer", 30 * SECOND);
+        long cut = writer.acknowledged.lastKey() + 2L * SEGMENT_BYTES;
+        while (writer.acknowledged.lastKey() < cut + 8L * SEGMENT_BYTES) {
+            writer.publish(10);
+        }
+
+        assertThat(carryOut(plan(From.position(cut)))).isSubsetOf(cluster.sites.indexOf(slow));
+    }
+
+    @Test
     void orderFreesDisksThatAreFull() {
         start(false);
         cluster.sites.forEach(site -> site.drive.fill(0));

@@ -1,5 +1,6 @@
 package io.kestrel.sim;
 
+import static io.kestrel.sim.seeds.Seeds.speed;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,7 @@ import io.kestrel.checks.KnownIssue;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
 import io.kestrel.sim.check.Entry;
+import io.kestrel.sim.seeds.OnManySeeds;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -47,6 +49,7 @@ class ReplayShareTest {
     }
 
     @Test
+    @OnManySeeds(seeds = 6, fastOn = 6, expectsSlow = true)
     @KnownIssue("slow-402")
     void newStandbyGetsAsMuchAsTheReplayBesideIt() {
         stage.venue.members.forEach(member -> stage.read(member, From.START));
@@ -55,8 +58,8 @@ class ReplayShareTest {
         stage.await("the standby is added", () -> !request.isAlive());
         Member standby = stage.venue.members.getLast();
 
-        assertThat(gainsInASecond(List.of(() -> standby.state().durable())))
-                .allMatch(bytes -> bytes >= BYTES_PER_SECOND * 45 / 100);
+        speed(() -> assertThat(gainsInASecond(List.of(() -> standby.state().durable())))
+                .allMatch(bytes -> bytes >= BYTES_PER_SECOND * 45 / 100));
     }
 
     private List<Long> gainsInASecond(List<LongSupplier> positions) {
