@@ -5,8 +5,10 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
+import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
+import io.kestrel.log.MemberList;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
@@ -42,6 +44,18 @@ class ProgramMembersTest {
         stage.await("it has opened", () -> publisher.state() == Publisher.State.OPEN);
     }
 
+    @Test
+    void replayedListOfAnEarlierDayDoesNotOutrankTodaysClusterFile() {
+        MemberList replayed = stage.venue.cluster.memberList().nextVersionIn(0);
+        replaceEveryFounder();
+        Client today = new Client(stage.venue);
+        MemberDirectory.ofProgram(today.program.host(), today.file).learn(replayed);
+
+        Publisher publisher = today.openPublisher();
+
+        stage.await("it has opened", () -> publisher.state() == Publisher.State.OPEN);
+    }
+
     private void replaceEveryFounder() {
         for (Member founder : List.copyOf(stage.venue.members)) {
             make(changes.addition());
@@ -63,27 +77,26 @@ class ProgramMembersTest {
     private static final class Client extends Actor implements Publisher.Listener {
         private final Key key;
         /** The venue updates its own file, as an operator would. */
-        private final Cluster foundersFile;
+        private final Cluster file;
 
         private final List<Runnable> polls = new ArrayList<>();
 
         Client(Venue venue) {
             super(venue, venue.fabric.addMachine(), "client");
             this.key = venue.nodeKey.issue(new Grant(CLIENT, Grant.Role.PUBLISH_SUBSCRIBE, CLIENT, CLIENT));
-            this.foundersFile = venue.cluster;
+            this.file = venue.cluster;
             program.run(this);
         }
 
         Publisher openPublisher() {
-            Connection connection =
-                    new Connection(program.host(), network(), foundersFile, key, Connection.Options.DEFAULTS);
+            Connection connection = new Connection(program.host(), network(), file, key, Connection.Options.DEFAULTS);
             polls.add(connection::poll);
             return connection.twin(CLIENT, this);
         }
 
         Subscriber subscribe() {
-            Subscriber subscriber = new Subscriber(
-                    program.host(), network(), foundersFile, key, From.LIVE, Subscriber.Options.DEFAULTS);
+            Subscriber subscriber =
+                    new Subscriber(program.host(), network(), file, key, From.LIVE, Subscriber.Options.DEFAULTS);
             polls.add(() -> subscriber.poll(_ -> {}));
             return subscriber;
         }

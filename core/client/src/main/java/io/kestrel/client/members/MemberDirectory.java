@@ -6,6 +6,7 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.MembersDecoder;
 import io.kestrel.transport.wire.MembersEncoder;
+import java.util.Collections;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** The latest that one node, relay or client knows of the cluster's members. One thread changes it, and any may read it. */
@@ -13,6 +14,7 @@ public final class MemberDirectory {
     private final Host host;
     private final Cluster first;
     private final AtomicReference<MemberList> shared;
+    private final int lastGivenId;
     private volatile Cluster cluster;
     private volatile MemberList committed;
 
@@ -25,6 +27,7 @@ public final class MemberDirectory {
         this.host = host;
         this.first = first;
         this.shared = shared;
+        this.lastGivenId = Collections.max(first.ids());
         this.cluster = first;
         this.committed = first.memberList();
     }
@@ -37,9 +40,15 @@ public final class MemberDirectory {
         return directory;
     }
 
-    /** Takes any later list that another part of the program has learned. */
+    /**
+     * Takes any later list that another part of the program has learned. That may come from a replay, and a cluster file has no version.
+     * But IDs only rise, so a list that has yet to give out one of the file's IDs is older than the file.
+     */
     public void learnFromProgram() {
-        learn(shared.get());
+        MemberList list = shared.get();
+        if (list != null && list.nextId() > lastGivenId) {
+            learn(list);
+        }
     }
 
     /** On a node, its list may not be committed yet. */
