@@ -321,6 +321,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-417: after a repeated restore, `status` said to discard the only whole copy](hang-417-status-said-to-discard-the-backup.md)
 - [hang-283: `sub --to TIME` with a filter did not end](hang-283-a-filtered-sub-did-not-end.md)
 - [hang-418: a SoupBinTCP publisher's name was taken for a reader's](hang-418-a-publisher-was-taken-for-a-reader.md)
+- [hang-419: a replay taught a whole program the members of an earlier day](hang-419-a-replay-taught-old-members.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)
@@ -356,6 +357,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-293: voters never repaired from a standby](other-293-no-repair-from-a-standby.md)
 - [other-296: a legal hold on a segment's index did not keep its data](other-296-a-hold-on-an-index-lost-its-data.md)
 - [other-297: a standby wrote to the cold store](other-297-a-standby-uploaded.md)
+- [other-288: `key rotate finish` overlooked readers of shared memory](other-288-finish-overlooked-shared-memory.md)
 - [other-299: the Python reader printed `None` for each filtered message](other-299-python-printed-none.md)
 - [other-285: an idle forwarding relay had a healthy leader voted out](other-285-an-idle-relay-unseated-a-leader.md)
 - [hang-274: with no cold tier, a new distant standby never outran expiry](hang-274-a-distant-copy-never-outran-expiry.md)
@@ -363,3 +365,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-289: `key revoke NAME` failed for every renewed key](other-289-a-renewed-key-had-no-name.md)
 - [other-295: after a loss, an operator could not read without a majority](other-295-no-reading-without-a-majority-after-a-loss.md)
 - [other-436: `expire` waited for a slow member](other-436-expire-waited-for-a-slow-member.md)
+- [other-291: under a small cap, messages failed with "no majority"](other-291-a-small-cap-failed-messages.md)

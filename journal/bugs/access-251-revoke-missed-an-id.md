@@ -12,4 +12,9 @@
 
 **Cost.** A revocation takes a place in the log for each ID that the key has had, and a second longer if a member is down.
 
-**Not taken.** Recording each pair in the log would let any folder revoke both, but needs a new record and room in every checkpoint. So one gap is left: once a change has finished, a retired ID leads to the present one only beside `issued-keys`, or, for the latest change, `node.key`.
+**A second fix.** Once a change had finished, revoking the retired ID without `issued-keys` or `node.key` still succeeded and left the renewal working. The leader has the nodes' key, so it now revokes an old ID's successor with it.
+A line in `revoked-keys` could also revoke a changed nodes' key, as only ID 0 was exempt there. `RenewedKeyTest` shows both, and the leader's refusal to revoke the nodes' key.
+
+**Still open.** A successor is a keyed hash, so it leads neither back nor across two changes. Without `issued-keys`, revoking a renewal leaves its old ID working until the change finishes; `key revoke` says so and fails, but `Connection.revoke` cannot.
+An ID from before two changes does not lead to the present one. Recording each pair needs a mandatory record, and so a new cluster version, and room in every checkpoint.
+A successor that kept the ID's low 40 bits would need no record, but 0.2.0 has already issued hashed ones.

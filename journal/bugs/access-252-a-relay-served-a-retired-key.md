@@ -10,6 +10,10 @@
 
 **Test.** `RetiredKeyTest`.
 
-**Cost.** One datagram a second for each such key. A retired key with a saved ticket is let in until the first answer comes, once for each of a relay's threads and starts.
+**Cost.** One datagram a second for each such key.
+
+**A second fix.** A saved ticket was let in until the first answer came, and for good if the node was of 0.2.0 and never answered. Now a relay that is in touch needs recent evidence, which `FreshTickets` keeps: a node's answer, or a ticket that it has forwarded from its source.
+Without any, it refers a new reader to a node, and ends a session. SoupBinTCP sessions now renew their tickets too. A forwarded ticket proves its freshness only by its sender's address, so one who can forge that gets in until a check is answered.
+A relay that is out of touch still takes any ticket, as readers must be able to change relays in an outage.
 
 **Not taken.** Revoking a whole label in the log would miss the keys from before there were labels. A time in the ticket would lock out the readers of older relays.

@@ -10,4 +10,7 @@
 
 **Test.** `KeyChangesIT.capHoldsForBothIdsOfARenewedKeyUntilNoNodeAcceptsTheOld`.
 
-**Still open.** The two IDs take two places and have a cap each, so `key renew` still stops when over half of the places are in use. Sharing one needs the pair in the log.
+**A third cause.** The two IDs took two places and had a cap each, so `key renew` stopped when over half of the places were in use. The leader can compute an old ID's successor, so `SharedCaps` now gives both one queue and one cap.
+A full table gives up an old ID's entry that its renewal has too, and may for that hold one entry more. The log's format is unchanged. `RenewedKeyTest` shows it.
+
+**Cost.** A leader of 0.2.0 does not cap an old ID whose entry was given up.

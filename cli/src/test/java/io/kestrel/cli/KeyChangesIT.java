@@ -305,6 +305,24 @@ class KeyChangesIT {
     }
 
     @Test
+    void changeOfTheNodesKeyDoesNotFinishWhileAnOldKeyReadsSharedMemory() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path key = add(cluster, "auditor", "subscribe");
+            for (String step : List.of("start", "switch")) {
+                cluster.run("key", "rotate", step).succeeds();
+                restart(cluster, 0, 1, 2);
+            }
+            Run _ = cluster.run("sub", "--via=shm", "--key", key);
+            Run.until(
+                    "it is listed",
+                    () -> cluster.run("readers").succeeds().stdout().contains("auditor"));
+
+            assertThat(cluster.run("key", "rotate").succeeds().stdout()).contains("auditor");
+            cluster.run("key", "rotate", "finish").failsWith(1, "old keys");
+        }
+    }
+
+    @Test
     void keyForBothDirectionsMustSayWhatItMayRead() {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             Path key = cluster.folder.resolve("broker.key");

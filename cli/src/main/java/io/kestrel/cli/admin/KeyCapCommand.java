@@ -64,10 +64,10 @@ final class KeyCapCommand implements Runnable {
         AdminChange change = bytesPerSecond != null
                 ? AdminChange.cap(keyId, bytesPerSecond.intValue())
                 : removes ? AdminChange.cap(keyId, 0) : AdminChange.nothing(keyId);
-        int cap = commit(client.operator(), change, timeout).cap();
         if (bytesPerSecond != null || removes) {
-            applyToOtherIds(keyId, cap);
+            applyToOtherIds(keyId, change.amount());
         }
+        int cap = commit(client.operator(), change, timeout).cap();
         long inForce =
                 cap != 0 ? cap : client.cluster().settings().keyBytesPerSecond().getOrDefault(keyId, 0L);
         String id = HexFormat.of().toHexDigits(keyId);
@@ -77,7 +77,7 @@ final class KeyCapCommand implements Runnable {
                 Output.object().put("id", id).put("bytes_per_s", inForce == 0 ? null : inForce));
     }
 
-    /** Both IDs of a renewed key have its cap. Only an old ID's can be removed alone, which frees a place for `key renew`. */
+    /** A leader of 0.2.0 needs an entry for each ID of a renewed key. An old ID's can be removed alone, as that release's `key renew` advises. */
     private void applyToOtherIds(long keyId, int cap) {
         KeyRegister register = new KeyRegister(client.file());
         List<Long> ids = register.liveIdsOfSameKey(keyId);

@@ -1,13 +1,19 @@
 package io.kestrel.cli.admin;
 
+import io.kestrel.cli.census.ListingClient;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.KeyRegister;
 import io.kestrel.cli.cluster.Operator;
+import io.kestrel.cli.monitor.ReaderSurvey;
 import io.kestrel.cli.process.Output;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.HostNames;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.status.AdminChange;
 import io.kestrel.client.status.AdminClient;
+import io.kestrel.client.status.OutdatedClient;
+import io.kestrel.log.ClusterVersion;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Roots;
 import io.kestrel.transport.Secret;
@@ -83,16 +89,38 @@ final class KeyRotateCommand implements Runnable {
         AdminClient answers = operator.takeStock(timeout);
         retireOldKeys(key, operator, stragglers(answers, key.roots()));
         Roots next = step == null ? key.roots() : after(key.roots());
+        List<OutdatedClient> ofMemory = key.roots().previous() == null ? List.of() : oldReadersOfMemory(key, operator);
         if (!next.equals(key.roots())) {
-            requireReached(stragglers(answers, key.roots()));
+            requireReached(stragglers(answers, key.roots()).with(ofMemory));
             KeyFile.write(
                     nodeKeyFile != null ? nodeKeyFile : cluster.file().resolveSibling(KeyFile.NODE), key.with(next));
         }
-        Stragglers left = stragglers(answers, next);
+        Stragglers left = stragglers(answers, next).with(ofMemory);
         String stage = next.next() != null ? "started" : next.previous() != null ? "switched" : "finished";
         output.print(
                 advice(next, left) + left.text("have yet to be restarted with this node.key", "still use old keys"),
                 left.addTo(Output.object().put("stage", stage)));
+    }
+
+    /** Such readers have neither a session nor a ticket, so only the servers on their hosts know of them. Their version is not known. */
+    private static List<OutdatedClient> oldReadersOfMemory(Key key, Operator operator) {
+        ReaderSurvey survey = new ReaderSurvey(new ListingClient(key.asClient()));
+        try {
+            return survey.run(operator.cluster(), List.of()).stream()
+                    .filter(found -> found.row().address() == 0
+                            && key.roots().isOutdated(found.row().keyId()))
+                    .map(found -> new OutdatedClient(
+                            found.row().keyId(),
+                            Address.ip(HostNames.SYSTEM.current(found.sourceAddress())),
+                            ClusterVersion.FIRST,
+                            true))
+                    .toList();
+        } catch (KestrelException _) {
+            // No node gave a list. The nodes may run without metrics, which must not prevent a change of their key.
+            return List.of();
+        } finally {
+            survey.warnOfFailures();
+        }
     }
 
     /** An old key keeps its cap for as long as any member accepts it. */

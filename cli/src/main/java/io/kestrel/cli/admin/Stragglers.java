@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The members, clients and relays that an upgrade, or a step in changing the nodes' key, has yet to reach. */
 record Stragglers(List<Integer> silent, List<Integer> behind, List<OutdatedClient> clients, Map<Long, String> names) {
@@ -27,6 +28,14 @@ record Stragglers(List<Integer> silent, List<Integer> behind, List<OutdatedClien
                         .toList(),
                 answers.outdatedClients().stream().filter(matters).toList(),
                 new KeyRegister(clusterFile).names());
+    }
+
+    Stragglers with(List<OutdatedClient> more) {
+        return new Stragglers(
+                silent,
+                behind,
+                Stream.concat(clients.stream(), more.stream()).distinct().toList(),
+                names);
     }
 
     /** Lines for people, each after a line break. The two phrases say what is wrong with the nodes that are behind, and with the clients. */

@@ -1,6 +1,7 @@
 package io.kestrel.cli.monitor;
 
 import io.kestrel.cli.census.ListingClient;
+import io.kestrel.cli.process.Errors;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.HostNames;
@@ -17,11 +18,11 @@ import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 
 /** Asks every node for its readers, and then every relay, a level of the tree at a time. A relay's source knows where that relay listens. */
-final class ReaderSurvey {
+public final class ReaderSurvey {
     private static final int THREADS = 32;
 
     /** A reader, and the node or relay that lists it. */
-    record Found(String source, ReaderRow row) {}
+    public record Found(String source, long sourceAddress, ReaderRow row) {}
 
     private record Source(String name, long address) {}
 
@@ -35,12 +36,12 @@ final class ReaderSurvey {
     private final List<Long> answered = new ArrayList<>();
     private final Set<String> askedRelays = new HashSet<>();
 
-    ReaderSurvey(ListingClient listings) {
+    public ReaderSurvey(ListingClient listings) {
         this.listings = listings;
     }
 
     /** Throws if no node answers. */
-    List<Found> run(Cluster cluster, List<Long> moreRelays) {
+    public List<Found> run(Cluster cluster, List<Long> moreRelays) {
         ask(
                 cluster.ids().stream()
                         .map(id -> new Source("node " + id, cluster.peerAddress(id)))
@@ -58,9 +59,9 @@ final class ReaderSurvey {
         return withoutFormerSources(found);
     }
 
-    /** Each server that gave no list, with the reason in brackets. */
-    List<String> failures() {
-        return failures;
+    /** Names each server that gave no list, with the reason. */
+    public void warnOfFailures() {
+        failures.forEach(failure -> Errors.say("There is no list from " + failure + ", so its readers are left out."));
     }
 
     int serversAnswered() {
@@ -112,7 +113,7 @@ final class ReaderSurvey {
 
     private synchronized void onAnswer(Source source, List<ReaderRow> rows) {
         answered.add(source.address);
-        rows.forEach(row -> found.add(new Found(source.name, row)));
+        rows.forEach(row -> found.add(new Found(source.name, source.address, row)));
     }
 
     private synchronized void onFailure(Source source, IOException e) {

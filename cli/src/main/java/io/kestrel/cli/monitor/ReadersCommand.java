@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.census.ListingClient;
 import io.kestrel.cli.cluster.ClientOptions;
 import io.kestrel.cli.monitor.ListOutput.Column;
-import io.kestrel.cli.process.Errors;
 import io.kestrel.cli.process.Output;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.Endpoint;
@@ -81,8 +80,7 @@ public final class ReadersCommand implements Runnable {
                                 Quantities.formatDuration(behindAfterNs)),
                 COLUMNS,
                 rows);
-        survey.failures()
-                .forEach(failure -> Errors.say("There is no list from " + failure + ", so its readers are left out."));
+        survey.warnOfFailures();
     }
 
     private static ObjectNode json(ReaderSurvey.Found found, KeyNames names, long behindAfterNs) {

@@ -340,7 +340,7 @@ public final class Connection implements AutoCloseable {
         return isAdded;
     }
 
-    private CompletableFuture<Void> command(int type, int client, long seq) {
+    CompletableFuture<Void> command(int type, int client, long seq) {
         CompletableFuture<Void> done = requests.commands.command(type, client, seq);
         // A node takes no operator's command through a relay, which could have invented it.
         members.renounceRelay();

@@ -35,8 +35,8 @@ public final class KeyCaps extends LoggedValue<KeyCaps.Table> {
         return Objects.requireNonNullElse(committed(), EMPTY);
     }
 
-    public boolean hasRoomFor(long keyId) {
-        return inForce().of(keyId) != 0 || inForce().bytesPerSecondByKey.size() < maxKeys;
+    public boolean isFull() {
+        return inForce().bytesPerSecondByKey.size() >= maxKeys;
     }
 
     /** For a leader. A rate of 0 removes the cap. */

@@ -196,9 +196,9 @@ public final class Node implements AutoCloseable {
         return dater.gapEnd();
     }
 
-    /** For any thread: the operator's word that those keys were revoked, whatever the log says. */
+    /** For any thread: the operator's word that those keys were revoked, whatever the log says. The nodes' own never is. */
     public void rememberRevoked(long[] keyIds) {
-        revoked.remember(keyIds);
+        revoked.remember(Arrays.stream(keyIds).filter(id -> !Key.isNodesId(id)).toArray());
     }
 
     /** For any thread: a hint that the process of that peer has died. It may be false, and unseats no leader that still answers. */
@@ -332,8 +332,7 @@ public final class Node implements AutoCloseable {
         Retention retention = addHousekeeping(node, disk, storage, writer, archives);
         workers.addAll(archiveServices.workers(writer, retention));
         SequencerPipe[] sequencerPipes = addLanes(node, coreNetwork, storage.replicatedState);
-        clients = new ClientCensus(
-                () -> sequencerPipes[0].leadership, terms, replicatedState.keyCaps(), settings.keyBytesPerSecond());
+        clients = new ClientCensus(() -> sequencerPipes[0].leadership, terms, replicatedState.keyCaps(), node);
         ConsensusWorker.Parts parts = new ConsensusWorker.Parts(
                 replica,
                 sequencerPipes,
@@ -366,7 +365,7 @@ public final class Node implements AutoCloseable {
                 storage.segments, policy, archiveServices, reader, host.memory(), archiveServices.expiryRule, counters);
         HintFile<SizeLimits> sizeLimits = storage.segments.hintFile(SizeLimits.TYPE);
         // The builds that had no limit without a budget recorded none.
-        if (sizeLimits.get().of(node.id()) == 0 && retention.isOverImpliedLimit(writer.durable(), node.nowNs())) {
+        if (sizeLimits.get().ofSlot(node.slot()) == 0 && retention.isOverImpliedLimit(writer.durable(), node.nowNs())) {
             throw new KestrelException("With expire_by_size and no disk_budget, this build would at once delete the"
                     + " oldest messages beyond two thirds of the disk, which earlier builds kept; set a disk_budget, or"
                     + " turn expire_by_size off.");

@@ -52,6 +52,11 @@ public record Key(long clusterId, Grant grant, Secret write, Roots roots) {
         return hasChanged && !Roots.haveSameLabel(keyId, Roots.label(roots.newest()));
     }
 
+    /** For the nodes' key: the ID that a key and its renewal have in common, which is the renewal's. */
+    public long newestIdOf(long keyId) {
+        return givesSuccessorTo(keyId) ? successorOf(keyId) : keyId;
+    }
+
     /** Makes another key. Only the nodes' key can. */
     public Key issue(Grant newGrant) {
         if (grant.role() != Grant.Role.NODE) {

@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Gateways offer far more than the leader's link can replicate. All times are virtual. */
 class FairShareTest {
@@ -198,6 +200,35 @@ class FairShareTest {
                     .isBetween(cap == 0 ? 10_000_000 : cap * 95L / 100, cap == 0 ? Long.MAX_VALUE : cap * 105L / 100);
         }
         assertThat(flow.failures).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000, 1", "200, 1", "20000, 8", "200000, 8"})
+    void gatewaysUnderASmallCapAreHeldBackAndLoseNothing(int cap, int programs) {
+        Key key = key();
+        rig.administer(rig.nodeKey, AdminChange.cap(key.grant().keyId(), cap));
+        List<PlainClient.Caller> callers = IntStream.range(0, programs)
+                .mapToObj(client ->
+                        new PlainClient(rig.outside.start("gateway"), rig.cluster, key, 5 * SECOND).gateway(client))
+                .toList();
+        rig.await("they are open", () -> callers.stream().allMatch(PlainClient.Caller::hasOpened));
+
+        for (int step = 0; step < 1500; step++) {
+            for (PlainClient.Caller caller : callers) {
+                for (int i = 0; i < 1000 && !caller.isHeld() && caller.outcomes.size() < 50_000; i++) {
+                    caller.publish(new byte[120]);
+                }
+            }
+            rig.world.runFor(10 * MS);
+        }
+
+        assertThat(callers)
+                .allSatisfy(caller ->
+                        assertThat(caller.count(Outcome.class)).isEqualTo(caller.count(Outcome.Sequenced.class)));
+        assertThat(callers.stream()
+                        .mapToLong(caller -> 120 * caller.count(Outcome.class))
+                        .sum())
+                .isGreaterThan(14L * cap);
     }
 
     @Test

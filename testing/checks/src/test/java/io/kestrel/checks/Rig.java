@@ -6,6 +6,8 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Settings;
 import io.kestrel.client.Subscriber;
+import io.kestrel.client.status.AdminChange;
+import io.kestrel.client.status.AdminClient;
 import io.kestrel.client.status.MemberChangeClient;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.From;
@@ -170,6 +172,29 @@ final class Rig {
                 new Connection(program.host(), network, cluster, key(Grant.Role.ADMIN, 0), Connection.Options.DEFAULTS);
         run(program, network, operator::poll);
         await("it is revoked", operator.revoke(revoked.grant().keyId())::isDone);
+    }
+
+    /** Asks with that admin's or nodes' key, and waits for the leader's verdict. */
+    AdminClient.Report administer(Key key, AdminChange change) {
+        Program tool = outside.start("operator");
+        AdminClient client =
+                new AdminClient(tool.host(), tool.host().networks().get(), cluster, key.asClient(), change);
+        await("the leader decides", () -> client.poll() >= 0 && client.ruling().isPresent());
+        tool.kill();
+        return client.ruling().orElseThrow();
+    }
+
+    /** Restarts every node with that key. */
+    void handOut(Key changed) {
+        for (int id = 0; id < nodes.length; id++) {
+            programs[id].kill();
+            Program program = hosts.get(id).start("node " + id);
+            programs[id] = program;
+            nodes[id] = new Node(
+                    program.host(), cluster, changed, id, drives.get(id).mount(program), null, StartMode.NORMAL);
+            nodes[id].workers().forEach(program::run);
+        }
+        await("a node leads", () -> leader() >= 0);
     }
 
     void tap(Consumer<Datagram> tap) {

@@ -31,7 +31,7 @@ final class RelayTicket {
     private final ReferralDecoder referral = new ReferralDecoder();
     private final TicketDecoder answer = new TicketDecoder();
 
-    /** The relay is the reader's own process. */
+    /** The relay is the reader's own process. The reader still renews its ticket, which shows the relay that its key is good. */
     boolean isTrusted;
 
     /** When the source last asked for a ticket, which is a relay's first answer to a new reader. */
@@ -64,7 +64,7 @@ final class RelayTicket {
     }
 
     void renewIfDue(long nowNs) {
-        if (relay != null && nowNs >= renewalDueNs && !isTrusted) {
+        if (relay != null && nowNs >= renewalDueNs) {
             renewalDueNs = nowNs + RETRY_NS;
             ask(relay.keyId(), relay.firstClient(), relay.lastClient(), nowNs);
         }

@@ -6,6 +6,8 @@ import io.kestrel.log.Frame;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.runtime.GatewayReports;
 import io.kestrel.server.runtime.Leadership;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.runtime.SharedCaps;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,13 +24,12 @@ public final class ClientCensus {
     private final Supplier<Leadership> leadership;
     private final TermBuffers terms;
     private final KeyCaps capsOfLog;
-    private final Map<Long, Long> capsOfFile;
+    private final NodeContext node;
 
     /** @param leadership gives null unless this node leads */
-    public ClientCensus(
-            Supplier<Leadership> leadership, TermBuffers terms, KeyCaps capsOfLog, Map<Long, Long> capsOfFile) {
+    public ClientCensus(Supplier<Leadership> leadership, TermBuffers terms, KeyCaps capsOfLog, NodeContext node) {
         this.capsOfLog = capsOfLog;
-        this.capsOfFile = capsOfFile;
+        this.node = node;
         this.leadership = leadership;
         this.terms = terms;
     }
@@ -36,19 +37,20 @@ public final class ClientCensus {
     /** Empty unless this node leads. */
     public Optional<List<ClientRow>> rows() {
         UnsafeBuffer header = new UnsafeBuffer(new byte[Frame.HEADER_BYTES]);
+        Map<Long, Long> caps = new SharedCaps(node.key(), capsOfLog.inForce())
+                .byNewestId(node.settings().keyBytesPerSecond());
         return Optional.ofNullable(leadership.get())
                 .map(present -> present.gateways.holders.values().stream()
-                        .map(holder -> rowOf(holder, header))
+                        .map(holder -> rowOf(holder, caps, header))
                         .toList());
     }
 
-    private ClientRow rowOf(GatewayReports.Holder holder, UnsafeBuffer header) {
+    private ClientRow rowOf(GatewayReports.Holder holder, Map<Long, Long> caps, UnsafeBuffer header) {
         ClientRecord client = holder.record;
         long lastSeq = client.lastSeq();
         boolean hasDeparted = holder.isClosed || client.hasDeparted();
         long address = holder.address;
         long keyId = holder.keyId;
-        long loggedCap = capsOfLog.inForce().of(keyId);
         return new ClientRow(
                 client.id(),
                 hasDeparted,
@@ -56,7 +58,7 @@ public final class ClientCensus {
                 meanPayloadBytes(client, lastSeq, header),
                 address,
                 keyId,
-                loggedCap > 0 ? loggedCap : capsOfFile.getOrDefault(keyId, 0L),
+                caps.getOrDefault(node.key().newestIdOf(keyId), 0L),
                 holder.path,
                 hasDeparted ? 0 : Math.clamp(holder.heldBackPercent, 0, 100));
     }

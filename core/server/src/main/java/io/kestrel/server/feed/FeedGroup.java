@@ -27,6 +27,7 @@ public final class FeedGroup {
     final ReaderCensus census;
     final SessionRefusals refusals;
     final ForwardingLimit forwardingLimit;
+    final FreshTickets freshTickets;
 
     private final List<Long> addresses;
     private final int maxSessions;
@@ -41,6 +42,7 @@ public final class FeedGroup {
         this.census = census;
         this.cookies = Secret.random(host.random());
         this.refusals = new SessionRefusals("subscribers", settings.maxSessions());
+        this.freshTickets = new FreshTickets(host.clock().nanoTime());
         this.forwardingLimit = new ForwardingLimit(host.clock().nanoTime());
         this.addresses = addresses;
         this.maxSessions = settings.maxSessions();

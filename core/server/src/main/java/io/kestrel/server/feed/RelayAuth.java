@@ -9,6 +9,7 @@ import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ReceiptDecoder;
 import io.kestrel.transport.wire.RejectEncoder;
+import io.kestrel.transport.wire.TicketDecoder;
 import io.kestrel.transport.wire.TicketRequestDecoder;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
@@ -56,7 +57,7 @@ final class RelayAuth implements ReaderAuth {
                 wire,
                 uplink,
                 nonce);
-        this.retiredKeys = new RetiredKeys(key, wire, uplink, ~nonce);
+        this.retiredKeys = new RetiredKeys(key, feed.feedGroup.freshTickets, wire, uplink, ~nonce);
         this.uplink = uplink;
         this.keepsReceipts = station.tellsNodes();
     }
@@ -76,10 +77,11 @@ final class RelayAuth implements ReaderAuth {
         byte[] ticket = new byte[Secret.WRAPPED_BYTES];
         wire.in().getBytes(wire.restOffset(), ticket);
         Secret proof = key.openTicket(reader, ticket);
-        if (proof != null) {
-            retiredKeys.onShown(reader, ticket);
-        }
-        return proof;
+        // Without a proof the reader is referred to a node for a new ticket, which settles any doubt.
+        return proof != null
+                        && retiredKeys.onShown(reader, ticket, feed.revocationGuard.isInTouch(), feed.clock.nanoTime())
+                ? proof
+                : null;
     }
 
     @Override
@@ -152,6 +154,8 @@ final class RelayAuth implements ReaderAuth {
             uplink.receive(answers);
             if (feed.revocationGuard.isInTouch()) {
                 retiredKeys.poll(source, nowNs);
+            } else {
+                retiredKeys.onOutOfTouch(nowNs);
             }
             if (keepsReceipts) {
                 receipts.poll(source, feed.revocationGuard.isInTouch(), nowNs);
@@ -169,11 +173,15 @@ final class RelayAuth implements ReaderAuth {
         int type = wire.open(buffer, offset, length);
         if (type == Wire.MALFORMED
                 || wire.bodyBytes() > TicketRequestDecoder.BLOCK_LENGTH
-                || (type == ReceiptDecoder.TEMPLATE_ID && (retiredKeys.onReceipt() || receipts.onReceipt()))) {
+                || (type == ReceiptDecoder.TEMPLATE_ID
+                        && (retiredKeys.onReceipt(feed.clock.nanoTime()) || receipts.onReceipt()))) {
             return;
         }
         int route = Hashing.hash(wire.session(), ROUTES - 1);
         if (routedSessions[route] == wire.session() && routedFrom[route] != 0) {
+            if (type == TicketDecoder.TEMPLATE_ID && from == source) {
+                retiredKeys.onIssued(feed.clock.nanoTime());
+            }
             wire.forward(feed.socket, routedFrom[route]);
             routedFrom[route] = 0;
         }

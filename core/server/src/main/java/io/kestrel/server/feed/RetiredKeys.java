@@ -1,13 +1,16 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Roots;
+import io.kestrel.transport.Secret;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ReceiptDecoder;
 import io.kestrel.transport.wire.ReceiptEncoder;
+import io.kestrel.transport.wire.TicketDecoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -21,6 +24,9 @@ import java.util.concurrent.TimeUnit;
  * Finds out, for one of a relay's feeds, which of its readers' keys a change of the nodes' key has retired. A ticket has no time in it,
  * and its holder need not renew it. So the relay shows each ticket that is in use to a node, and is told whether that node would
  * still issue it. A key from the relay's own root needs no such check, as the relay is retired with it.
+ *
+ * <p>Silence admits nobody: while the relay is in touch, a session begins and lasts only on one of the {@link FreshTickets}. A node of
+ * 0.2.0 answers no check, so the tickets that it issues through this relay count too.
  */
 final class RetiredKeys {
     /** A Receipt's {@code ticketVerdict}. It is 0 in one that is about a revocation, and negative from version 7. */
@@ -39,6 +45,9 @@ final class RetiredKeys {
         final long ticketWord;
         int sessions;
         boolean isShownAgain;
+        /** A node has said that it is retired. */
+        boolean isRefused;
+
         long dueNs = Long.MIN_VALUE;
         long request;
 
@@ -49,6 +58,7 @@ final class RetiredKeys {
     }
 
     private final Grant relay;
+    private final FreshTickets fresh;
     private final PacketMac mac;
     private final Wire wire;
     private final Socket socket;
@@ -60,10 +70,15 @@ final class RetiredKeys {
 
     private final Set<Long> retired = ConcurrentHashMap.newKeySet();
     private final ReceiptEncoder out = new ReceiptEncoder();
+    private final TicketDecoder issued = new TicketDecoder();
+    private final byte[] issuedTicket = new byte[Secret.WRAPPED_BYTES];
     private final ReceiptDecoder in = new ReceiptDecoder();
     private long nextRequest;
+    /** Nothing can be confirmed while the relay is out of touch, so no session lapses until a lifetime after that. */
+    private long lapsesFromNs = Long.MIN_VALUE;
 
-    RetiredKeys(Key key, Wire wire, Socket socket, long nonce) {
+    RetiredKeys(Key key, FreshTickets fresh, Wire wire, Socket socket, long nonce) {
+        this.fresh = fresh;
         this.relay = key.grant();
         this.mac = new PacketMac(key.read());
         this.wire = wire;
@@ -81,10 +96,10 @@ final class RetiredKeys {
         return !retired.isEmpty() && retired.contains(keyId);
     }
 
-    /** The relay's key has opened that ticket, so a node once issued it. */
-    void onShown(Grant reader, byte[] ticket) {
+    /** The relay's key has opened that ticket, so a node once issued it. Returns false if the reader must wait for a node's word on it. */
+    boolean onShown(Grant reader, byte[] ticket, boolean isInTouch, long nowNs) {
         if (Roots.haveSameLabel(reader.keyId(), relay.keyId())) {
-            return;
+            return true;
         }
         Shown shown = byReader.get(reader);
         if (shown == null) {
@@ -94,6 +109,27 @@ final class RetiredKeys {
             unchecked.add(shown);
         }
         shown.isShownAgain = true;
+        if (!shown.isRefused && fresh.contains(shown.ticketWord, nowNs)) {
+            retired.remove(reader.keyId());
+            return true;
+        }
+        return shown.isRefused || (!isInTouch && !contains(reader.keyId()));
+    }
+
+    /** Takes the open datagram, a ticket that the relay's source has sent for a reader. */
+    void onIssued(long nowNs) {
+        if (wire.read(issued)
+                && issued.relayKeyId() == relay.keyId()
+                && issued.relayFirstClient() == relay.firstClient()
+                && issued.relayLastClient() == relay.lastClient()
+                && wire.restBytes() == Secret.WRAPPED_BYTES) {
+            wire.in().getBytes(wire.restOffset(), issuedTicket);
+            fresh.add(wordOf(issuedTicket), nowNs);
+        }
+    }
+
+    void onOutOfTouch(long nowNs) {
+        lapsesFromNs = nowNs + Feeds.TICKET_LIFETIME_NS;
     }
 
     void countSessions(Grant reader, int more) {
@@ -106,6 +142,8 @@ final class RetiredKeys {
     void poll(long source, long nowNs) {
         for (int i = 0; i < PER_POLL && isAnyDue(nowNs); i++) {
             Shown shown = (unchecked.isEmpty() ? checked : unchecked).remove();
+            boolean hasLapsed = shown.sessions > 0 && nowNs >= lapsesFromNs && !fresh.contains(shown.ticketWord, nowNs);
+            setRetired(shown, shown.isRefused || hasLapsed);
             if (shown.sessions == 0 && !shown.isShownAgain) {
                 byReader.remove(shown.reader);
                 byRequest.remove(shown.request);
@@ -119,19 +157,29 @@ final class RetiredKeys {
     }
 
     /** Takes the open datagram, and returns false unless it answers one of these checks. */
-    boolean onReceipt() {
+    boolean onReceipt(long nowNs) {
         Shown shown = byRequest.get(wire.session());
         if (shown == null || !wire.read(in) || in.ticketVerdict() <= 0 || !wire.bears(mac)) {
             return false;
         }
-        if (in.ticketVerdict() == RETIRED) {
-            retired.add(shown.reader.keyId());
+        shown.isRefused = in.ticketVerdict() == RETIRED;
+        setRetired(shown, shown.isRefused);
+        if (shown.isRefused) {
+            fresh.remove(shown.ticketWord);
         } else {
-            retired.remove(shown.reader.keyId());
+            fresh.add(shown.ticketWord, nowNs);
         }
         byRequest.remove(shown.request);
         beginRequest(shown);
         return true;
+    }
+
+    private void setRetired(Shown shown, boolean isRetired) {
+        if (isRetired) {
+            retired.add(shown.reader.keyId());
+        } else if (contains(shown.reader.keyId())) {
+            retired.remove(shown.reader.keyId());
+        }
     }
 
     private boolean isAnyDue(long nowNs) {

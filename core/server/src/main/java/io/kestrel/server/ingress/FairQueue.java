@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import org.agrona.BitUtil;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -42,6 +43,7 @@ final class FairQueue implements EnvelopeQueue {
 
     /** The sessions of one key that have something waiting. */
     static final class KeyQueue {
+        private final long newestId;
 
         /** Null unless the operator has capped the key's rate. */
         private TokenBucket cap;
@@ -50,7 +52,6 @@ final class FairQueue implements EnvelopeQueue {
         private boolean wasCapped;
 
         private long capBytesPerSecond;
-        int maxCreditBytes = SessionAccount.UNLIMITED;
         private final Queue<SessionQueue> sessions = new PriorityQueue<>(Comparator.comparingLong(it -> it.startTag));
         private long startTag;
         /** The tag by which it is sorted among the ready keys. It is out of date if envelopes have passed since. */
@@ -58,19 +59,42 @@ final class FairQueue implements EnvelopeQueue {
 
         private long virtualTime;
 
+        private KeyQueue(long newestId) {
+            this.newestId = newestId;
+        }
+
         private void setCap(long bytesPerSecond, long nowNs) {
             if (bytesPerSecond == capBytesPerSecond) {
                 return;
             }
             capBytesPerSecond = bytesPerSecond;
             wasCapped = true;
-            int burstBytes = burstBytes(capBytesPerSecond / 1e9 * BURST_NS);
+            int burstBytes = burstBytes((double) capBurstBytes());
 
             cap = capBytesPerSecond == 0 ? null : new TokenBucket(capBytesPerSecond, burstBytes, nowNs);
-            maxCreditBytes = cap == null ? SessionAccount.UNLIMITED : burstBytes;
+        }
+
+        /** A flow that made up for its lag at such a rate would starve the others for seconds. So its sessions take plain turns by bytes. */
+        private boolean hasSmallCap() {
+            return cap != null && capBurstBytes() < MIN_BURST_BYTES;
+        }
+
+        private long capBurstBytes() {
+            return (long) (capBytesPerSecond / 1e9 * BURST_NS);
+        }
+
+        /** The sessions that wait divide what the cap lets through in {@link #BURST_NS}, so that nothing they accept runs out of time. */
+        int maxCreditBytes() {
+            return cap == null
+                    ? SessionAccount.UNLIMITED
+                    : Math.clamp(
+                            capBurstBytes() / Math.max(1, sessions.size()),
+                            Request.costBytes(1),
+                            SessionAccount.UNLIMITED);
         }
     }
 
+    private final LongUnaryOperator newestIdOf;
     private final Long2ObjectHashMap<KeyQueue> keys = new Long2ObjectHashMap<>();
     private final Queue<KeyQueue> ready = new PriorityQueue<>(Comparator.comparingLong(it -> it.rank));
     private final List<KeyQueue> overCap = new ArrayList<>();
@@ -84,15 +108,15 @@ final class FairQueue implements EnvelopeQueue {
     private int burstBytes = MIN_BURST_BYTES;
     private int ceilingBytes = Request.FIRST_CREDIT_BYTES;
 
-    /** @param capsByKey bytes a second, for the keys that have a cap */
-    FairQueue(Map<Long, Long> capsByKey, long nowNs) {
-        setCaps(capsByKey, nowNs);
+    /** @param newestIdOf gives the ID under which a key and its renewal share one queue, and so one share and one cap */
+    FairQueue(LongUnaryOperator newestIdOf) {
+        this.newestIdOf = newestIdOf;
     }
 
-    /** Replaces all caps. What waits keeps its place. */
+    /** Replaces all caps, which are in bytes a second by newest ID. What waits keeps its place. */
     void setCaps(Map<Long, Long> capsByKey, long nowNs) {
         hasCaps |= !capsByKey.isEmpty();
-        keys.forEach((id, key) -> key.setCap(capsByKey.getOrDefault(id, 0L), nowNs));
+        keys.forEach((_, key) -> key.setCap(capsByKey.getOrDefault(key.newestId, 0L), nowNs));
         capsByKey.forEach((id, cap) -> keyOf(id).setCap(cap, nowNs));
     }
 
@@ -104,7 +128,7 @@ final class FairQueue implements EnvelopeQueue {
 
     /** A slot that was a capped key's keeps that key's credit until an envelope of its next session has come here. */
     boolean isCapped(SessionQueue session, long keyId) {
-        return hasCaps && (isCapped(session.key) || isCapped(keys.get(keyId)));
+        return hasCaps && (isCapped(session.key) || isCapped(keyOf(keyId)));
     }
 
     /**
@@ -166,7 +190,7 @@ final class FairQueue implements EnvelopeQueue {
         }
         session.queuedSinceNs = nowNs;
         key.sessions.add(session);
-        session.limitCredit(key.maxCreditBytes);
+        session.limitCredit(key.maxCreditBytes());
     }
 
     /**
@@ -230,7 +254,8 @@ final class FairQueue implements EnvelopeQueue {
     /** Brings the key and the tag of a session that has been idle up to date. */
     private KeyQueue bind(SessionQueue session, long keyId, long nowNs) {
         KeyQueue key = keyOf(keyId);
-        session.startTag = Math.max(session.key == key ? session.startTag : 0, key.virtualTime - burstBytes);
+        int lagBytes = key.hasSmallCap() ? 0 : burstBytes;
+        session.startTag = Math.max(session.key == key ? session.startTag : 0, key.virtualTime - lagBytes);
         session.key = key;
         if (!session.isMeasured) {
             session.startMeasuring(nowNs);
@@ -242,8 +267,8 @@ final class FairQueue implements EnvelopeQueue {
     private void charge(SessionQueue session, Ring in, long envelope, long waitedNs) {
         KeyQueue key = session.key;
         key.virtualTime = Math.max(key.virtualTime, session.startTag);
-        session.charge(in, envelope, waitedNs);
         int costBytes = Envelope.costBytes(in, envelope);
+        session.charge(costBytes, key.hasSmallCap() ? costBytes : Envelope.shareBytes(in, envelope), waitedNs);
         key.startTag += costBytes;
         if (key.cap != null) {
             key.cap.spend(costBytes);
@@ -328,7 +353,8 @@ final class FairQueue implements EnvelopeQueue {
             if (keys.size() >= MAX_IDLE_KEYS + measured.size()) {
                 keys.values().removeIf(it -> it.sessions.isEmpty() && it.cap == null);
             }
-            key = new KeyQueue();
+            long newestId = newestIdOf.applyAsLong(id);
+            key = newestId == id ? new KeyQueue(id) : keyOf(newestId);
             keys.put(id, key);
         }
         return key;

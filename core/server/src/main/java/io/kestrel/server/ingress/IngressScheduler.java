@@ -6,9 +6,10 @@ import io.kestrel.log.Ring;
 import io.kestrel.server.link.LinkScheduler;
 import io.kestrel.server.runtime.Leadership;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.runtime.SharedCaps;
+import io.kestrel.transport.Key;
 import io.kestrel.transport.Pipe;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -47,6 +48,7 @@ public final class IngressScheduler {
     private final CommitWindow window = new CommitWindow();
     private final BurstQueue burstQueue = new BurstQueue();
     private final FairQueue fairQueue;
+    private final Key nodeKey;
     private final Map<Long, Long> capsOfFile;
     private KeyCaps.Table capsOfLog;
 
@@ -75,19 +77,18 @@ public final class IngressScheduler {
         this.sink = sink;
         this.leadership = leadership;
         this.link = node.link();
+        this.nodeKey = node.key();
         this.capsOfFile = node.settings().keyBytesPerSecond();
         this.nowNs = node.nowNs();
-        this.fairQueue = new FairQueue(capsOfFile, nowNs);
+        this.fairQueue = new FairQueue(nodeKey::newestIdOf);
     }
 
-    /** A cap in the log goes before one in the cluster file. It is cheap to pass the same table again. */
+    /** Call this before each poll. It is cheap to pass the same table again. */
     @SuppressWarnings("ReferenceEquality")
     public void setCaps(KeyCaps.Table logged) {
         if (logged != capsOfLog) {
             capsOfLog = logged;
-            Map<Long, Long> caps = new TreeMap<>(capsOfFile);
-            logged.bytesPerSecondByKey().forEach((keyId, cap) -> caps.put(keyId, (long) cap));
-            fairQueue.setCaps(caps, nowNs);
+            fairQueue.setCaps(new SharedCaps(nodeKey, logged).byNewestId(capsOfFile), nowNs);
             // A newly capped session may wait in the burst queue, and no session may be in both queues.
             burstQueue.moveTo(fairQueue, nowNs);
             isSharingFairly = true;

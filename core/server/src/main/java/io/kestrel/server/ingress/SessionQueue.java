@@ -135,9 +135,9 @@ final class SessionQueue {
     }
 
     /** Counts an envelope as served. */
-    void charge(Ring in, long envelope, long waitedNs) {
-        startTag += Envelope.shareBytes(in, envelope);
-        servedBytes += Envelope.costBytes(in, envelope);
+    void charge(int costBytes, int shareBytes, long waitedNs) {
+        startTag += shareBytes;
+        servedBytes += costBytes;
         leastWaitNs = Math.min(leastWaitNs, waitedNs);
     }
 
@@ -172,7 +172,7 @@ final class SessionQueue {
      */
     boolean adjustCredit(
             long targetNs, long horizonNs, long floorBytes, boolean isBelowShare, boolean isOverloaded, long nowNs) {
-        int maxBytes = key.maxCreditBytes;
+        int maxBytes = key.maxCreditBytes();
         int creditBytes = account.creditBytes();
         if (servedBytes == 0 && !isEmpty() && !isInBurst) {
             bytesPerNs = Math.min(bytesPerNs, (double) ring.capacity() / (nowNs - servedSinceNs + 1));
@@ -185,7 +185,7 @@ final class SessionQueue {
         if (isBacklogged) {
             // One interval's rate may be a stall's, and credit grows back slowly, so each cut is by half at most.
             long bytes = Math.max((long) (bytesPerNs * horizonNs), Math.min(creditBytes / 2, ring.capacity()));
-            creditBytes = Math.clamp(Math.max(bytes, floorBytes), MIN_CREDIT_BYTES, maxBytes);
+            creditBytes = Math.clamp(Math.max(bytes, floorBytes), Math.min(MIN_CREDIT_BYTES, maxBytes), maxBytes);
         } else if (!hasStandingQueue) {
             creditBytes = Math.min(maxBytes, creditBytes + creditBytes / (isBelowShare || !isOverloaded ? 4 : 16));
         }

@@ -9,6 +9,7 @@ import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.Appender;
 import io.kestrel.log.ClusterVersion;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.runtime.SharedCaps;
 import io.kestrel.server.status.AdminService;
 import io.kestrel.server.status.StatusService;
 import java.util.HexFormat;
@@ -85,12 +86,14 @@ final class LeaderAdmin implements AdminService.Authority {
     }
 
     /** The revision keeps a late copy of one request from undoing the next. */
-    private Verdict cap(AdminChange change, long capsRevision, long askerKeyId) {
+    private Verdict cap(AdminChange asked, long capsRevision, long askerKeyId) {
         KeyCaps caps = state.keyCaps();
-        if (caps.inForce().of(change.keyId()) == change.amount()) {
+        SharedCaps shared = new SharedCaps(node.key(), caps.inForce());
+        AdminChange change = shared.nextStep(asked, caps.isFull()).orElse(null);
+        if (change == null) {
             return Verdict.DONE;
         }
-        if (!caps.hasRoomFor(change.keyId())) {
+        if (caps.isFull() && !shared.findsPlaceFor(asked)) {
             return Verdict.TOO_MANY_CAPS;
         }
         if (capsRevision == caps.inForce().revision()

@@ -65,8 +65,8 @@ public final class PeerArchives {
             sizeLimits[node.slot()] = ownBytes;
             boolean isChanged = false;
             for (int id = 0; id < sizeLimits.length; id++) {
-                sizeLimits[id] = sizeLimits[id] == 0 ? record.get().of(id) : sizeLimits[id];
-                isChanged |= sizeLimits[id] != record.get().of(id);
+                sizeLimits[id] = sizeLimits[id] == 0 ? record.get().ofSlot(id) : sizeLimits[id];
+                isChanged |= sizeLimits[id] != record.get().ofSlot(id);
             }
             changed = isChanged ? sizeLimits.clone() : null;
         }

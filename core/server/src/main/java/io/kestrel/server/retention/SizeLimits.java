@@ -5,16 +5,16 @@ import io.kestrel.archive.RecordType;
 /** The file {@code size-limits}: how many bytes each node was last known to keep under {@code expire_by_size}. */
 public final class SizeLimits {
     public static final RecordType<SizeLimits> TYPE = new RecordType<>(
-            "size-limits", in -> new SizeLimits(in.nextLongs()), (limits, out) -> out.putLongs(limits.bytesByNode));
+            "size-limits", in -> new SizeLimits(in.nextLongs()), (limits, out) -> out.putLongs(limits.bytesBySlot));
 
-    private final long[] bytesByNode;
+    private final long[] bytesBySlot;
 
-    SizeLimits(long[] bytesByNode) {
-        this.bytesByNode = bytesByNode;
+    SizeLimits(long[] bytesBySlot) {
+        this.bytesBySlot = bytesBySlot;
     }
 
     /** 0 if it is not known. */
-    public long of(int node) {
-        return node < bytesByNode.length ? bytesByNode[node] : 0;
+    public long ofSlot(int slot) {
+        return slot < bytesBySlot.length ? bytesBySlot[slot] : 0;
     }
 }

@@ -21,6 +21,7 @@ import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.sequencer.OpeningOrder.Challenger;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.HolderQuery;
+import io.kestrel.transport.Key;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.TokenBucket;
@@ -47,6 +48,7 @@ public final class RequestProcessor {
         void to(int successor);
     }
 
+    private final Key nodeKey;
     private final Replica replica;
     private final ReplicatedState replicatedState;
     private final ClientTable clients;
@@ -99,6 +101,7 @@ public final class RequestProcessor {
             LeaderClock logClock,
             int epoch,
             StepDown stepDown) {
+        this.nodeKey = node.key();
         this.majority = majority;
         this.replica = replica;
         this.replicatedState = replica.replicatedState;
@@ -423,13 +426,18 @@ public final class RequestProcessor {
             if (argument == epoch) {
                 stepDown.to(client);
             }
-        } else if (!replicatedState.isRevoked(argument)
-                || replicatedState.revokedKeys().isUnlogged(argument)) {
-            if (!replicatedState.hasRoomForRevocation(client == Request.FROM_RESERVE)) {
-                return Answer.FULL;
+            return Answer.DONE;
+        }
+        // A key's renewal goes with it, even if the asker knows of none.
+        for (long revoked : new long[] {argument, nodeKey.newestIdOf(argument)}) {
+            if (!replicatedState.isRevoked(revoked)
+                    || replicatedState.revokedKeys().isUnlogged(revoked)) {
+                if (!replicatedState.hasRoomForRevocation(client == Request.FROM_RESERVE)) {
+                    return Answer.FULL;
+                }
+                replicatedState.appendRevocation(appender, revoked);
+                accessLog.onRevocation(revoked, keyId);
             }
-            replicatedState.appendRevocation(appender, argument);
-            accessLog.onRevocation(argument, keyId);
         }
         return Answer.DONE;
     }

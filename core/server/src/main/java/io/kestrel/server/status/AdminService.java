@@ -8,6 +8,7 @@ import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.ClusterVersion;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.runtime.SharedCaps;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.ReadLimit;
 import io.kestrel.transport.Roots;
@@ -79,7 +80,7 @@ public final class AdminService {
                 .clusterVersion(state.version().inForce())
                 .nodeVersion(ClusterVersion.NEWEST)
                 .skippedClients(in.skippedClients())
-                .subjectCap(caps.of(change.keyId()))
+                .subjectCap(new SharedCaps(node.key(), caps).of(change.keyId()))
                 .isSubjectRevoked(Wire.flag(state.isRevoked(change.keyId())))
                 .verdict((short) verdict.ordinal());
         if (in.skippedClients() >= 0) {

@@ -10,7 +10,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,7 +32,10 @@ class SessionQueueTest {
             long before = threads.getCurrentThreadAllocatedBytes();
             for (int client = 0; client < IDS; client++) {
                 session.add(envelopeOf(client), 0);
-                session.charge(session.ring(), session.head(), 0);
+                session.charge(
+                        Envelope.costBytes(session.ring(), session.head()),
+                        Envelope.shareBytes(session.ring(), session.head()),
+                        0);
                 session.dropOldest();
             }
             leastBytes = Math.min(leastBytes, threads.getCurrentThreadAllocatedBytes() - before);
@@ -46,7 +48,7 @@ class SessionQueueTest {
     void envelopesKeepTheirOrderWhenABurstBecomesOverload() {
         SessionQueue session = newSession();
         BurstQueue burstQueue = new BurstQueue();
-        FairQueue fairQueue = new FairQueue(Map.of(), 0);
+        FairQueue fairQueue = new FairQueue(id -> id);
         List<Integer> served = new ArrayList<>();
         for (int client = 0; client < 3; client++) {
             burstQueue.add(session, envelopeOf(client), 0, 0);

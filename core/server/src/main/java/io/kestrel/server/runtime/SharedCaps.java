@@ -1,0 +1,75 @@
+package io.kestrel.server.runtime;
+
+import io.kestrel.client.status.AdminChange;
+import io.kestrel.consensus.KeyCaps;
+import io.kestrel.transport.Key;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Reads the log's caps so that a key and its renewal share one. An entry for either ID holds for both, and the renewal's goes first.
+ * While there is room, both keep their entries, because a leader of 0.2.0 knows each ID only by its own.
+ */
+public record SharedCaps(Key nodeKey, KeyCaps.Table logged) {
+    /** In bytes a second, by {@link Key#newestIdOf}. A cap in the log goes before one in the cluster file. */
+    public Map<Long, Long> byNewestId(Map<Long, Long> ofFile) {
+        Map<Long, Long> caps = new TreeMap<>();
+        addTo(caps, ofFile);
+        addTo(caps, logged.bytesPerSecondByKey());
+        return caps;
+    }
+
+    /** The entry of that key's renewal, or else its own; 0 if there is neither. A renewal without an entry needs one, and so reads as 0. */
+    public int of(long keyId) {
+        int ofNewest = logged.of(nodeKey.newestIdOf(keyId));
+        return ofNewest != 0 ? ofNewest : logged.of(keyId);
+    }
+
+    /** Whether that change can be made in a table that is full. */
+    public boolean findsPlaceFor(AdminChange change) {
+        return change.amount() == 0
+                || superseded().isPresent()
+                || entryOfSameKey(change, _ -> true).isPresent();
+    }
+
+    /**
+     * The next record that the change needs; empty once it is made. A full table gives up an old ID's entry that its renewal has too.
+     * If it has no such entry, it takes a renewal's as one more, which makes the old ID's the next to go.
+     */
+    public Optional<AdminChange> nextStep(AdminChange change, boolean isFull) {
+        long keyId = change.keyId();
+        boolean isOldId = nodeKey.givesSuccessorTo(keyId);
+        if (isOldId && change.amount() == 0) {
+            // That is how an old ID is retired, so its renewal keeps its entry.
+            return Optional.of(change).filter(_ -> logged.of(keyId) != 0);
+        }
+        Optional<Long> differing = entryOfSameKey(change, id -> logged.of(id) != change.amount());
+        if (differing.isPresent() || (isFull ? of(keyId) : logged.of(keyId)) == change.amount()) {
+            return differing.map(id -> AdminChange.cap(id, change.amount()));
+        }
+        return Optional.of(
+                isFull ? superseded().map(id -> AdminChange.cap(id, 0)).orElse(change) : change);
+    }
+
+    private Optional<Long> entryOfSameKey(AdminChange change, Predicate<Long> condition) {
+        long newest = nodeKey.newestIdOf(change.keyId());
+        return firstEntry(id -> nodeKey.newestIdOf(id) == newest && condition.test(id));
+    }
+
+    private Optional<Long> superseded() {
+        return firstEntry(id -> nodeKey.givesSuccessorTo(id) && logged.of(nodeKey.successorOf(id)) != 0);
+    }
+
+    private Optional<Long> firstEntry(Predicate<Long> condition) {
+        return logged.bytesPerSecondByKey().keySet().stream().filter(condition).findFirst();
+    }
+
+    private void addTo(Map<Long, Long> caps, Map<Long, ? extends Number> source) {
+        source.forEach((keyId, cap) -> {
+            long newest = nodeKey.newestIdOf(keyId);
+            caps.put(newest, (source.containsKey(newest) ? source.get(newest) : cap).longValue());
+        });
+    }
+}
