@@ -329,12 +329,14 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-290: a key for a topic of 19 digits opened nothing](other-290-a-long-topic-was-misread.md)
 - [other-298: two steps for a lost site were refused as written](other-298-steps-for-a-lost-site-were-refused.md)
 - [crash-257: no service started while the cold store was down](crash-257-a-service-needed-the-cold-store-to-start.md)
+- [crash-258: `member add` stopped a majority, if the nodes' `lanes` differed](crash-258-member-add-stopped-voters.md)
 - [crash-262: commands damaged the files that they rewrote](crash-262-commands-damaged-their-files.md)
 - [crash-260: a backlog with large outputs filled a service's heap](crash-260-a-backlog-filled-a-services-heap.md)
 - [crash-405: a copy under another account could not read shared snapshots](crash-405-snapshots-were-private.md)
 - [crash-406: a service could not start while its outputs' cluster had one node up](crash-406-one-node-of-the-outputs-stopped-a-start.md)
 - [crash-259: an expired file that could not be opened stopped its node](crash-259-an-expired-file-stopped-its-node.md)
 - [crash-263: a service failed to start while other copies pruned its snapshots](crash-263-a-service-start-raced-pruning.md)
+- [crash-264: a member with an ID of 8 or more refused its own folder](crash-264-a-high-id-refused-its-folder.md)
 - [crash-265: `dev` ended in an internal error if an added member led](crash-265-dev-knew-only-the-founders.md)
 - [other-430: one FIX broker's backlog got another disconnected](other-430-a-busy-fix-broker-disconnected-another.md)
 - [other-284: a leader whose clock had gained wrote markers without end](other-284-a-drifting-leader-wrote-markers.md)

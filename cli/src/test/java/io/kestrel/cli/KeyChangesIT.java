@@ -8,6 +8,7 @@ import io.kestrel.cli.cluster.RevokedKeysFile;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Via;
+import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.status.AdminChange;
 import io.kestrel.transport.Grant;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -313,9 +315,15 @@ class KeyChangesIT {
                 restart(cluster, 0, 1, 2);
             }
             Run _ = cluster.run("sub", "--via=shm", "--key", key);
-            Run.until(
-                    "it is listed",
-                    () -> cluster.run("readers").succeeds().stdout().contains("auditor"));
+            Operator operator = new Operator(ClusterFile.read(cluster.file), cluster.key());
+            for (boolean hasSession : List.of(true, false)) {
+                Run.until(
+                        "the session in which it fetches a pass comes and goes",
+                        () -> hasSession
+                                == operator.takeStock(Duration.ofSeconds(10)).outdatedClients().stream()
+                                        .anyMatch(client -> client.keyId()
+                                                == KeyFile.read(key).grant().keyId()));
+            }
 
             assertThat(cluster.run("key", "rotate").succeeds().stdout()).contains("auditor");
             cluster.run("key", "rotate", "finish").failsWith(1, "old keys");

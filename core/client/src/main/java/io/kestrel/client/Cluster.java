@@ -159,7 +159,12 @@ public record Cluster(
 
     /** A member's slot must be below this. It is less than {@link MemberList#SLOTS} if the lanes leave too few ports for replicators. */
     public int usableSlots() {
-        return Math.min(MemberList.SLOTS, REPLICATOR_PORTS + MAX_LANES - settings.lanes());
+        return usableSlots(settings.lanes());
+    }
+
+    /** Those of a node with so many lanes. */
+    public static int usableSlots(int lanes) {
+        return Math.min(MemberList.SLOTS, REPLICATOR_PORTS + MAX_LANES - lanes);
     }
 
     /** Some of the relays and then all the voters, each in random order, so that readers spread themselves. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.agrona.collections.Int2IntHashMap;
 
 /**
  * Which nodes vote at present, and what a majority of them is. No other class works that out. Any two majorities share a node, so half
@@ -19,6 +20,9 @@ public final class Membership {
 
     /** @param ids by slot; -1 where there is no member */
     private record Sets(int voters, int electorate, int members, int leaving, List<Integer> ids, boolean isLogged) {}
+
+    /** By ID, as each peer last told. Only the consensus thread uses it. */
+    private final Int2IntHashMap usableSlots = new Int2IntHashMap(Integer.MAX_VALUE);
 
     private volatile Sets sets;
 
@@ -52,6 +56,20 @@ public final class Membership {
             }
         }
         sets = new Sets(votersOf(latest), votersOf(latest) | votersOf(settled), members, leaving, ids, isLogged);
+    }
+
+    /** That member has ports for peers in only so many slots, and would stop at a list that has more. */
+    public void onUsableSlots(int node, int slots) {
+        usableSlots.put(idAt(node), slots);
+    }
+
+    /** How many slots all the members that have been heard can use. */
+    public int commonSlots() {
+        int slots = SLOTS;
+        for (int node = 0; node < SLOTS; node++) {
+            slots = isMember(node) ? Math.min(slots, usableSlots.get(idAt(node))) : slots;
+        }
+        return slots;
     }
 
     /** The set that holds only that node. */

@@ -1,5 +1,6 @@
 package io.kestrel.server.peer;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Setting;
 import io.kestrel.client.Settings;
 import io.kestrel.client.members.MemberDirectory;
@@ -201,6 +202,7 @@ public final class PeerHandshake {
 
         long differences = digests.readDifferences(peers.wire);
         boolean isNews = listener.onDifferences(sender, differences);
+        node.members().onUsableSlots(sender, Cluster.usableSlots(digests.peerLanes()));
         int segmentBytes = node.settings().segmentBytes();
         if (in.segmentBytes() != segmentBytes) {
             if (isNews || mayComplain(nowNs)) {

@@ -1,10 +1,12 @@
 package io.kestrel.server.peer;
 
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Setting;
 import io.kestrel.client.Settings;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.SettingDigestDecoder;
 import io.kestrel.transport.wire.SettingDigestEncoder;
+import org.agrona.collections.Int2IntHashMap;
 
 /** A digest of each of this node's settings, as a greeting carries them, and their comparison with a peer's. */
 final class SettingDigests {
@@ -14,8 +16,16 @@ final class SettingDigests {
     private final boolean[] isKnownTag = new boolean[Long.SIZE];
     private final SettingDigestEncoder out = new SettingDigestEncoder();
     private final SettingDigestDecoder in = new SettingDigestDecoder();
+    /** The setting has so few values that a peer's digest shows its own. */
+    private final Int2IntHashMap lanesByDigest = new Int2IntHashMap(0);
+
+    private int peerLanes;
 
     SettingDigests(Settings settings) {
+        for (int lanes = 1; lanes <= Cluster.MAX_LANES; lanes++) {
+            lanesByDigest.put(
+                    Setting.LANES.digest(settings.toBuilder().lanes(lanes).build()), lanes);
+        }
         for (Setting setting : Setting.values()) {
             digestByTag[setting.tag()] = setting.digest(settings);
             isKnownTag[setting.tag()] = true;
@@ -40,7 +50,13 @@ final class SettingDigests {
             if (tag < digestByTag.length && isKnownTag[tag] && in.digest() != digestByTag[tag]) {
                 differences |= 1L << tag;
             }
+            peerLanes = tag == Setting.LANES.tag() ? lanesByDigest.get(in.digest()) : peerLanes;
         }
         return differences;
+    }
+
+    /** Those of the peer whose digests were read last. */
+    int peerLanes() {
+        return peerLanes;
     }
 }

@@ -82,7 +82,7 @@ final class LeaderMembers implements StatusService.MemberAdmin {
         MemberList list = tracker.latest().version() == 0
                 ? MemberList.ofFounders(node.cluster().size())
                 : tracker.latest();
-        int slots = node.cluster().usableSlots();
+        int slots = Math.min(node.cluster().usableSlots(), node.members().commonSlots());
         Optional<Verdict> objection =
                 change.objectionIn(list, slots).or(() -> objectionNow(change, change.applyTo(list, slots), nowNs));
         if (objection.isPresent() || !append(change.applyTo(list, slots))) {
