@@ -227,6 +227,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-253: a `publish-subscribe` key for one client read every client's messages](access-253-a-role-read-everything.md)
 - [access-254: `restore` took a forged backup that a revoked reader had signed](access-254-a-revoked-reader-forged-a-backup.md)
 - [access-255: with a named AWS profile missing, the nodes used the host's role](access-255-a-missing-profile-fell-to-the-hosts-role.md)
+- [access-423: a session that a relay had moved between its threads outlived its retired key](access-423-a-moved-reader-outlived-its-key.md)
+- [access-424: `key revoke` succeeded beside an old `issued-keys`, and the renewed key worked](access-424-revoke-trusted-an-old-register.md)
+- [access-425: a rewritten key lost its ACL, and was opened to its group](access-425-a-rewritten-key-lost-its-acl.md)
 - [hang-1: one slow disk kept a majority from electing a leader, or from keeping one](hang-1-one-slow-disk.md)
 - [hang-2: a leader that served nobody led for ever](hang-2-leader-that-served-nobody.md)
 - [hang-3: readers waited for ever](hang-3-source-that-supplies-nothing.md)

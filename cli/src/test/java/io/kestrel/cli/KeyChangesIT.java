@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.cli.cluster.KeyRegister;
 import io.kestrel.cli.cluster.Operator;
 import io.kestrel.cli.cluster.RevokedKeysFile;
 import io.kestrel.client.Cluster;
@@ -180,9 +181,9 @@ class KeyChangesIT {
         }
     }
 
-    /** These small segments leave the log 128 places for caps, and a renewed key takes two. */
+    /** These small segments leave the log 128 places for caps, which is too few for both IDs of every key. */
     @Test
-    void renewalThatRunsOutOfPlacesForCapsSaysHowToGoOnAndLeavesNoNewKeyUncapped() {
+    void renewalWithOverHalfOfThePlacesForCapsInUseLeavesNoIdUncapped() {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             Key nodeKey = KeyFile.read(cluster.folder.resolve("node.key"));
             Operator operator = new Operator(cluster.cluster, cluster.key());
@@ -197,20 +198,13 @@ class KeyChangesIT {
                 restart(cluster, 0, 1, 2);
             }
 
-            cluster.run("key", "renew", files.toArray())
-                    .failsWith(1, "gateway-63.key", "4 of the 66", "kestrel key cap ID --remove", "renews");
-
-            assertThat(KeyFile.read(files.get(62)).grant().keyId()).isEqualTo(63);
-            cluster.run("key", "list", "--json").succeeds().json().stream()
-                    .flatMap(key -> key.findValuesAsText("renews").stream())
-                    .limit(4)
-                    .forEach(old -> cluster.run("key", "cap", old, "--remove").succeeds());
             cluster.run("key", "renew", files.toArray()).succeeds();
             for (Path file : files) {
                 Grant renewed = KeyFile.read(file).grant();
                 assertThat(renewed.keyId()).isNotEqualTo(renewed.firstClient());
                 assertThat(capAfter(operator, AdminChange.nothing(renewed.keyId())))
-                        .isEqualTo(1000 * renewed.firstClient());
+                        .isEqualTo(1000 * renewed.firstClient())
+                        .isEqualTo(capAfter(operator, AdminChange.nothing(renewed.firstClient())));
             }
         }
     }
@@ -327,6 +321,29 @@ class KeyChangesIT {
 
             assertThat(cluster.run("key", "rotate").succeeds().stdout()).contains("auditor");
             cluster.run("key", "rotate", "finish").failsWith(1, "old keys");
+        }
+    }
+
+    @Test
+    void revocationFailsBesideARegisterThatHasMissedAChangeOfTheNodesKey() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            long ofAnotherRoot = ~cluster.key().grant().keyId();
+            new KeyRegister(cluster.file).noteIssued("gateway", new Grant(ofAnotherRoot, Grant.Role.PUBLISH, 1, 1));
+
+            cluster.run("key", "revoke", "gateway").failsWith(1, "latest issued-keys");
+        }
+    }
+
+    @Test
+    void pubUnderASmallCapLosesNothing() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path key = add(cluster, "gateway", "publish");
+            cluster.run("key", "cap", key, "4KB").succeeds();
+
+            cluster.run("pub", "--client=1", "--key", key)
+                    .type(("x".repeat(120) + "\n").repeat(400))
+                    .endInput()
+                    .succeeds();
         }
     }
 

@@ -305,6 +305,12 @@ public final class KeyCommand {
             AdminClient.Report leader = KeyCapCommand.commit(operator, AdminChange.nothing(0), timeout);
             AdminClient members = operator.administer(
                     AdminChange.nothing(0), it -> it.awaited().isEmpty(), STRAGGLER_WAIT);
+            if (ids.isRegisterStale(List.of(leader))
+                    && ids.isRegisterStale(members.reports().values())) {
+                throw new KestrelException(
+                        "That ID is revoked, but it is from before a change of the nodes' key that this issued-keys has missed, so the key"
+                                + " may still work under another; run this again beside the latest issued-keys, or name the key's present file.");
+            }
             if (!ids.isWhole(List.of(leader)) || !ids.isWhole(members.reports().values())) {
                 throw new KestrelException(
                         "That ID is revoked, but the nodes' key is being changed, so the key may still work under another;"

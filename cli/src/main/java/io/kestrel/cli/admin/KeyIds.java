@@ -10,6 +10,7 @@ import io.kestrel.transport.Roots;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The IDs that changes of the nodes' key have given one key, as far as this folder can tell. The nodes' key computes an ID's successor,
@@ -17,16 +18,22 @@ import java.util.List;
  *
  * @param all the oldest first
  * @param isFirstKnown whether the register shows that the key had no ID before the first of those
+ * @param lastIssued the latest ID that the register shows as issued, unless it also shows that one as retired
  */
-record KeyIds(List<Long> all, boolean isFirstKnown) {
+record KeyIds(List<Long> all, boolean isFirstKnown, OptionalLong lastIssued) {
     /** A register that cannot be read is only a warning, as it must not hold a revocation up. */
     static KeyIds of(long keyId, ClientOptions client) {
         List<Long> all = new ArrayList<>(List.of(keyId));
         boolean isFirstKnown = false;
+        OptionalLong lastIssued = OptionalLong.empty();
         try {
             KeyRegister register = new KeyRegister(client.file());
             all = new ArrayList<>(register.idsOfSameKey(keyId));
             isFirstKnown = register.names().containsKey(all.getFirst());
+            if (register.names().containsKey(all.getLast())
+                    && register.liveIdsOfSameKey(keyId).contains(all.getLast())) {
+                lastIssued = OptionalLong.of(all.getLast());
+            }
         } catch (KestrelException e) {
             Errors.say(e.getMessage());
         }
@@ -34,12 +41,20 @@ record KeyIds(List<Long> all, boolean isFirstKnown) {
         if (key.roots() != null && key.givesSuccessorTo(all.getLast())) {
             all.add(key.successorOf(all.getLast()));
         }
-        return new KeyIds(List.copyOf(all), isFirstKnown);
+        return new KeyIds(List.copyOf(all), isFirstKnown, lastIssued);
     }
 
     /** The nodes' key if it is named or at hand, and otherwise the operator's. */
     static Key strongestKey(ClientOptions client) {
         return client.keyFile == null && client.hasNodeKey() ? client.nodeKey(null) : client.key();
+    }
+
+    /** Whether the register has missed a change of the nodes' key, and so perhaps a renewal: no member accepts the root of its latest ID. */
+    boolean isRegisterStale(Collection<AdminClient.Report> members) {
+        return lastIssued.stream()
+                .anyMatch(id -> members.stream()
+                        .noneMatch(member -> Roots.haveSameLabel(id, member.oldestRoot())
+                                || Roots.haveSameLabel(id, member.newestRoot())));
     }
 
     /** Whether the key has no further ID under any root that those members accept. */

@@ -231,6 +231,22 @@ class FairShareTest {
                 .isGreaterThan(14L * cap);
     }
 
+    @KnownIssue("other-291")
+    @Test
+    void gatewayThatBurstsBeforeItIsOpenLosesNothingUnderASmallCap() {
+        Key key = key();
+        rig.administer(rig.nodeKey, AdminChange.cap(key.grant().keyId(), 2000));
+        PlainClient.Caller caller =
+                new PlainClient(rig.outside.start("gateway"), rig.cluster, key, 5 * SECOND).gateway(1);
+
+        while (!caller.isHeld()) {
+            caller.publish(new byte[120]);
+        }
+        rig.world.runFor(6 * SECOND);
+
+        assertThat(caller.count(Outcome.Sequenced.class)).isEqualTo(caller.outcomes.size());
+    }
+
     @Test
     void theNextTenantOfACappedKeysSlotIsNotHeldToItsCap() {
         rig.drives.forEach(drive -> drive.slowBy(5 * MS));

@@ -92,6 +92,24 @@ class RetiredKeyTest {
                 .isFalse();
     }
 
+    @Test
+    void relayEndsRetiredSessionsThatItHasMovedBetweenItsThreads() {
+        rig.handOut(switched);
+        Program program = relayHost.start("relay");
+        Relay relay = new Relay(program.host(), rig.cluster, relayKey, address, List.of(), new Relay.Options(8));
+        relay.workers().forEach(program::run);
+        for (int i = 0; i < 16; i++) {
+            UncheckedCommands.trustRelay(subscribe(rig.key(Grant.Role.SUBSCRIBE, 0)), address);
+        }
+        rig.world.runFor(4 * SECOND);
+        assertThat(relay.counters().get(Counter.SUBSCRIBERS)).isEqualTo(16);
+
+        rig.handOut(switched.with(new Roots(switched.root())));
+        rig.world.runFor(2 * SECOND);
+
+        assertThat(relay.counters().get(Counter.SUBSCRIBERS)).isZero();
+    }
+
     /** As nodes of 0.2.0. */
     private void answerNoChecks() {
         rig.hosts.forEach(node -> rig.fabric.cut(node, relayHost));

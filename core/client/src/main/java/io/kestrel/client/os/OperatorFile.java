@@ -1,7 +1,9 @@
 package io.kestrel.client.os;
 
 import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kestrel.client.KestrelException;
@@ -39,7 +41,7 @@ public final class OperatorFile {
 
     private OperatorFile() {}
 
-    /** Makes or replaces the file in one step. A file that exists keeps its owner, group and mode, and a symbolic link stays one. */
+    /** Makes or replaces the file in one step. A file that exists keeps its owner, group, mode and ACL, and a symbolic link stays one. */
     public static void replace(Path file, byte[] content, Access access) throws IOException {
         Path target = target(file);
         createFolder(target.getParent());
@@ -47,13 +49,13 @@ public final class OperatorFile {
         try {
             rename(draft, target);
         } finally {
-            Files.deleteIfExists(draft);
+            discard(draft);
         }
     }
 
     /** Throws what {@link #replace} would, and changes nothing. */
     public static void requireReplaceable(Path file, byte[] content, Access access) throws IOException {
-        Files.delete(writeDraft(target(file), content, access));
+        discard(writeDraft(target(file), content, access));
     }
 
     /** Makes an empty file, unless there is one. */
@@ -74,7 +76,7 @@ public final class OperatorFile {
         Files.writeString(file, (isLineOpen ? "\n" : "") + text + "\n", APPEND, DSYNC);
     }
 
-    /** Within one folder. */
+    /** Within one file system. */
     public static void rename(Path from, Path to) throws IOException {
         Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
         syncFolderOf(to);
@@ -98,10 +100,10 @@ public final class OperatorFile {
         }
     }
 
-    /** The draft starts as its maker's alone, so a secret is never open to others. */
+    /** The draft lies in a folder that is its maker's alone, so a secret is never open to others. */
     private static Path writeDraft(Path target, byte[] content, Access access) throws IOException {
-        Path draft = Files.createTempFile(target.getParent(), ".kestrel", ".new");
-        try (FileChannel channel = FileChannel.open(draft, WRITE, LinkOption.NOFOLLOW_LINKS)) {
+        Path draft = Files.createTempDirectory(target.getParent(), ".kestrel").resolve("new");
+        try (FileChannel channel = openLike(target, draft)) {
             Channels.newOutputStream(channel).write(content);
             PosixFileAttributeView attributes =
                     Files.getFileAttributeView(draft, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
@@ -113,9 +115,23 @@ public final class OperatorFile {
             channel.force(true);
             return draft;
         } catch (IOException | RuntimeException e) {
-            Files.deleteIfExists(draft);
+            discard(draft);
             throw e;
         }
+    }
+
+    /** Only a copy gets a file's ACL. Without that, the mode would give the file's group what the ACL gave to others. */
+    private static FileChannel openLike(Path target, Path draft) throws IOException {
+        if (Files.isRegularFile(target)) {
+            Files.copy(target, draft, StandardCopyOption.COPY_ATTRIBUTES);
+            Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString("rw-------"));
+        }
+        return FileChannel.open(draft, WRITE, CREATE, TRUNCATE_EXISTING, LinkOption.NOFOLLOW_LINKS);
+    }
+
+    private static void discard(Path draft) throws IOException {
+        Files.deleteIfExists(draft);
+        Files.delete(draft.getParent());
     }
 
     private static void copyAttributes(Path from, PosixFileAttributeView to, Access access) throws IOException {

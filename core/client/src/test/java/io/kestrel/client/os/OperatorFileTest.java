@@ -1,5 +1,9 @@
 package io.kestrel.client.os;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -8,9 +12,14 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.ReadLimit;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
 import java.util.SplittableRandom;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -69,6 +78,42 @@ class OperatorFileTest {
         assertThat(Files.readAttributes(file, "unix:uid,gid"))
                 .containsEntry("uid", 4321)
                 .containsEntry("gid", 4322);
+    }
+
+    @Test
+    void rewrittenKeyKeepsItsAcl() throws Throwable {
+        Path file = Files.createFile(folder.resolve("node.key"));
+        // Version 2; then user::rw-, user:60001:r--, group::---, mask::r-- and other::---.
+        byte[] acl = HexFormat.of()
+                .parseHex("02000000" + "01000600ffffffff" + "0200040061ea0000" + "04000000ffffffff" + "10000400ffffffff"
+                        + "20000000ffffffff");
+        assumeTrue(callOnAcl("setxattr", file, acl) == 0, "this file system has no ACLs");
+
+        KeyFile.write(file, NODE_KEY);
+
+        byte[] kept = new byte[acl.length];
+        assertThat(callOnAcl("getxattr", file, kept)).isEqualTo(acl.length);
+        assertThat(kept).isEqualTo(acl);
+    }
+
+    /** Java has no view of POSIX ACLs. The last argument is setxattr's flags, which getxattr ignores. */
+    @SuppressWarnings("restricted")
+    private static int callOnAcl(String function, Path file, byte[] value) throws Throwable {
+        Linker linker = Linker.nativeLinker();
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment buffer = arena.allocateFrom(JAVA_BYTE, value);
+            int result = (int) linker.downcallHandle(
+                            linker.defaultLookup().findOrThrow(function),
+                            FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT))
+                    .invokeExact(
+                            arena.allocateFrom(file.toString()),
+                            arena.allocateFrom("system.posix_acl_access"),
+                            buffer,
+                            buffer.byteSize(),
+                            0);
+            buffer.asByteBuffer().get(value);
+            return result;
+        }
     }
 
     @ParameterizedTest

@@ -1,6 +1,9 @@
 package io.kestrel.server.feed;
 
 import io.kestrel.transport.Feeds;
+import io.kestrel.transport.Grant;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -8,6 +11,9 @@ import org.agrona.collections.LongHashSet;
  * share it, as a reader may fetch its ticket through one and show it to another. Two generations keep each for one or two lifetimes.
  */
 final class FreshTickets {
+    /** By reader, for a feed that is handed a session and never sees its ticket. Only a ticket that has opened is here. */
+    final Map<Grant, Long> shownWords = new ConcurrentHashMap<>();
+
     private LongHashSet young = new LongHashSet();
     private LongHashSet old = new LongHashSet();
     private long youngSinceNs;

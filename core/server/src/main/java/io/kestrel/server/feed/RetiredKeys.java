@@ -101,13 +101,8 @@ final class RetiredKeys {
         if (Roots.haveSameLabel(reader.keyId(), relay.keyId())) {
             return true;
         }
-        Shown shown = byReader.get(reader);
-        if (shown == null) {
-            shown = new Shown(reader, wordOf(ticket));
-            byReader.put(reader, shown);
-            beginRequest(shown);
-            unchecked.add(shown);
-        }
+        fresh.shownWords.put(reader, wordOf(ticket));
+        Shown shown = watch(reader);
         shown.isShownAgain = true;
         if (!shown.isRefused && fresh.contains(shown.ticketWord, nowNs)) {
             retired.remove(reader.keyId());
@@ -133,9 +128,8 @@ final class RetiredKeys {
     }
 
     void countSessions(Grant reader, int more) {
-        Shown shown = byReader.get(reader);
-        if (shown != null) {
-            shown.sessions += more;
+        if (fresh.shownWords.containsKey(reader)) {
+            watch(reader).sessions += more;
         }
     }
 
@@ -172,6 +166,17 @@ final class RetiredKeys {
         byRequest.remove(shown.request);
         beginRequest(shown);
         return true;
+    }
+
+    private Shown watch(Grant reader) {
+        Shown shown = byReader.get(reader);
+        if (shown == null) {
+            shown = new Shown(reader, fresh.shownWords.get(reader));
+            byReader.put(reader, shown);
+            beginRequest(shown);
+            unchecked.add(shown);
+        }
+        return shown;
     }
 
     private void setRetired(Shown shown, boolean isRetired) {

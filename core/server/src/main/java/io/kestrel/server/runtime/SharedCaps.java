@@ -21,9 +21,9 @@ public record SharedCaps(Key nodeKey, KeyCaps.Table logged) {
         return caps;
     }
 
-    /** The entry of that key's renewal, or else its own; 0 if there is neither. A renewal without an entry needs one, and so reads as 0. */
+    /** The entry of that key's renewal while both work, or else its own; 0 if there is neither. A renewal without an entry needs one, and so reads as 0. */
     public int of(long keyId) {
-        int ofNewest = logged.of(nodeKey.newestIdOf(keyId));
+        int ofNewest = nodeKey.roots().isOutdated(keyId) ? logged.of(nodeKey.successorOf(keyId)) : 0;
         return ofNewest != 0 ? ofNewest : logged.of(keyId);
     }
 
