@@ -10,6 +10,6 @@
 
 **Test.** `SoupNumbersIT.savedSessionIsRejectedAfterTheClusterIsFormattedAgain`, and `ReaderNameTest`.
 
-**Cost.** A stream's ID has 48 random bits, not 63. One stream of 0.2.0 in 32,768 has so low an ID. Its readers are rejected once, and must log in with a blank session and their number. Two streams that earlier releases founded still share a name.
+**Cost.** A stream's ID has 48 random bits, not 63. One stream of 0.2.0 in 32,768 has so low an ID. Its readers are rejected once, and must log in with a blank session and their number. Two streams that earlier releases founded still share a name. A relay of 0.2.0 gives the cluster's name to a new stream too, so a reader that moves between it and a new relay is rejected.
 
 **Considered, and dropped.** Rejecting every old name stops running readers at the upgrade. Accepting it in every stream leaves the bug for those readers. Renaming an existing stream breaks a move from a new relay to an old one.
