@@ -263,6 +263,56 @@ class TakeOverTest extends StandbyScenario {
     }
 
     @Test
+    void flagThatIsLeftOverWithVotersGivesUpNoAbsentStandby() {
+        begin(false);
+        secondSite.getFirst().kill();
+        cluster.sites.forEach(Site::wipe);
+        Cluster file = listing(cluster.cluster, secondSite.subList(0, 1));
+        StartMode mode = StartMode.ACCEPT_LOSS.withVoters(List.of(0, 1, 2));
+
+        cluster.sites.forEach(site -> site.start(file, mode.withFlagLeftOver()));
+        cluster.world.runFor(15 * World.SECOND);
+
+        assertThat(cluster.historyId()).isZero();
+    }
+
+    @Test
+    void listedStandbyThatIsPresentAtALossStaysThoughNoSurvivingLogNamesIt() {
+        begin(false);
+        Site standby = secondSite.getFirst();
+        Cluster file = listing(cluster.cluster, List.of(standby));
+        standby.wipe();
+        cluster.sites.forEach(Site::wipe);
+
+        standby.start(file, StartMode.NORMAL);
+        cluster.sites.forEach(site -> site.start(file, StartMode.ACCEPT_LOSS));
+        cluster.awaitHealthy();
+        cluster.world.runFor(World.SECOND);
+
+        long last = cluster.writer(2).publish(10).acknowledged.lastKey();
+        cluster.await("the standby copies", () -> standby.state().commit() > last);
+    }
+
+    @Test
+    @KnownIssue("hang-433")
+    void lastFounderThatIsFormattedAgainFindsTheAddedVoters() {
+        begin(false);
+        addStandby(secondSite.get(1));
+        for (int id : List.of(0, 1)) {
+            make(MemberChange.promote(3 + id));
+            cluster.sites.get(id).kill();
+            make(MemberChange.remove(id));
+        }
+        Site last = cluster.sites.getLast();
+
+        last.wipe();
+        last.format();
+        last.start();
+
+        cluster.await("the founder catches up", () -> last.state().commit() > 0);
+    }
+
+    @Test
     void formattedFoundersIgnoreTheStandbyOfAnEarlierStream() {
         begin(false);
         cluster.sites.forEach(Site::wipe);

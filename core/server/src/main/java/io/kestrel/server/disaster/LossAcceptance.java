@@ -277,8 +277,7 @@ public final class LossAcceptance {
     }
 
     private boolean mayGiveUpAbsent(Survivors survivors) {
-        List<Integer> absent =
-                namesVoters() ? founderChoice.absent(survivors.nonces()) : founderChoice.absentMembers(survivors);
+        List<Integer> absent = founderChoice.absentMembers(survivors);
         String reason = absent.isEmpty() || isCompletingFounding ? null : reasonToWaitFor(absent, survivors);
         if (reason != null && survivors.areAMajority() && !reason.equals(lastReasonToWait)) {
             lastReasonToWait = reason;

@@ -105,10 +105,10 @@ public final class MemberTracker {
 
     /**
      * The list with which a new history's log begins. A standby that was absent when the loss was accepted is left out, as it may
-     * still serve the history that was given up. So is one that only the cluster file names.
+     * still serve the history that was given up.
      */
     public MemberList firstOfHistory() {
-        MemberList list = latest.version() == 0 ? founders : latest;
+        MemberList list = latest;
         for (int id : list.standbyIds()) {
             list = founding.founder(MemberList.slotOf(id)) == 0 ? list.without(id) : list;
         }
