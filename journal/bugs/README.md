@@ -189,6 +189,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-233: a very high bid made the example's auction fill at a negative price](wrong-233-an-auctions-price-overflowed.md)
 - [Three wrong answers of the example venue: repeated IDs, ignored fields and false results](wrong-fix-ids-fields-and-false-results.md)
 - [wrong-422: FIX fills came again after a `format` of the results' cluster alone](wrong-422-fix-repeated-fills-after-a-format.md)
+- [wrong-437: a FIX session that had reset itself entered a forgotten order again](wrong-437-a-reset-session-passed-for-new.md)
+- [wrong-438: a FIX order for an option traded the stock](wrong-438-a-fix-option-order-traded-the-stock.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)

@@ -6,7 +6,7 @@
 
 **Cause.** `FixReports` found an order only by the position in the cancel, and a cancel that the gateway rejects has none.
 
-**Fix.** Every OrderCancelReject looks its order up by OrigClOrdID. The rejection of an order with a used ClOrdID had the same mistake, and now describes the first order.
+**Fix.** Every OrderCancelReject looks its order up by OrigClOrdID. The rejection of an order with a used ClOrdID had the same mistake (wrong-439), and now describes the first order.
 
 **Test.** `ResultReadersTest.rejectedRequestGivesItsOrdersOwnIdAndStatus`.
 

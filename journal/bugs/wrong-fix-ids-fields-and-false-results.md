@@ -6,7 +6,7 @@
 
 **Cause.** Each stream uses the same positions. The gateway looked for only three special fields. `Market` did not check the client ID.
 
-**Fix.** `ReportMark` counts the earlier streams, and the IDs of a later one end in that count. `PlainOrders` names the fields that change an order's price, size, time or way of trading. `Market` takes only the engine's messages.
+**Fix.** `ReportMark` counts the earlier streams, and the IDs of a later one end in that count. `PlainOrders` rejects the fields that change an order's price, size, time or way of trading. `Market` takes only the engine's messages.
 
 **Test.** `FixSessionIT.ordersAreReportedAfterANewFormatOfBothClusters`, `FixGatewayIT.ordersAreFilledCancelledAndAuctionedAndBadOnesAreRejected` and `ResultReadersTest.marketTakesResultsOnlyFromTheEngine`.
 

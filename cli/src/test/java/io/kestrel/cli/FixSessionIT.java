@@ -295,6 +295,19 @@ class FixSessionIT extends FixVenue {
     }
 
     @Test
+    void sessionWhoseNumbersWereResetDoubtsResendsTooOnceItsCopyIsGone() throws IOException {
+        restartWith("NonStopSession=Y\nResetOnLogout=Y");
+        connect().send(RESET, logout(2)).awaitEnd();
+        gateway.endInput().succeeds();
+        Files.delete(venue.resolve("fix-store/client-5.orders"));
+        restartGateway();
+
+        RawFixConnection again = connect().send(RESET, order(2, "a1").replaceFirst(" ", " 97=Y "));
+
+        assertThat(again.await("11=a1")).contains("103=8");
+    }
+
+    @Test
     void logonOrSettingThatWouldBreakAPromiseIsRefused() throws IOException {
         assertRefused(RESET.replace("108=30", "108=0"), logout(2));
 

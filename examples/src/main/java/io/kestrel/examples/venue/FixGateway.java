@@ -119,7 +119,7 @@ public final class FixGateway {
     private FixOrderEntry openEntry(int client, GroupCommitStore messages) throws IOException {
         Path copy = fileOf(client, "orders");
         Path doubt = fileOf(client, "doubt");
-        if (Files.notExists(copy) && messages.getNextSenderMsgSeqNum() > 1) {
+        if (Files.notExists(copy) && hasRunBefore(client, messages)) {
             Files.write(doubt, new byte[0]);
             messages.syncFolder();
         }
@@ -135,11 +135,17 @@ public final class FixGateway {
         // Release 0.2.0 named no stream. Its positions belong to the copy of the results, and mean nothing without it.
         long settled = ReportMark.readBarePosition(fileOf(settings.client, "position"));
         ReportMark first = new ReportMark(ReportMark.NONE, 0, 0, 1, settled, ReportMark.NONE);
-        int nextNumber = messages.getNextSenderMsgSeqNum();
-        if (Files.notExists(fileOf(settings.client, "results")) && (nextNumber > 1 || settled != ReportMark.NONE)) {
-            first = first.ofNextStream(nextNumber);
+        if (Files.notExists(fileOf(settings.client, "results")) && hasRunBefore(settings.client, messages)) {
+            first = first.ofNextStream(messages.getNextSenderMsgSeqNum());
         }
         return new FixOutbox(messages, file, first, settings.resetsItself);
+    }
+
+    /** The sequence numbers alone do not tell, as a reset puts them back. */
+    private boolean hasRunBefore(int client, GroupCommitStore messages) {
+        return messages.getNextSenderMsgSeqNum() > 1
+                || Files.exists(fileOf(client, "reports"))
+                || Files.exists(fileOf(client, "position"));
     }
 
     private Path fileOf(int client, String kind) {

@@ -1,5 +1,25 @@
 package io.kestrel.examples.venue;
 
+import quickfix.field.EncodedText;
+import quickfix.field.EncodedTextLen;
+import quickfix.field.Text;
+import quickfix.field.SolicitedFlag;
+import quickfix.field.ComplianceID;
+import quickfix.field.CustOrderCapacity;
+import quickfix.field.OrderCapacity;
+import quickfix.field.HandlInst;
+import quickfix.field.NoPartyIDs;
+import quickfix.field.AccountType;
+import quickfix.field.AcctIDSource;
+import quickfix.field.Account;
+import quickfix.field.ClOrdLinkID;
+import quickfix.field.SecondaryClOrdID;
+import quickfix.field.TransactTime;
+import quickfix.field.Price;
+import quickfix.field.OrderQty;
+import quickfix.field.Symbol;
+import quickfix.field.ClOrdID;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import quickfix.Message;
@@ -46,38 +66,15 @@ final class PlainOrders {
             QtyType.FIELD, String.valueOf(QtyType.UNITS),
             SettlType.FIELD, "0");
 
-    private static final Set<Integer> UNSUPPORTED = Set.of(
-            ExecInst.FIELD,
-            MinQty.FIELD,
-            MaxFloor.FIELD,
-            MaxShow.FIELD,
-            StopPx.FIELD,
-            EffectiveTime.FIELD,
-            ExpireTime.FIELD,
-            ExpireDate.FIELD,
-            NoTradingSessions.FIELD,
-            CashOrderQty.FIELD,
-            OrderPercent.FIELD,
-            OrderQty2.FIELD,
-            Price2.FIELD,
-            SettlDate.FIELD,
-            SettlDate2.FIELD,
-            NoStipulations.FIELD,
-            Spread.FIELD,
-            Yield.FIELD,
-            PegOffsetValue.FIELD,
-            DiscretionInst.FIELD,
-            DiscretionOffsetValue.FIELD,
-            TargetStrategy.FIELD,
-            ParticipationRate.FIELD);
+    /** Fields that the gateway reads itself, or that change nothing about how an order trades. */
+    private static final Set<Integer> ANY_VALUE = Set.of(ClOrdID.FIELD, Symbol.FIELD, quickfix.field.Side.FIELD, OrderQty.FIELD, Price.FIELD, TransactTime.FIELD, SecondaryClOrdID.FIELD, ClOrdLinkID.FIELD, Account.FIELD, AcctIDSource.FIELD, AccountType.FIELD, NoPartyIDs.FIELD, HandlInst.FIELD, OrderCapacity.FIELD, CustOrderCapacity.FIELD, ComplianceID.FIELD, SolicitedFlag.FIELD, Text.FIELD, EncodedTextLen.FIELD, EncodedText.FIELD);
 
     private PlainOrders() {}
 
     static boolean isPlain(Message order) {
-        return UNSUPPORTED.stream().noneMatch(order::isSetField)
-                && ONLY_VALUES.entrySet().stream()
-                        .allMatch(only -> order.getOptionalString(only.getKey())
-                                .map(only.getValue()::equals)
-                                .orElse(true));
+        Map<Integer, String> others = new HashMap<>();
+        order.iterator().forEachRemaining(field -> others.put(field.getTag(), String.valueOf(field.getObject())));
+        others.keySet().removeAll(ANY_VALUE);
+        return ONLY_VALUES.entrySet().containsAll(others.entrySet());
     }
 }
