@@ -96,6 +96,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-420: a FIX session that resets itself dropped orders in an outage](loss-420-a-resetting-fix-session-dropped-orders.md)
 - [loss-421: an upgrade of the FIX gateway dropped the reports that waited](loss-421-an-upgrade-dropped-waiting-fix-reports.md)
 - [loss-426: after a restore, `seal` passed a store that had missed segments](loss-426-seal-passed-a-store-that-was-behind.md)
+- [loss-490: a segment that only a standby had was never stored again](loss-490-a-standbys-only-copy-was-not-stored.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -365,7 +366,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-292: once every disk had been replaced, `backup` needed access to the cold store](other-292-backup-needed-the-store.md)
 - [other-293: voters never repaired from a standby](other-293-no-repair-from-a-standby.md)
 - [other-296: a legal hold on a segment's index did not keep its data](other-296-a-hold-on-an-index-lost-its-data.md)
-- [other-297: a standby wrote to the cold store](other-297-a-standby-uploaded.md)
 - [other-288: `key rotate finish` overlooked readers of shared memory](other-288-finish-overlooked-shared-memory.md)
 - [other-299: the Python reader printed `None` for each filtered message](other-299-python-printed-none.md)
 - [other-285: an idle forwarding relay had a healthy leader voted out](other-285-an-idle-relay-unseated-a-leader.md)

@@ -65,15 +65,14 @@ class UnequalDisksTest extends ColdScenario {
     }
 
     @Test
-    void standbyLeavesTheMendingOfTheColdStoreToTheVoters() {
+    void standbyPutsBackASegmentThatNoVoterMends() {
         begin(new Disaster(4, 3, true));
         Site standby = addStandby();
         publish(300);
-        cluster.sites.forEach(site -> site.hold("disk-cold-scrub", 60 * SECOND));
+        cluster.sites.forEach(site -> site.hold("disk-cold-scrub", 3600 * SECOND));
         damage(cluster.bucket, 3, ObjectDamage.OBJECT_ROTS);
         cluster.world.runFor(120 * SECOND);
-        assertThat(standby.counter(Counter.COLD_BYTES_WRITTEN)).isZero();
-        assertThat(total(Counter.COLD_COPIES_MENDED)).isPositive();
+        assertThat(standby.counter(Counter.COLD_COPIES_MENDED)).isPositive();
         assertThat(standby.counter(Counter.COLD_DAMAGED_SEGMENTS)).isZero();
     }
 

@@ -16,8 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Gives every store of the cold tier a sound copy of one segment at a time, from another store or from this node's disk. On a standby
- * it only looks. It throws what the stores do, and belongs to one thread.
+ * Gives every store of the cold tier a sound copy of one segment at a time, from another store or from this node's disk. It
+ * throws what the stores do, and belongs to one thread.
  */
 final class SegmentCopier {
     private final NodeContext node;
@@ -68,7 +68,7 @@ final class SegmentCopier {
                     parts.guard().confirm();
                 }
                 SegmentDigest seal = ownSeal(segment);
-                boolean isPacked = node.isVoter() && ((!uploads.isEmpty() && packer.holds(seal)) || packFromDisk(seal));
+                boolean isPacked = (!uploads.isEmpty() && packer.holds(seal)) || packFromDisk(seal);
                 if (isPacked) {
                     store(store, existing, onWritten);
                 }
@@ -112,9 +112,6 @@ final class SegmentCopier {
     private boolean mend(long segment, SegmentDigest seal, List<Found> unsound, Found sound) {
         if (seal == null || unsound.stream().anyMatch(copy -> copy.condition == Condition.FOREIGN)) {
             parts.digester().doubt(segment);
-        }
-        if (!node.isVoter()) {
-            return false;
         }
         List<Found> mended = new ArrayList<>();
         new Failover<>(unsound).each(copy -> {

@@ -116,7 +116,7 @@ public final class SetAsideRelease {
         } else if (segment < segments.oldest() && segment < parts.agreedEnd().getAsLong()) {
             if (ours == null) {
                 parts.digester().doubt(segment);
-            } else if (node.isVoter() && !mayHaveExpired(segment)) {
+            } else if (!mayHaveExpired(segment)) {
                 upload(name, ours, store, index);
             }
         }
