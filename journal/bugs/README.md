@@ -97,6 +97,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-421: an upgrade of the FIX gateway dropped the reports that waited](loss-421-an-upgrade-dropped-waiting-fix-reports.md)
 - [loss-426: after a restore, `seal` passed a store that had missed segments](loss-426-seal-passed-a-store-that-was-behind.md)
 - [loss-490: a segment that only a standby had was never stored again](loss-490-a-standbys-only-copy-was-not-stored.md)
+- [loss-493: `seal` passed a store that had been put back on the list](loss-493-seal-passed-a-store-that-came-back.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -360,6 +361,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-429: `verify` passed while the unfinished stride was damaged](wrong-429-verify-passed-a-damaged-last-stride.md)
 - [wrong-415: `pub` with a closed stdin published a file of the JDK](wrong-415-pub-published-the-jdk.md)
 - [wrong-416: `pub --base64 --seq` gave a bad line no number](wrong-416-a-rerun-doubled-a-line.md)
+- [wrong-494: `verify` took the auditor's segment size for the nodes'](wrong-494-verify-took-another-segment-size.md)
 - [slow-402: replays get unequal turns](slow-402-replays-get-unequal-turns.md)
 - [Six seeds of 2467017b that the simulator misjudged](false-alarms-of-2467017b.md)
 - [other-287: a change of the nodes' key lifted caps](other-287-a-change-of-key-lifted-caps.md)

@@ -1,58 +1,35 @@
 package io.kestrel.examples.venue;
 
-import quickfix.field.EncodedText;
-import quickfix.field.EncodedTextLen;
-import quickfix.field.Text;
-import quickfix.field.SolicitedFlag;
-import quickfix.field.ComplianceID;
-import quickfix.field.CustOrderCapacity;
-import quickfix.field.OrderCapacity;
-import quickfix.field.HandlInst;
-import quickfix.field.NoPartyIDs;
-import quickfix.field.AccountType;
-import quickfix.field.AcctIDSource;
-import quickfix.field.Account;
-import quickfix.field.ClOrdLinkID;
-import quickfix.field.SecondaryClOrdID;
-import quickfix.field.TransactTime;
-import quickfix.field.Price;
-import quickfix.field.OrderQty;
-import quickfix.field.Symbol;
-import quickfix.field.ClOrdID;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import quickfix.Message;
-import quickfix.field.CashOrderQty;
+import quickfix.field.Account;
+import quickfix.field.AccountType;
+import quickfix.field.AcctIDSource;
+import quickfix.field.ClOrdID;
+import quickfix.field.ClOrdLinkID;
+import quickfix.field.ComplianceID;
 import quickfix.field.Currency;
-import quickfix.field.DiscretionInst;
-import quickfix.field.DiscretionOffsetValue;
-import quickfix.field.EffectiveTime;
-import quickfix.field.ExecInst;
-import quickfix.field.ExpireDate;
-import quickfix.field.ExpireTime;
-import quickfix.field.MaxFloor;
-import quickfix.field.MaxShow;
-import quickfix.field.MinQty;
-import quickfix.field.NoStipulations;
-import quickfix.field.NoTradingSessions;
+import quickfix.field.CustOrderCapacity;
+import quickfix.field.EncodedText;
+import quickfix.field.EncodedTextLen;
+import quickfix.field.HandlInst;
+import quickfix.field.NoPartyIDs;
 import quickfix.field.OrdType;
-import quickfix.field.OrderPercent;
-import quickfix.field.OrderQty2;
-import quickfix.field.ParticipationRate;
-import quickfix.field.PegOffsetValue;
-import quickfix.field.Price2;
+import quickfix.field.OrderCapacity;
+import quickfix.field.OrderQty;
+import quickfix.field.Price;
 import quickfix.field.PriceType;
 import quickfix.field.QtyType;
+import quickfix.field.SecondaryClOrdID;
 import quickfix.field.SettlCurrency;
-import quickfix.field.SettlDate;
-import quickfix.field.SettlDate2;
 import quickfix.field.SettlType;
-import quickfix.field.Spread;
-import quickfix.field.StopPx;
-import quickfix.field.TargetStrategy;
+import quickfix.field.SolicitedFlag;
+import quickfix.field.Symbol;
+import quickfix.field.Text;
 import quickfix.field.TimeInForce;
-import quickfix.field.Yield;
+import quickfix.field.TransactTime;
 
 /** The one kind of order that the engine knows. A FIX field that asks for another price, size, time or way of trading must not be ignored. */
 final class PlainOrders {
@@ -67,7 +44,27 @@ final class PlainOrders {
             SettlType.FIELD, "0");
 
     /** Fields that the gateway reads itself, or that change nothing about how an order trades. */
-    private static final Set<Integer> ANY_VALUE = Set.of(ClOrdID.FIELD, Symbol.FIELD, quickfix.field.Side.FIELD, OrderQty.FIELD, Price.FIELD, TransactTime.FIELD, SecondaryClOrdID.FIELD, ClOrdLinkID.FIELD, Account.FIELD, AcctIDSource.FIELD, AccountType.FIELD, NoPartyIDs.FIELD, HandlInst.FIELD, OrderCapacity.FIELD, CustOrderCapacity.FIELD, ComplianceID.FIELD, SolicitedFlag.FIELD, Text.FIELD, EncodedTextLen.FIELD, EncodedText.FIELD);
+    private static final Set<Integer> ANY_VALUE = Set.of(
+            ClOrdID.FIELD,
+            Symbol.FIELD,
+            quickfix.field.Side.FIELD,
+            OrderQty.FIELD,
+            Price.FIELD,
+            TransactTime.FIELD,
+            SecondaryClOrdID.FIELD,
+            ClOrdLinkID.FIELD,
+            Account.FIELD,
+            AcctIDSource.FIELD,
+            AccountType.FIELD,
+            NoPartyIDs.FIELD,
+            HandlInst.FIELD,
+            OrderCapacity.FIELD,
+            CustOrderCapacity.FIELD,
+            ComplianceID.FIELD,
+            SolicitedFlag.FIELD,
+            Text.FIELD,
+            EncodedTextLen.FIELD,
+            EncodedText.FIELD);
 
     private PlainOrders() {}
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.OwnObjectsStore;
 import io.kestrel.archive.cold.Store;
+import io.kestrel.client.Cluster;
 import io.kestrel.log.History;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.ClusterAudit;
@@ -86,6 +87,24 @@ class AuditOfNewestSegmentsTest {
                 () -> 0);
         try (ClusterAudit audit = new ClusterAudit(host, cluster.cluster, cluster.key(Grant.Role.ADMIN, 0))) {
             assertThat(audit.verify(store, 0, null, Audit.Progress.NONE).end()).isPositive();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 300})
+    void clusterFileWithAnotherSegmentSizeIsRefused(int messages) {
+        Disaster cluster = new Disaster(1, 3, false);
+        cluster.writer(1).publish(messages);
+        cluster.world.runFor(SECOND);
+        Cluster file = new Cluster(
+                cluster.cluster.id(),
+                cluster.cluster.nodes(),
+                cluster.cluster.relays(),
+                Disaster.settings(false, Long.MAX_VALUE, 2 * SEGMENT_BYTES));
+        Host host = new Recoveries(cluster).toolHost(cluster.outside.start("verify"));
+        try (ClusterAudit audit = new ClusterAudit(host, file, cluster.key(Grant.Role.ADMIN, 0))) {
+            assertThatThrownBy(() -> audit.verify(null, 0, null, Audit.Progress.NONE))
+                    .hasMessageContaining("The nodes have segments of " + SEGMENT_BYTES);
         }
     }
 }

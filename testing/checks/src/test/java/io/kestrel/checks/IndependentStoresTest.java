@@ -220,6 +220,24 @@ class IndependentStoresTest extends ColdScenario {
         assertThat(tied.awaitOrError(writer.acknowledged.lastKey()).error).isNull();
     }
 
+    @Test
+    void sealWaitsForAStoreThatIsPutBackOnTheListUntilItHasWhatItMissed() {
+        begin(Disaster.withMirror(10, Long.MAX_VALUE));
+        publish(100);
+        for (Site site : cluster.sites) {
+            site.start(cluster.fileWithStores("bucket"), StartMode.NORMAL);
+            cluster.awaitHealthy();
+        }
+        publish(1200);
+        cluster.mirror.refuseWrites(name -> Index.segmentOf(name) == 4 * SEGMENT_BYTES);
+        moveTo("bucket", "mirror");
+        Recoveries operator = new Recoveries(cluster);
+        assertThatThrownBy(operator::seal).hasMessageContaining("does not yet have the stream");
+        cluster.mirror.refuseWrites(_ -> false);
+        cluster.world.runFor(60 * SECOND);
+        operator.seal();
+    }
+
     private Cluster moveTo(String... stores) {
         Settings.Cold cold = new Settings.Cold(
                 cluster.fileWithStores(stores).settings().cold().stores(), 2, 0);

@@ -57,7 +57,7 @@ public final class SourceDiagnosis {
         FeedSource active = sourceSelector.active();
         boolean isNode = active != null && active.hasOffered() && !active.has(Feeds.RELAY) && active.has(Feeds.CURRENT);
         if (isNode && Geometry.strideBytesOf(active.segmentBytes) != Geometry.strideBytesOf(segmentBytes)) {
-            throw otherSegments(active);
+            throw otherSegments(active.segmentBytes, segmentBytes);
         }
     }
 
@@ -68,14 +68,14 @@ public final class SourceDiagnosis {
                     && !source.isOfOtherHistory
                     && source.commit > 0
                     && source.segmentBytes != segmentBytes) {
-                throw otherSegments(source);
+                throw otherSegments(source.segmentBytes, segmentBytes);
             }
         }
     }
 
-    private KestrelException otherSegments(FeedSource node) {
+    public static KestrelException otherSegments(long nodesBytes, int segmentBytes) {
         return new KestrelException(
-                "The nodes have segments of " + node.segmentBytes + " bytes, and this reader's cluster file says "
+                "The nodes have segments of " + nodesBytes + " bytes, and this reader's cluster file says "
                         + segmentBytes + "; give it the nodes' setting of segment.");
     }
 

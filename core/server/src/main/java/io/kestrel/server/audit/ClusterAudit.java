@@ -12,6 +12,7 @@ import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.feed.SourceDiagnosis;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
@@ -93,6 +94,7 @@ public final class ClusterAudit implements AutoCloseable {
             throw new KestrelException(
                     "The nodes have a cold tier, which this cluster file lacks; give it their cold_store, so that it is checked too.");
         }
+        nodes.forEach(this::requireSameSegments);
         List<Copy> copies = new ArrayList<>();
         if (store != null) {
             StoreIdentity identity = StoreIdentity.readFrom(store, host.memory());
@@ -281,6 +283,17 @@ public final class ClusterAudit implements AutoCloseable {
                         .allMatch(node -> node.commit() < next.imprint().end())) {
             throw new Finding(
                     commit, "the cold tier goes on beyond the end of the nodes' logs, so those are old copies");
+        }
+    }
+
+    /** The cold tier and the seals are read before any feed has stated the size. */
+    private void requireSameSegments(ArchiveStatus node) {
+        int ownBytes = cluster.settings().segmentBytes();
+        long bytes = node.imprint() == null
+                ? ownBytes
+                : node.imprint().end() - node.imprint().segment();
+        if (bytes != ownBytes) {
+            throw SourceDiagnosis.otherSegments(bytes, ownBytes);
         }
     }
 

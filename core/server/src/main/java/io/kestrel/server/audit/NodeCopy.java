@@ -117,6 +117,7 @@ final class NodeCopy implements Copy {
             }
             nowNs = host.clock().nanoTime();
         }
+        upstream.diagnosis().requireSameSegments();
         return upstream.received() >= wanted;
     }
 }

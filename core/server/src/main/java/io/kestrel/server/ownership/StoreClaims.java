@@ -128,7 +128,9 @@ public final class StoreClaims {
             if (source == null) {
                 histories(store).forgetAll();
             }
-            if (!holdsMessages(store) || ownIdentityIn(store).generation() < claim.generation()) {
+            // A store that comes back to the list may have the present generation, and yet have missed segments.
+            boolean mayBeAdded = mayBeEmpty && stores.size() > 1;
+            if (mayBeAdded || !holdsMessages(store) || ownIdentityIn(store).generation() < claim.generation()) {
                 store.put(UNFILLED, host.memory().allocate(Long.BYTES), 1);
             }
             claim.writeTo(store, host.memory());
