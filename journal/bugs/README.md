@@ -11,12 +11,15 @@ The bugs that are open now are the [known issues](../../docs/known-issues.md).
 - [The bugs that were found up to 9013643](bugs.md)
 - [After an accepted loss, one more wiped disk could stop uploads for good](chain-of-seals-lost-after-a-loss.md)
 - [The commit window could leave a slow disk half idle](commit-window-starved-a-disk.md)
+- [Six seeds of 2467017b that the simulator misjudged](false-alarms-of-2467017b.md)
 - [Two simulator seeds that failed at 9013643](two-seeds-of-9013643.md)
 - [One host name that did not resolve stopped everything from starting](unresolved-names.md)
 
 ## Bugs, from 9013643 on
 
 They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *crash*, *access* that should be denied, and a *hang*.
+
+- [Three wrong answers of the example venue: repeated IDs, ignored fields and false results](wrong-fix-ids-fields-and-false-results.md)
 
 - [loss-1: a bare mount point passed for an empty store](loss-1-bare-mount-taken-for-the-store.md)
 - [loss-2: a follower deleted its archive on the leader's word](loss-2-one-budget-erased-all.md)
@@ -71,31 +74,33 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-141: a current folder was dropped if another node had `--accept-loss`](loss-141-the-flag-went-to-another-node.md)
 - [loss-142: in a restore, empty peers talked the restored node into a wrong clock](loss-142-empty-peers-vouched-for-a-wrong-clock.md)
 - [loss-150: expiry trusted the order of a bucket's listing, and its answer to a deletion](loss-150-expiry-trusted-a-listings-order.md)
-- [loss-214 and crash-262: commands lost or damaged the files that they wrote](loss-214-files-of-commands-were-not-synced.md)
-- [loss-216: a revoked admin key deleted messages through a node that was cut off](loss-216-a-revoked-key-expired-messages.md)
+- [loss-201: a rehearsed restore led its clients to the real cluster](loss-201-a-drill-reached-the-real-cluster.md)
 - [loss-202: a restore skipped sealed messages, and the nodes then deleted them](loss-202-sealed-pieces-behind-a-later-upload.md)
 - [loss-203: on SeaweedFS, a restore left out the sealed tail](loss-203-seaweedfs-hid-the-tail.md)
 - [loss-204: an added store was not given unexpired segments, and `verify` passed](loss-204-an-added-store-lacked-unexpired-segments.md)
+- [loss-205: `claim-store` silenced the running cluster's answer to the roll call](loss-205-a-claim-silenced-the-roll-call.md)
 - [loss-206: a healthy store got no messages while another store, or one host's mount, was down](loss-206-a-healthy-store-was-starved.md)
-- [loss-213: a backup that had lost its manifest dropped its older segments](loss-213-a-backup-without-its-manifest.md)
 - [loss-207: FIX orders were counted as received, but never entered or rejected](loss-207-fix-orders-vanished-in-a-long-outage.md)
 - [loss-208: fills and cancels after a FIX session's close were thrown away](loss-208-fix-reports-were-dropped-at-the-close.md)
 - [loss-209: after a new `format`, the FIX gateway dropped its reports](loss-209-fix-reports-were-dropped-after-a-format.md)
-- [loss-219: an orderly stop left the last messages out of the cold store](loss-219-an-orderly-stop-left-the-tail-out.md)
-- [loss-220: a folder and a link to it passed for two cold stores](loss-220-one-store-passed-for-two.md)
-- [loss-409: `status` advised expiring messages within the retention](loss-409-status-advised-expiring-young-messages.md)
-- [loss-201: a rehearsed restore led its clients to the real cluster](loss-201-a-drill-reached-the-real-cluster.md)
-- [loss-205: `claim-store` silenced the running cluster's answer to the roll call](loss-205-a-claim-silenced-the-roll-call.md)
 - [loss-210: an uncommitted tail hid what a standby held](loss-210-a-tail-hid-a-standbys-messages.md)
 - [loss-211: `--accept-loss` did not wait for added members](loss-211-a-loss-did-not-wait-for-added-members.md)
 - [loss-212: a take-over's new IDs hid a live leader](loss-212-new-ids-hid-a-live-leader.md)
+- [loss-213: a backup that had lost its manifest dropped its older segments](loss-213-a-backup-without-its-manifest.md)
+- [loss-214 and crash-262: commands lost or damaged the files that they wrote](loss-214-files-of-commands-were-not-synced.md)
 - [loss-215: a forgotten `--accept-loss` gave up a node that was only rebooting](loss-215-a-forgotten-flag-accepted-a-loss.md)
+- [loss-216: a revoked admin key deleted messages through a node that was cut off](loss-216-a-revoked-key-expired-messages.md)
 - [loss-217: an accepted loss preferred an earlier stream's longer backup](loss-217-a-loss-chose-an-earlier-stream.md)
-- [loss-431: a left-over `--accept-loss --voters` gave up an absent standby](loss-431-left-over-voters-gave-up-a-standby.md)
 - [loss-218: at an accepted loss, a full disk dropped an acknowledged message](loss-218-a-full-disk-dropped-a-tail.md)
+- [loss-219: an orderly stop left the last messages out of the cold store](loss-219-an-orderly-stop-left-the-tail-out.md)
+- [loss-220: a folder and a link to it passed for two cold stores](loss-220-one-store-passed-for-two.md)
+- [loss-409: `status` advised expiring messages within the retention](loss-409-status-advised-expiring-young-messages.md)
 - [loss-420: a FIX session that resets itself dropped orders in an outage](loss-420-a-resetting-fix-session-dropped-orders.md)
 - [loss-421: an upgrade of the FIX gateway dropped the reports that waited](loss-421-an-upgrade-dropped-waiting-fix-reports.md)
 - [loss-426: after a restore, `seal` passed a store that had missed segments](loss-426-seal-passed-a-store-that-was-behind.md)
+- [loss-431: a left-over `--accept-loss --voters` gave up an absent standby](loss-431-left-over-voters-gave-up-a-standby.md)
+- [loss-434: nodes that are stopped in turn leave the tail out of the store](loss-434-stops-in-turn-leave-the-tail.md)
+- [loss-435: a remounted folder passes for a second store](loss-435-a-remount-passes-for-a-second-store.md)
 - [loss-490: a segment that only a standby had was never stored again](loss-490-a-standbys-only-copy-was-not-stored.md)
 - [loss-493: `seal` passed a store that had been put back on the list](loss-493-seal-passed-a-store-that-came-back.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
@@ -163,36 +168,48 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-130: a start with clocks ahead passed lost objects off as expired](wrong-130-a-wrong-start-excused-lost-objects.md)
 - [wrong-140: a restore did not name the hole between a folder and an older copy of the store](wrong-140-a-restore-did-not-name-a-hole.md)
 - [wrong-141: a reader with another `segment` was told that kept messages had expired](wrong-141-a-readers-own-segment-size.md)
-- [wrong-245 and other-289: the register of keys depended on its order, and took a renewal for another key](wrong-245-the-register-depended-on-its-order.md)
+- [wrong-221: `verify` passed while a sealed segment was damaged on every disk](wrong-221-verify-passed-damaged-disks.md)
 - [wrong-222: reordered datagrams had live gateways reported as silent](wrong-222-reordering-silenced-gateways.md)
 - [wrong-223: a later offer got in ahead of an earlier one](wrong-223-a-later-offer-overtook.md)
 - [wrong-224: a fenced gateway was told *refused* of an order that its standby then got in](wrong-224-refused-while-a-standby-sent-it.md)
 - [wrong-225: a limited key counted too few messages](wrong-225-a-limited-key-counted-too-few.md)
 - [wrong-226: a SoupBinTCP reader with an expired number was sent past kept messages](wrong-226-sent-past-kept-messages.md)
 - [wrong-227: a SoupBinTCP reader resumed in another stream](wrong-227-a-session-resumed-in-another-stream.md)
-- [wrong-221: `verify` passed while a sealed segment was damaged on every disk](wrong-221-verify-passed-damaged-disks.md)
 - [wrong-228: a FIX gateway that started on a new day reported yesterday's fills again](wrong-228-fix-repeated-yesterdays-fills.md)
 - [wrong-229: a FIX connection that was reset during its logon left its orders to trade](wrong-229-a-lost-fix-connection-kept-its-order.md)
 - [wrong-230: a filled FIX order was entered again after the steps for an expired copy](wrong-230-a-fix-order-was-entered-again-after-expiry.md)
 - [wrong-231: after a reset, a resent FIX order with an old ClOrdID got no answer](wrong-231-a-resent-fix-order-got-no-answer.md)
-- [wrong-243: with half of the disks lost, `status` said that the election should end soon](wrong-243-status-awaited-an-impossible-election.md)
-- [wrong-244: `member add` called a voter a standby](wrong-244-member-add-called-a-voter-a-standby.md)
+- [wrong-232: a rejected FIX cancel called its live order rejected](wrong-232-a-rejected-cancel-called-its-order-rejected.md)
+- [wrong-233: a very high bid made the example's auction fill at a negative price](wrong-233-an-auctions-price-overflowed.md)
+- [wrong-234: live gateways were `silent` after `gateway_timeout` was shortened, or when their relay stopped](wrong-234-live-gateways-were-silent.md)
+- [wrong-235: after a change of source, a reader that polled every 1.9 s got stale messages untold](wrong-235-a-periodic-reader-was-not-told.md)
 - [wrong-236: a replay from the start skipped what a peer had just uploaded, or a standby kept](wrong-236-kept-messages-were-called-expired.md)
 - [wrong-237: a kept part of the stream was called missing while its holder paused](wrong-237-a-pause-made-the-stream-missing.md)
 - [wrong-238: a search by time failed in a sound segment between two holes](wrong-238-a-search-failed-between-two-holes.md)
 - [wrong-239: a store was called forged after the nodes' key had changed in its last segment](wrong-239-a-true-store-was-called-forged.md)
-- [wrong-234: live gateways were `silent` after `gateway_timeout` was shortened, or when their relay stopped](wrong-234-live-gateways-were-silent.md)
-- [wrong-235: after a change of source, a reader that polled every 1.9 s got stale messages untold](wrong-235-a-periodic-reader-was-not-told.md)
+- [wrong-240: a new stream inherited an earlier one's record of expiry](wrong-240-a-new-stream-inherited-expiry.md)
+- [wrong-242: a late call from an uncommitted founding ended publishers](wrong-242-a-late-call-ended-publishers.md)
+- [wrong-243: with half of the disks lost, `status` said that the election should end soon](wrong-243-status-awaited-an-impossible-election.md)
+- [wrong-244: `member add` called a voter a standby](wrong-244-member-add-called-a-voter-a-standby.md)
+- [wrong-245 and other-289: the register of keys depended on its order, and took a renewal for another key](wrong-245-the-register-depended-on-its-order.md)
 - [wrong-246: `verify` blamed a healthy node for a revoked key](wrong-246-verify-blamed-a-node.md)
 - [wrong-247: a twin on a full cluster was told that it skips ahead](wrong-247-a-twin-was-told-it-skips-ahead.md)
 - [wrong-248: a SoupBinTCP reader was told to log in at a byte position](wrong-248-told-a-byte-position.md)
-- [wrong-240: a new stream inherited an earlier one's record of expiry](wrong-240-a-new-stream-inherited-expiry.md)
-- [wrong-232: a rejected FIX cancel called its live order rejected](wrong-232-a-rejected-cancel-called-its-order-rejected.md)
-- [wrong-233: a very high bid made the example's auction fill at a negative price](wrong-233-an-auctions-price-overflowed.md)
-- [Three wrong answers of the example venue: repeated IDs, ignored fields and false results](wrong-fix-ids-fields-and-false-results.md)
+- [wrong-401: a twin was told that another's copy was its own](wrong-401-a-twin-was-told-of-anothers-copy.md)
+- [wrong-410: `last-loss` was never written if the flag was taken out early](wrong-410-last-loss-was-never-written.md)
+- [wrong-411: `seal` and `backup` took the operator's segment size for the nodes'](wrong-411-a-tool-took-another-segment-size.md)
+- [wrong-412: a second restore from one backup gave its last messages new positions](wrong-412-a-second-restore-moved-messages.md)
+- [wrong-413: `claim-store` succeeded, but left the store to the lost history](wrong-413-claim-store-handed-nothing-over.md)
+- [wrong-414: `status` called a restored leader down while the others copied from it](wrong-414-a-restoring-leader-was-called-down.md)
+- [wrong-415: `pub` with a closed stdin published a file of the JDK](wrong-415-pub-published-the-jdk.md)
+- [wrong-416: `pub --base64 --seq` gave a bad line no number](wrong-416-a-rerun-doubled-a-line.md)
 - [wrong-422: FIX fills came again after a `format` of the results' cluster alone](wrong-422-fix-repeated-fills-after-a-format.md)
+- [wrong-428: `verify` from a distant host called healthy nodes old copies](wrong-428-verify-called-healthy-nodes-old-copies.md)
+- [wrong-429: `verify` passed while the unfinished stride was damaged](wrong-429-verify-passed-a-damaged-last-stride.md)
 - [wrong-437: a FIX session that had reset itself entered a forgotten order again](wrong-437-a-reset-session-passed-for-new.md)
 - [wrong-438: a FIX order for an option traded the stock](wrong-438-a-fix-option-order-traded-the-stock.md)
+- [wrong-491: what only a stopped standby keeps is silently left out](wrong-491-a-stopped-standbys-part-is-left-out.md)
+- [wrong-494: `verify` took the auditor's segment size for the nodes'](wrong-494-verify-took-another-segment-size.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -212,8 +229,18 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [crash-25: the store's object `history` had no checksum](crash-25-the-stores-history-had-no-checksum.md)
 - [crash-92: a rename or a start that found no room stopped its node](crash-92-a-rename-or-a-start-without-room.md)
 - [crash-105: a misdirected write passed for another cluster's ballot](crash-105-a-stray-slot-passed-for-a-ballot.md)
-- [crash-261: one broker's Logon with a reset stopped the whole FIX gateway](crash-261-a-fix-reset-stopped-the-gateway.md)
 - [crash-256: a rehearsed restore stopped every real voter](crash-256-a-drill-stopped-the-real-voters.md)
+- [crash-257: no service started while the cold store was down](crash-257-a-service-needed-the-cold-store-to-start.md)
+- [crash-258: `member add` stopped a majority, if the nodes' `lanes` differed](crash-258-member-add-stopped-voters.md)
+- [crash-259: an expired file that could not be opened stopped its node](crash-259-an-expired-file-stopped-its-node.md)
+- [crash-260: a backlog with large outputs filled a service's heap](crash-260-a-backlog-filled-a-services-heap.md)
+- [crash-261: one broker's Logon with a reset stopped the whole FIX gateway](crash-261-a-fix-reset-stopped-the-gateway.md)
+- [crash-262: commands damaged the files that they rewrote](crash-262-commands-damaged-their-files.md)
+- [crash-263: a service failed to start while other copies pruned its snapshots](crash-263-a-service-start-raced-pruning.md)
+- [crash-264: a member with an ID of 8 or more refused its own folder](crash-264-a-high-id-refused-its-folder.md)
+- [crash-265: `dev` ended in an internal error if an added member led](crash-265-dev-knew-only-the-founders.md)
+- [crash-405: a copy under another account could not read shared snapshots](crash-405-snapshots-were-private.md)
+- [crash-406: a service could not start while its outputs' cluster had one node up](crash-406-one-node-of-the-outputs-stopped-a-start.md)
 - [access-1: replayed datagrams between nodes were believed](access-1-replayed-datagrams.md)
 - [access-2: one publish key ran leader after leader out of heap](access-2-client-ids-filled-the-heap.md)
 - [access-3: a publisher over shared memory could stop a node, or rewrite its stream](access-3-publishers-could-write-shared-memory.md)
@@ -225,10 +252,10 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-9: an overheard SoupBinTCP login can be used again](access-9-soup-password-in-the-clear.md)
 - [access-10: a leaked nodes' key meant a new cluster](access-10-nodes-key-could-not-be-changed.md)
 - [access-85: a revocation that timed out was not noted in `revoked-keys`](access-85-a-revocation-was-not-noted.md)
-- [access-251: during a change of the nodes' key, `key revoke` left a key's other ID working](access-251-revoke-missed-an-id.md)
-- [access-252: a relay went on serving a retired key](access-252-a-relay-served-a-retired-key.md)
 - [access-249: one FIX broker's password opened any other's session](access-249-one-fix-password-opened-any-session.md)
 - [access-250: the FIX gateway logged passwords](access-250-the-fix-gateway-logged-passwords.md)
+- [access-251: during a change of the nodes' key, `key revoke` left a key's other ID working](access-251-revoke-missed-an-id.md)
+- [access-252: a relay went on serving a retired key](access-252-a-relay-served-a-retired-key.md)
 - [access-253: a `publish-subscribe` key for one client read every client's messages](access-253-a-role-read-everything.md)
 - [access-254: `restore` took a forged backup that a revoked reader had signed](access-254-a-revoked-reader-forged-a-backup.md)
 - [access-255: with a named AWS profile missing, the nodes used the host's role](access-255-a-missing-profile-fell-to-the-hosts-role.md)
@@ -305,75 +332,54 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-141: a follower that copied afresh stopped short of its leader's end](hang-141-a-fresh-copy-stopped-short.md)
 - [hang-190: a restarted node's rehearsal held the last descriptors for good](hang-190-a-rehearsal-held-the-last-descriptors.md)
 - [hang-266: after the founders were replaced, a running program could open nothing new](hang-266-a-program-forgot-the-members.md)
+- [hang-267: after a restore, running clients kept a lost list of members](hang-267-clients-kept-a-lost-list.md)
+- [hang-268: new founders took in an earlier stream's members or store](hang-268-founders-took-an-earlier-streams-members.md)
 - [hang-269: one hung store of two stopped every cold replay](hang-269-a-hung-store-stopped-every-replay.md)
 - [hang-270: one object that could not be opened silently stopped the cold scrub](hang-270-one-object-stopped-the-scrub.md)
 - [hang-271: a holder that had lost its mount kept the lease](hang-271-a-holder-without-its-mount-kept-the-lease.md)
 - [hang-272: after a store was lost, no `seal` succeeded](hang-272-seal-waited-for-a-hole.md)
 - [hang-272: a hole stopped a first `backup`, and `restore`](hang-272-a-hole-stopped-backups-and-restores.md)
 - [hang-273: a credentials file that appeared after the start was never read](hang-273-late-credentials-were-never-read.md)
+- [hang-274: with no cold tier, a new distant standby never outran expiry](hang-274-a-distant-copy-never-outran-expiry.md)
+- [hang-275: after full disks, a busy service published nothing for a minute](hang-275-each-offer-walked-the-resends.md)
+- [hang-276: a service whose old outputs had expired hung, or was called divergent](hang-276-a-service-waited-for-expired-outputs.md)
+- [hang-277: after an accepted loss a service went on, and its timers stopped](hang-277-a-service-outlived-a-loss.md)
 - [hang-278: a request for the time was dropped if its gateway started in an outage](hang-278-a-time-request-was-dropped.md)
 - [hang-279: a reader with no source was never told](hang-279-a-reader-with-no-source-was-not-told.md)
 - [hang-280: gateways stayed with a relay that could not reach the leader](hang-280-gateways-stayed-with-a-mute-relay.md)
 - [hang-281: readers stayed with, or returned to, a relay that supplied nothing](hang-281-readers-stayed-with-a-mute-relay.md)
 - [hang-282: a publisher that was revoked while cut off never ended](hang-282-a-revoked-publisher-never-ended.md)
-- [hang-267: after a restore, running clients kept a lost list of members](hang-267-clients-kept-a-lost-list.md)
-- [hang-268: new founders took in an earlier stream's members or store](hang-268-founders-took-an-earlier-streams-members.md)
-- [hang-275: after full disks, a busy service published nothing for a minute](hang-275-each-offer-walked-the-resends.md)
-- [hang-276: a service whose old outputs had expired hung, or was called divergent](hang-276-a-service-waited-for-expired-outputs.md)
-- [hang-277: after an accepted loss a service went on, and its timers stopped](hang-277-a-service-outlived-a-loss.md)
+- [hang-283: `sub --to TIME` with a filter did not end](hang-283-a-filtered-sub-did-not-end.md)
 - [hang-403: one exception from `onAlert` ended a service's uploads for good](hang-403-an-alert-that-threw-ended-uploads.md)
 - [hang-404: a handler that threw also withheld the outputs of earlier inputs](hang-404-a-throwing-handler-withheld-earlier-outputs.md)
 - [hang-407: a service did not follow the host names of its outputs' cluster](hang-407-a-service-ignored-its-outputs-names.md)
 - [hang-408: a bucket that hung kept a service from starting](hang-408-a-hung-bucket-held-a-services-start.md)
-- [hang-432: a running standby was dropped at a restore](hang-432-a-running-standby-was-dropped.md)
-- [hang-442: new IDs with only a cold tier waited for the lost founders](hang-442-new-ids-waited-for-the-lost-founders.md)
 - [hang-417: after a repeated restore, `status` said to discard the only whole copy](hang-417-status-said-to-discard-the-backup.md)
-- [hang-283: `sub --to TIME` with a filter did not end](hang-283-a-filtered-sub-did-not-end.md)
 - [hang-418: a SoupBinTCP publisher's name was taken for a reader's](hang-418-a-publisher-was-taken-for-a-reader.md)
 - [hang-419: a replay taught a whole program the members of an earlier day](hang-419-a-replay-taught-old-members.md)
+- [hang-427: after a `format`, a relay kept the earlier stream's members](hang-427-a-relay-kept-old-members.md)
+- [hang-432: a running standby was dropped at a restore](hang-432-a-running-standby-was-dropped.md)
+- [hang-442: new IDs with only a cold tier waited for the lost founders](hang-442-new-ids-waited-for-the-lost-founders.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)
 - [slow-13: syncs that stall for another cause starve replays](slow-13-stalled-syncs-starve-replays.md)
-- [other-290: a key for a topic of 19 digits opened nothing](other-290-a-long-topic-was-misread.md)
-- [other-298: two steps for a lost site were refused as written](other-298-steps-for-a-lost-site-were-refused.md)
-- [crash-257: no service started while the cold store was down](crash-257-a-service-needed-the-cold-store-to-start.md)
-- [crash-258: `member add` stopped a majority, if the nodes' `lanes` differed](crash-258-member-add-stopped-voters.md)
-- [crash-262: commands damaged the files that they rewrote](crash-262-commands-damaged-their-files.md)
-- [crash-260: a backlog with large outputs filled a service's heap](crash-260-a-backlog-filled-a-services-heap.md)
-- [crash-405: a copy under another account could not read shared snapshots](crash-405-snapshots-were-private.md)
-- [crash-406: a service could not start while its outputs' cluster had one node up](crash-406-one-node-of-the-outputs-stopped-a-start.md)
-- [crash-259: an expired file that could not be opened stopped its node](crash-259-an-expired-file-stopped-its-node.md)
-- [crash-263: a service failed to start while other copies pruned its snapshots](crash-263-a-service-start-raced-pruning.md)
-- [crash-264: a member with an ID of 8 or more refused its own folder](crash-264-a-high-id-refused-its-folder.md)
-- [crash-265: `dev` ended in an internal error if an added member led](crash-265-dev-knew-only-the-founders.md)
-- [other-430: one FIX broker's backlog got another disconnected](other-430-a-busy-fix-broker-disconnected-another.md)
-- [other-284: a leader whose clock had gained wrote markers without end](other-284-a-drifting-leader-wrote-markers.md)
-- [other-286: a fenced gateway forgot the bytes of its unknown messages](other-286-a-fenced-gateway-forgot-its-bytes.md)
-- [wrong-401: a twin was told that another's copy was its own](wrong-401-a-twin-was-told-of-anothers-copy.md)
-- [wrong-410: `last-loss` was never written if the flag was taken out early](wrong-410-last-loss-was-never-written.md)
-- [wrong-413: `claim-store` succeeded, but left the store to the lost history](wrong-413-claim-store-handed-nothing-over.md)
-- [wrong-414: `status` called a restored leader down while the others copied from it](wrong-414-a-restoring-leader-was-called-down.md)
-- [wrong-242: a late call from an uncommitted founding ended publishers](wrong-242-a-late-call-ended-publishers.md)
-- [wrong-411: `seal` and `backup` took the operator's segment size for the nodes'](wrong-411-a-tool-took-another-segment-size.md)
-- [wrong-412: a second restore from one backup gave its last messages new positions](wrong-412-a-second-restore-moved-messages.md)
-- [wrong-428: `verify` from a distant host called healthy nodes old copies](wrong-428-verify-called-healthy-nodes-old-copies.md)
-- [wrong-429: `verify` passed while the unfinished stride was damaged](wrong-429-verify-passed-a-damaged-last-stride.md)
-- [wrong-415: `pub` with a closed stdin published a file of the JDK](wrong-415-pub-published-the-jdk.md)
-- [wrong-416: `pub --base64 --seq` gave a bad line no number](wrong-416-a-rerun-doubled-a-line.md)
-- [wrong-494: `verify` took the auditor's segment size for the nodes'](wrong-494-verify-took-another-segment-size.md)
 - [slow-402: replays get unequal turns](slow-402-replays-get-unequal-turns.md)
-- [Six seeds of 2467017b that the simulator misjudged](false-alarms-of-2467017b.md)
+- [other-284: a leader whose clock had gained wrote markers without end](other-284-a-drifting-leader-wrote-markers.md)
+- [other-285: an idle forwarding relay had a healthy leader voted out](other-285-an-idle-relay-unseated-a-leader.md)
+- [other-286: a fenced gateway forgot the bytes of its unknown messages](other-286-a-fenced-gateway-forgot-its-bytes.md)
 - [other-287: a change of the nodes' key lifted caps](other-287-a-change-of-key-lifted-caps.md)
+- [other-288: `key rotate finish` overlooked readers of shared memory](other-288-finish-overlooked-shared-memory.md)
+- [other-289: `key revoke NAME` failed for every renewed key](other-289-a-renewed-key-had-no-name.md)
+- [other-290: a key for a topic of 19 digits opened nothing](other-290-a-long-topic-was-misread.md)
+- [other-291: under a small cap, messages failed with "no majority"](other-291-a-small-cap-failed-messages.md)
 - [other-292: once every disk had been replaced, `backup` needed access to the cold store](other-292-backup-needed-the-store.md)
 - [other-293: voters never repaired from a standby](other-293-no-repair-from-a-standby.md)
-- [other-296: a legal hold on a segment's index did not keep its data](other-296-a-hold-on-an-index-lost-its-data.md)
-- [other-288: `key rotate finish` overlooked readers of shared memory](other-288-finish-overlooked-shared-memory.md)
-- [other-299: the Python reader printed `None` for each filtered message](other-299-python-printed-none.md)
-- [other-285: an idle forwarding relay had a healthy leader voted out](other-285-an-idle-relay-unseated-a-leader.md)
-- [hang-274: with no cold tier, a new distant standby never outran expiry](hang-274-a-distant-copy-never-outran-expiry.md)
-- [hang-427: after a `format`, a relay kept the earlier stream's members](hang-427-a-relay-kept-old-members.md)
-- [other-289: `key revoke NAME` failed for every renewed key](other-289-a-renewed-key-had-no-name.md)
 - [other-295: after a loss, an operator could not read without a majority](other-295-no-reading-without-a-majority-after-a-loss.md)
+- [other-296: a legal hold on a segment's index did not keep its data](other-296-a-hold-on-an-index-lost-its-data.md)
+- [other-297: a standby writes to the cold store](other-297-a-standby-writes-to-the-store.md)
+- [other-298: two steps for a lost site were refused as written](other-298-steps-for-a-lost-site-were-refused.md)
+- [other-299: the Python reader printed `None` for each filtered message](other-299-python-printed-none.md)
+- [other-430: one FIX broker's backlog got another disconnected](other-430-a-busy-fix-broker-disconnected-another.md)
 - [other-436: `expire` waited for a slow member](other-436-expire-waited-for-a-slow-member.md)
-- [other-291: under a small cap, messages failed with "no majority"](other-291-a-small-cap-failed-messages.md)
+- [other-492: no first backup beside a standby that keeps more](other-492-no-backup-beside-a-standby-that-keeps-more.md)

@@ -98,8 +98,12 @@ public final class CommitHistory {
         StoredBatch last = chronicle.batchAt(chronicle.end() - 1);
         long sinceAppendedNs = ageNs(appended, position, 0);
         boolean precedesAStart = world.nowNs() - sinceAppendedNs < lastStartNs;
-        if ((precedesAStart || isFirstCommitSinceAStart(position)) && position < unknownAgeEnd) {
+        if (precedesAStart && position < unknownAgeEnd) {
             return Long.MAX_VALUE;
+        }
+        if (isFirstCommitSinceAStart(position) && position < unknownAgeEnd) {
+            // The gap hides at most the time since the commit before.
+            return sinceAppendedNs + world.nowNs() - first.floorEntry(position).getValue();
         }
         if (own == null || world.nowNs() - sinceAppendedNs > lastElectionNs) {
             return ageNs(position);
