@@ -210,6 +210,10 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-438: a FIX order for an option traded the stock](wrong-438-a-fix-option-order-traded-the-stock.md)
 - [wrong-491: what only a stopped standby keeps is silently left out](wrong-491-a-stopped-standbys-part-is-left-out.md)
 - [wrong-494: `verify` took the auditor's segment size for the nodes'](wrong-494-verify-took-another-segment-size.md)
+- [wrong-495: a replay from one node was told that the node had left](wrong-495-a-tied-replay-was-told-its-node-had-left.md)
+- [wrong-497: revoking the operator's first key was said to have failed](wrong-497-revoking-the-operators-key-failed.md)
+- [wrong-498: FIX fills repeat after an accepted loss](wrong-498-fills-repeat-after-an-accepted-loss.md)
+- [wrong-499: `key cap` misses a cap that a key inherits from the cluster file](wrong-499-key-cap-misses-an-inherited-cap.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -383,3 +387,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-430: one FIX broker's backlog got another disconnected](other-430-a-busy-fix-broker-disconnected-another.md)
 - [other-436: `expire` waited for a slow member](other-436-expire-waited-for-a-slow-member.md)
 - [other-492: no first backup beside a standby that keeps more](other-492-no-backup-beside-a-standby-that-keeps-more.md)
+- [other-496: `umask 177` kept commands from writing their files](other-496-a-strict-umask-blocked-key-files.md)

@@ -91,6 +91,28 @@ class VerbsIT {
         assertThat(cluster.replay("--client=4120")).map(Entry::payload).containsExactly("a", "b", "c");
     }
 
+    /** Root may enter any folder, so it first gives that right up. */
+    @Test
+    void keyIsWrittenUnderAUmaskThatClosesNewFolders() {
+        ProcessBuilder shell = new ProcessBuilder(
+                "sh",
+                "-c",
+                """
+                drop="setpriv --bounding-set=-dac_override,-dac_read_search"
+                $drop true 2>/dev/null || drop=
+                umask 177
+                exec $drop "$0" key add --role=subscribe --out="$1"
+                """,
+                System.getProperty("kestrel.launcher"),
+                cluster.folder.resolve("masked.key").toString());
+        shell.environment().put("KESTREL_CLUSTER", cluster.file.toString());
+        try (Run add = new Run(cluster.folder, shell)) {
+            add.succeeds();
+        }
+
+        assertThat(cluster.folder.resolve("masked.key")).isNotEmptyFile();
+    }
+
     @Test
     void pubWithAClosedStdinPublishesNothing() {
         ProcessBuilder shell = new ProcessBuilder(

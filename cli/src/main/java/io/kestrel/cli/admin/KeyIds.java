@@ -57,6 +57,14 @@ record KeyIds(List<Long> all, boolean isFirstKnown, OptionalLong lastIssued) {
                                 || Roots.haveSameLabel(id, member.newestRoot())));
     }
 
+    /** Then no root has been retired, and an ID without its label, as {@code init} gives the operator's key, is not from an earlier one. */
+    static boolean acceptsFoundersRoot(AdminClient.Report member, ClientOptions client) {
+        Key nodeKey = client.hasNodeKey() ? client.nodeKey(null) : null;
+        return nodeKey != null
+                && nodeKey.grant().keyId() == 0
+                && member.oldestRoot() == Roots.label(nodeKey.roots().oldest());
+    }
+
     /** Whether the key has no further ID under any root that those members accept. */
     boolean isWhole(Collection<AdminClient.Report> members) {
         return members.stream()

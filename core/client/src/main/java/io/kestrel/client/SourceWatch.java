@@ -70,7 +70,8 @@ final class SourceWatch implements AutoCloseable {
             return;
         }
         statusClient.poll();
-        if (!sources.mayUseAnyFeedOf(statusClient.cluster())) {
+        // The list may be one that was replayed. A leader confirms itself only to an asker that has today's.
+        if (statusClient.confirmedLeader().isPresent() && !sources.mayUseAnyFeedOf(statusClient.cluster())) {
             throw new KestrelException(
                     "Every node that this subscriber may use has left the cluster; resume at position "
                             + cursor.position() + " from another.");

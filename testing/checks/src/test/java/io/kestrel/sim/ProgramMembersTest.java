@@ -1,10 +1,13 @@
 package io.kestrel.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Subscriber;
+import io.kestrel.client.Via;
 import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
@@ -56,12 +59,45 @@ class ProgramMembersTest {
         stage.await("it has opened", () -> publisher.state() == Publisher.State.OPEN);
     }
 
+    @Test
+    void replayFromOneNodeOutwaitsItsRestartThoughTheListLastReplayedLacksIt() {
+        addStandby();
+        long pastFirstList = stage.venue.chronicle.end();
+        stage.await(
+                "the stream is long",
+                () -> stage.venue.chronicle.end()
+                        > pastFirstList + 64L * stage.venue.plan.settings().segmentBytes());
+        long longEnd = stage.venue.chronicle.end();
+        Member source = addStandby();
+        long end = stage.venue.chronicle.end();
+        Subscriber.Options tied = new Subscriber.Options(Via.UDP, List.of(stage.venue.cluster.feedAddress(source.id)));
+        Client today = new Client(stage.venue);
+        Subscriber subscriber = today.subscribe(From.START, tied);
+        today.polls.add(() -> {
+            if (source.isRunning() && subscriber.position() > pastFirstList) {
+                source.kill();
+            }
+        });
+        stage.await("it has replayed the first list", () -> !source.isRunning());
+        today.polls.removeLast();
+
+        stage.world.runFor(8 * World.SECOND);
+        assertThat(subscriber.position()).isLessThan(longEnd);
+        source.start();
+
+        stage.await("it goes on", () -> subscriber.position() > end);
+    }
+
+    private Member addStandby() {
+        make(changes.addition());
+        Member added = stage.venue.members.getLast();
+        stage.await("the standby is in good standing", added::hasStanding);
+        return added;
+    }
+
     private void replaceEveryFounder() {
         for (Member founder : List.copyOf(stage.venue.members)) {
-            make(changes.addition());
-            Member added = stage.venue.members.getLast();
-            stage.await("the standby is in good standing", added::hasStanding);
-            make(MemberChange.promote(added.id));
+            make(MemberChange.promote(addStandby().id));
             founder.kill();
             make(MemberChange.remove(founder.id));
             stage.awaitService();
@@ -95,8 +131,11 @@ class ProgramMembersTest {
         }
 
         Subscriber subscribe() {
-            Subscriber subscriber =
-                    new Subscriber(program.host(), network(), file, key, From.LIVE, Subscriber.Options.DEFAULTS);
+            return subscribe(From.LIVE, Subscriber.Options.DEFAULTS);
+        }
+
+        Subscriber subscribe(From from, Subscriber.Options options) {
+            Subscriber subscriber = new Subscriber(program.host(), network(), file, key, from, options);
             polls.add(() -> subscriber.poll(_ -> {}));
             return subscriber;
         }

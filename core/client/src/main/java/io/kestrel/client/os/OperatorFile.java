@@ -25,6 +25,8 @@ import java.util.Set;
 
 /** How commands change the operator's files, such as the cluster file and keys. Each change is on the disk, name and all, when its call returns. */
 public final class OperatorFile {
+    private static final int OWNER_BITS = 0700;
+
     /** Who may use a file. */
     public enum Access {
         SECRET("rw-------", "rwxrwx---"),
@@ -103,6 +105,11 @@ public final class OperatorFile {
     /** The draft lies in a folder that is its maker's alone, so a secret is never open to others. */
     private static Path writeDraft(Path target, byte[] content, Access access) throws IOException {
         Path draft = Files.createTempDirectory(target.getParent(), ".kestrel").resolve("new");
+        // The umask may have closed the folder to its maker too. An inherited setgid bit must stay.
+        int mode = (int) Files.getAttribute(draft.getParent(), "unix:mode");
+        if ((mode & OWNER_BITS) != OWNER_BITS) {
+            Files.setAttribute(draft.getParent(), "unix:mode", mode | OWNER_BITS);
+        }
         try (FileChannel channel = openLike(target, draft)) {
             Channels.newOutputStream(channel).write(content);
             PosixFileAttributeView attributes =
