@@ -307,7 +307,7 @@ public final class KeyCommand {
                     AdminChange.nothing(0), it -> it.awaited().isEmpty(), STRAGGLER_WAIT);
             if (ids.isRegisterStale(List.of(leader))
                     && ids.isRegisterStale(members.reports().values())
-                    && !KeyIds.acceptsFoundersRoot(leader, client)) {
+                    && !ids.isOperatorsUnderFoundersRoot(leader, client)) {
                 throw new KestrelException(
                         "That ID is revoked, but it is from before a change of the nodes' key that this issued-keys has missed, so the key"
                                 + " may still work under another; run this again beside the latest issued-keys, or name the key's present file.");

@@ -57,10 +57,11 @@ record KeyIds(List<Long> all, boolean isFirstKnown, OptionalLong lastIssued) {
                                 || Roots.haveSameLabel(id, member.newestRoot())));
     }
 
-    /** Then no root has been retired, and an ID without its label, as {@code init} gives the operator's key, is not from an earlier one. */
-    static boolean acceptsFoundersRoot(AdminClient.Report member, ClientOptions client) {
+    /** The ID that {@code init} gives the operator's key has no label, but is not retired while the founders' root is accepted. */
+    boolean isOperatorsUnderFoundersRoot(AdminClient.Report member, ClientOptions client) {
         Key nodeKey = client.hasNodeKey() ? client.nodeKey(null) : null;
         return nodeKey != null
+                && "operator".equals(new KeyRegister(client.file()).names().get(all.getFirst()))
                 && nodeKey.grant().keyId() == 0
                 && member.oldestRoot() == Roots.label(nodeKey.roots().oldest());
     }
