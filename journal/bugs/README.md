@@ -379,6 +379,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-291: under a small cap, messages failed with "no majority"](other-291-a-small-cap-failed-messages.md)
 - [other-292: once every disk had been replaced, `backup` needed access to the cold store](other-292-backup-needed-the-store.md)
 - [other-293: voters never repaired from a standby](other-293-no-repair-from-a-standby.md)
+- [other-294: a replaced gateway's resume code fenced a later holder](other-294-a-resume-code-fenced-a-later-holder.md)
 - [other-295: after a loss, an operator could not read without a majority](other-295-no-reading-without-a-majority-after-a-loss.md)
 - [other-296: a legal hold on a segment's index did not keep its data](other-296-a-hold-on-an-index-lost-its-data.md)
 - [other-297: a standby writes to the cold store](other-297-a-standby-writes-to-the-store.md)

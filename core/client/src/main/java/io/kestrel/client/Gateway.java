@@ -31,7 +31,7 @@ import java.util.concurrent.TimeUnit;
  * number is free, the message stays unknown, as a successor may be sending it.
  */
 public final class Gateway {
-    /** A {@link #resumeCode} is drawn at random, and has so many bits. */
+    /** A {@link #resumeCode} has so many bits. It follows that of the gateway which this one replaced, and is otherwise random. */
     public static final int RESUME_CODE_BITS = Open.RESUME_CODE_BITS;
 
     private final GatewayWorker gatewayWorker;

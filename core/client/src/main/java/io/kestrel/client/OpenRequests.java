@@ -4,6 +4,7 @@ import io.kestrel.client.publish.Outbox;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Request;
 import org.agrona.concurrent.NanoClock;
@@ -56,10 +57,14 @@ final class OpenRequests {
         } else if (kind == Answer.RACED && publisher.wantsToOpen(clock.nanoTime())) {
             add(publisher, value);
             return;
+        } else if (kind == Answer.HOLDER && publisher.wantsToOpen(clock.nanoTime())) {
+            publisher.token = Open.withResumeCode(publisher.token, Open.nextResumeCode(HolderQuery.resumeCode(value)));
+            add(publisher, ticket);
+            return;
         }
         publisher.opening.isAsking = false;
         switch (kind) {
-            case RACED -> {}
+            case RACED, HOLDER -> {}
             case OPENED -> publisher.onOpened(value, generation);
             case FENCED -> {
                 // Nobody has an ID whose next fence is its first.

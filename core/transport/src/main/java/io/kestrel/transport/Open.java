@@ -30,6 +30,12 @@ public final class Open {
      */
     public static final int ONE_GENERATION = 4;
 
+    /**
+     * An option: the request takes nothing over from a gateway unless its token has the {@link #nextResumeCode}. Otherwise it is
+     * answered with {@link Answer#HOLDER}, and its ticket stays good.
+     */
+    public static final int NEXT_CODE = 8;
+
     /** As many as fit in a SoupBinTCP session's name, beside the client ID. */
     public static final int RESUME_CODE_BITS = 19;
 
@@ -119,6 +125,15 @@ public final class Open {
     /** The low bits of a single publisher's token, which it hands on to whatever resumes it. */
     public static int resumeCode(long token) {
         return (int) token & (1 << RESUME_CODE_BITS) - 1;
+    }
+
+    public static long withResumeCode(long token, int resumeCode) {
+        return token - resumeCode(token) + resumeCode;
+    }
+
+    /** The code of the gateway that replaces one with that code. Codes count up, as random ones would soon repeat. */
+    public static int nextResumeCode(int resumeCode) {
+        return resumeCode(resumeCode + 1L);
     }
 
     /** How long before the ticket reached it the publisher had begun to open. */

@@ -17,6 +17,7 @@ import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -286,6 +287,28 @@ class FencingTest {
         assertThat(first.publish(first.client.resume(original), "stale"))
                 .isEqualTo(new Outcome.Refused(Outcome.NO_SEQ, Failure.FENCED.reason()));
         assertThat(second.publish(standby, "two")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void gatewaysThatReplaceEachOtherNeverShareAResumeCode() {
+        assertThat(resumeCodesOfManyGateways(() -> {})).doesNotHaveDuplicates();
+    }
+
+    @Test
+    @KnownIssue("other-294")
+    void gatewaysShareNoResumeCodeThoughTwinsHaveHadTheIdBetweenThem() {
+        assertThat(resumeCodesOfManyGateways(() -> second.awaitOpen(second.client.twin(1))))
+                .doesNotHaveDuplicates();
+    }
+
+    /** Among so many random codes, about eight pairs would be equal. */
+    private List<Integer> resumeCodesOfManyGateways(Runnable beforeEach) {
+        List<Integer> codes = new ArrayList<>();
+        while (codes.size() < 3000) {
+            beforeEach.run();
+            codes.add(first.awaitOpen(first.client.gateway(1)).resumeCode());
+        }
+        return codes;
     }
 
     @Test

@@ -45,6 +45,10 @@ public final class PlainClient {
             return gatewayState.mayFence();
         }
 
+        public int resumeCode() {
+            return gatewayState.resumeCode();
+        }
+
         public long lastSequenced() {
             return gatewayState.lastSequenced();
         }

@@ -53,7 +53,7 @@ public final class FenceRequest {
 
     /** A single publisher's token. */
     public long tokenFrom(long random) {
-        return Open.token(resumeCode == ANEW ? random : random - Open.resumeCode(random) + resumeCode);
+        return Open.token(resumeCode == ANEW ? random : Open.withResumeCode(random, resumeCode));
     }
 
     /** A single publisher's token, once it has a ticket. */
@@ -101,7 +101,7 @@ public final class FenceRequest {
         if (Request.seq(ring, request) != Open.NO_TICKET) {
             mayFence = true;
         }
-        int options = (resumes() ? Open.RESUMES : 0)
+        int options = (resumes() ? Open.RESUMES : Open.NEXT_CODE)
                 | (usesReserve ? Open.USES_RESERVE : 0)
                 | (onlyGeneration >= 0 ? Open.ONE_GENERATION : 0);
         long ticketNs = TICKET_NS + (isAsking ? 2 * (nowNs - askedNs) : 0);

@@ -365,6 +365,10 @@ public final class RequestProcessor {
         if (!hasRoomForRecord()) {
             return roomWasMeasuredFor(token) ? Answer.FULL : Answer.AGAIN;
         }
+        if (!isAkin && !isEnded && Open.has(in, at, Open.NEXT_CODE) && lacksNextCode(client, token)) {
+            value = describeHolder(client, HolderQuery.FENCE);
+            return Answer.HOLDER;
+        }
         replicatedState.time().onReading(timeNs);
         // Even a repeated request appends a fence, because only its commit shows that the last number is final.
         if (isResumed) {
@@ -402,6 +406,11 @@ public final class RequestProcessor {
             kind = Open.isResumption(token) ? HolderQuery.Kind.RESUMED_GATEWAY : HolderQuery.Kind.GATEWAY;
         }
         return HolderQuery.encode(kind, client.generation(), token < 0 ? Open.resumeCode(token) : 0);
+    }
+
+    private static boolean lacksNextCode(ClientRecord client, long token) {
+        boolean areGateways = client != null && client.token() < 0 && token < 0;
+        return areGateways && Open.resumeCode(token) != Open.nextResumeCode(Open.resumeCode(client.token()));
     }
 
     private static boolean hasResumeCodeOf(ClientRecord client, long token) {
