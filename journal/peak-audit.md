@@ -109,3 +109,10 @@ The longest waits at 2M were 6.2 and 7.6 s, but the recorder caps them: it gave 
 In the change of keys, both copies of the service were replaced. The new ones started from one old snapshot, and were still running when the scenario ended them 119 s later. An independent reader found their outputs to be a correct prefix. They were probably still replaying, but the records cannot exclude a stall.
 
 Eight of the audit's other scenarios then ran on the same build, and all their 57 rules held.
+
+## A guess that the simulator hardly supports
+
+We suspected the commit window. It is the best recent rate times a target, so commits that are slow for another cause might shrink it without end.
+In the simulator, a share of every node's writes stalled for 4 to 40 ms under a runaway, on eight seeds of 12 s, with and without the narrowing.
+At a share of 20% both took about 5 MB/s. At 50% both took about 2 MB/s, but with the narrowing five seconds of 96 were below 0.9, and without it none was below 1.5.
+One other run stayed at a quarter of its rate for 5 s. So the window can make stalls worse, but only rarely, and nothing was changed. The real runs still need a trace.

@@ -5,7 +5,6 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.checks.KnownIssue;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
 import io.kestrel.sim.check.Entry;
@@ -36,7 +35,6 @@ class ReplayShareTest {
     }
 
     @Test
-    @KnownIssue("slow-402")
     void eachOfManyReplaysGetsAtLeastHalfItsShare() {
         List<Entry> entries = stage.venue.chronicle.entries();
         List<LongSupplier> readers = IntStream.range(0, READERS)
@@ -49,8 +47,7 @@ class ReplayShareTest {
     }
 
     @Test
-    @OnManySeeds(seeds = 6, fastOn = 6, expectsSlow = true)
-    @KnownIssue("slow-402")
+    @OnManySeeds(seeds = 6, fastOn = 6)
     void newStandbyGetsAsMuchAsTheReplayBesideIt() {
         stage.venue.members.forEach(member -> stage.read(member, From.START));
         MemberChanges changes = new MemberChanges(stage.venue);

@@ -13,8 +13,6 @@ import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -22,14 +20,14 @@ import java.util.function.LongUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * A pool of threads that read the archive for those that may not wait. The requests of each class are carried out in order
- * of arrival, when the {@link DiskScheduler} admits them. Each caller bounds what it has outstanding, so that order is a
- * round robin among the readers of all feeds. What the local disk no longer has goes on to the {@link ColdReaderPool}.
+ * A pool of threads that read the archive for those that may not wait. The readers of each class take turns, when the
+ * {@link DiskScheduler} admits them, and look-ups go in order of arrival. Each caller bounds what it has outstanding.
+ * What the local disk no longer has goes on to the {@link ColdReaderPool}.
  */
 public final class ArchiveReader {
     private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private record ClassQueue(ReadClass readClass, DiskScheduler.Ticket ticket, Queue<ReadRequest<?>> requests) {}
+    private record ClassQueue(ReadClass readClass, DiskScheduler.Ticket ticket, TurnQueue requests) {}
 
     private final Host host;
     private final TermBuffers terms;
@@ -63,8 +61,7 @@ public final class ArchiveReader {
         this.cold = cold;
         this.expiredEnd = expiredEnd;
         for (ReadClass readClass : List.of(ReadClass.REPLAY, ReadClass.LOOKUP, ReadClass.CATCH_UP)) {
-            queues.add(new ClassQueue(
-                    readClass, scheduler.ticket(readClass, this::wakeOne), new ConcurrentLinkedQueue<>()));
+            queues.add(new ClassQueue(readClass, scheduler.ticket(readClass, this::wakeOne), new TurnQueue()));
         }
     }
 
@@ -94,19 +91,21 @@ public final class ArchiveReader {
 
     /** The parameters are a {@link ReadRequest}'s. */
     public <T> ReadRequest<T> lookUp(Function<ReadContext, T> search, T refusal, Network asker) {
-        return submit(ReadClass.LOOKUP, new ReadRequest<>(search, refusal, asker));
+        return submit(ReadClass.LOOKUP, this, new ReadRequest<>(search, refusal, asker));
     }
 
     /** Its result is as {@link StreamReader#read} returns. */
-    ReadRequest<Integer> read(ReadClass readClass, long start, UnsafeBuffer into, Network asker) {
+    ReadRequest<Integer> read(ReadClass readClass, Object reader, long start, UnsafeBuffer into, Network asker) {
         return submit(
-                readClass, new ReadRequest<>(context -> context.read(start, into), StreamReader.UNREADABLE, asker));
+                readClass,
+                reader,
+                new ReadRequest<>(context -> context.read(start, into), StreamReader.UNREADABLE, asker));
     }
 
-    private <T> ReadRequest<T> submit(ReadClass readClass, ReadRequest<T> request) {
+    private <T> ReadRequest<T> submit(ReadClass readClass, Object owner, ReadRequest<T> request) {
         for (int i = 0; i < queues.size(); i++) {
             if (queues.get(i).readClass == readClass) {
-                queues.get(i).requests.add(request);
+                queues.get(i).requests.add(owner, request);
                 queues.get(i).ticket.enqueue();
             }
         }

@@ -303,8 +303,8 @@ public final class StrideCache implements AutoCloseable {
             slot.wasReadAhead = isReadAhead;
             slot.touchedNs = nowNs;
             slot.sliceEndsNs = NONE;
-            slot.request =
-                    archive.read(this == ofPeers ? ReadClass.CATCH_UP : ReadClass.REPLAY, stride, slot.bytes, network);
+            slot.request = archive.read(
+                    this == ofPeers ? ReadClass.CATCH_UP : ReadClass.REPLAY, reader, stride, slot.bytes, network);
             return true;
         }
     }
