@@ -389,3 +389,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-436: `expire` waited for a slow member](other-436-expire-waited-for-a-slow-member.md)
 - [other-492: no first backup beside a standby that keeps more](other-492-no-backup-beside-a-standby-that-keeps-more.md)
 - [other-496: `umask 177` kept commands from writing their files](other-496-a-strict-umask-blocked-key-files.md)
+- [wrong-439: a duplicate ClOrdID called a live order rejected](wrong-439-a-duplicate-called-a-live-order-rejected.md)

@@ -1,6 +1,6 @@
 # slow-13: syncs that stall for another cause starve replays
 
-**Found by** an independent check, and still open.
+**Found by** an independent check.
 
 **How it showed.** In an old case, a subscriber must leave a follower that trails a stream of 13 MB/s, and stay within 3 s. Segments are 1 MiB there, so it must catch up from another node's archive.
 The cluster had 4 or 8 cores of a shared machine of 32.
@@ -21,7 +21,7 @@ If writes often stall for another cause, the window stays near its floor, and le
 
 | share of writes that stall | 0 | 2% | 10% | 30% |
 |---|--:|--:|--:|--:|
-| today | 8.0 | 2.5 | 0.60 | 0.42 |
+| before the fix | 8.0 | 2.5 | 0.60 | 0.42 |
 | without 9aaa68ce, which shrinks the window before a sample is full | 8.2 | 3.8 | 0.93 | 0.61 |
 | shrink only if a write of the sample overlapped a read | 8.0 | 2.2 | 0.64 | 0.47 |
 | charge a write's delay only up to the time for which reads were outstanding during it | 8.0 | 3.2 | 1.3 | 0.87 |
@@ -29,6 +29,11 @@ If writes often stall for another cause, the window stays near its floor, and le
 So the weakness is older than 9aaa68ce, which takes a further third of the rate. That may not be all that separates the real runs from those of 6fb37ca6.
 The third rule gains nothing, probably because a long stall nearly always overlaps some read. The fourth doubles the rate but does not reach the stream's, and fails two tests of `DiskSchedulerTest`. Neither was kept.
 
-**To try next.** Compare writes that overlap reads with writes that are alone, over many samples, and stop cutting when they do not differ. The link's scheduler has [a rule against useless cuts](../useless-cuts.md).
+**Fix.** The scheduler measures for how much of each write no read was at the disk (`IdleTime`). That time cannot be the reads' doing.
+It feeds the baseline whenever it alone exceeds it, and a write that had the disk to itself for twice the baseline is not held against the window.
 
-**Test.** `BusyDiskScenarioTest.replayOutrunsTheStreamThoughTheLogsWritesStallForAnotherCause`, which is expected to fail.
+At a share of 10%, on 16 seeds, a replay got 0.4 to 1.3 MB/s with the first rule alone, 2.3 to 3.8 with the second alone, and 3.7 to 5.3 with both.
+
+**Cost.** The test of slow-5 is slow on 4 seeds of 16, and was on 3.
+
+**Tests.** `BusyDiskScenarioTest.replayOutrunsTheStreamThoughTheLogsWritesStallForAnotherCause`, on every seed, and `ReadWindowTest`.

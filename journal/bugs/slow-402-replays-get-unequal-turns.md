@@ -4,8 +4,11 @@
 
 **How it showed.** Seeds 1550024476 and 810109774. In both the node read all that `replay_per_second` allows. Fourteen readers got from 32 to 192 KiB in half a second, and a standby got half of what one reader did.
 
-**Cause.** Probably that reads are served in order of arrival, and a reader that finds free slots has up to five waiting. The standby's share is not traced.
+**Cause.** Reads were served in order of arrival, and a reader that had found free slots had up to five waiting.
 
-**Fix.** None has been tried yet.
+**Fix.** Readers take turns, however many reads each has waiting (`TurnQueue`).
 
-**Test.** `ReplayShareTest`, which is expected to fail.
+**A wrong guess.** The standby's test still failed on one seed, with a third of the rate. A trace of the turns showed three readers at its source, each with 43 reads:
+the fixture's own subscriber had fallen behind, and replayed there too. So the standby had its share, and the test was wrong. It now lets that subscriber finish first, and keeps its limit.
+
+**Test.** `ReplayShareTest.eachOfManyReplaysGetsAtLeastHalfItsShare`.

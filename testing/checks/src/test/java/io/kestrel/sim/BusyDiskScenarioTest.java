@@ -5,7 +5,6 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.checks.KnownIssue;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.seeds.OnManySeeds;
@@ -137,13 +136,12 @@ class BusyDiskScenarioTest {
     }
 
     @Test
-    @OnManySeeds(expectsSlow = true)
-    @KnownIssue("slow-13")
+    @OnManySeeds(fastOn = 16)
     void replayOutrunsTheStreamThoughTheLogsWritesStallForAnotherCause() {
         requireReplayToOutrunTheStream(0.1);
     }
 
-    /** The share is low because of the known issue slow-5, which shows on about seven seeds of 16. */
+    /** The share is low because of the known issue slow-5, which shows on about four seeds of 16. */
     @Test
     @OnManySeeds(fastOn = 8)
     void diskThatIsOfferedTwiceWhatItCanWriteSpendsNineTenthsOnTheLogDespiteReplays() {

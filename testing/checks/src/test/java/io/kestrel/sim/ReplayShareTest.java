@@ -32,6 +32,7 @@ class ReplayShareTest {
         stage.venue.await("the stream is long", 60 * SECOND, () -> stage.venue.chronicle.end() > 14 << 20);
         busy.stop(true);
         stage.gateway.stop(true);
+        stage.venue.await("nobody replays", 60 * SECOND, () -> stage.reader.position() >= stage.venue.chronicle.end());
     }
 
     @Test

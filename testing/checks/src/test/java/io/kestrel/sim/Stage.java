@@ -17,6 +17,7 @@ final class Stage {
     final Faults faults;
     final Damage damage;
     final Gateway gateway;
+    final Reader reader;
 
     Stage(int nodes) {
         this(Plan.plain(nodes));
@@ -28,7 +29,7 @@ final class Stage {
         faults = new Faults(venue);
         damage = new Damage(venue);
         gateway = Gateway.start(venue, venue.clientHosts.getFirst(), Gateway.Load.steady(1), Via.UDP);
-        Reader.start(venue, venue.clientHosts.getLast(), From.START, Subscriber.Options.DEFAULTS);
+        reader = Reader.start(venue, venue.clientHosts.getLast(), From.START, Subscriber.Options.DEFAULTS);
         await("all are in good standing", () -> venue.members.stream().allMatch(Member::hasStanding));
         awaitService();
     }

@@ -91,6 +91,7 @@ public final class DiskScheduler implements DiskWriter.Listener {
     private final Counters counters;
     private final int strideBytes;
     private final WriteLatency latency = new WriteLatency();
+    private final IdleTime idleTime = new IdleTime();
     private final ReadWindow window;
     private final CatchUpReservation reservation;
     private final List<Ticket> tickets = new ArrayList<>();
@@ -110,6 +111,8 @@ public final class DiskScheduler implements DiskWriter.Listener {
     private boolean wasFull;
     /** The writer's own. */
     private long releasedBeforeWrite;
+
+    private long idleBeforeWriteNs;
 
     public DiskScheduler(NanoClock clock, Settings settings, LongSupplier commit, Counters counters) {
         long nowNs = clock.nanoTime();
@@ -152,12 +155,14 @@ public final class DiskScheduler implements DiskWriter.Listener {
     @Override
     public int onWrite(long nowNs) {
         releasedBeforeWrite = released;
+        idleBeforeWriteNs = idleTime.ns(nowNs);
         return nowNs < writerYieldsUntilNs ? YIELDING_WRITE_STRIDES : DiskWriter.MAX_STRIDES_PER_WRITE;
     }
 
     @Override
     public void onSync(long latencyNs, long backlogStrides, long nowNs) {
-        latency.record(latencyNs, acquired == releasedBeforeWrite, backlogStrides, nowNs);
+        long aloneNs = acquired == releasedBeforeWrite ? latencyNs : idleTime.ns(nowNs) - idleBeforeWriteNs;
+        latency.record(latencyNs, aloneNs, backlogStrides, nowNs);
     }
 
     private synchronized boolean admit(Ticket ticket, boolean isForced) {
@@ -176,6 +181,7 @@ public final class DiskScheduler implements DiskWriter.Listener {
             caps.get(ticket.readClass).spend(strideBytes);
         }
         acquired = acquired + 1;
+        idleTime.set(false, nowNs);
         return true;
     }
 
@@ -217,6 +223,7 @@ public final class DiskScheduler implements DiskWriter.Listener {
         idleNs = clock.nanoTime();
         lastReadNs = idleNs - acquiredNs;
         released = released + 1;
+        idleTime.set(released == acquired, idleNs);
         Ticket next = first(ReadClass.CATCH_UP, idleNs);
         if (next != null) {
             next.wake.run();

@@ -6,7 +6,8 @@ import io.kestrel.archive.DiskWriter;
  * How long the log's writes take with their syncs, and how long they would take if nothing were being read. The log's
  * writer records, and never waits for the threads that look.
  *
- * <p>The baseline is the mean of writes that overlapped no read. A minimum over recent time, as in LEDBAT, would creep
+ * <p>The baseline is the mean of writes that overlapped no read, or took longer than usual without that overlap.
+ * A minimum over recent time, as in LEDBAT, would creep
  * upward during a long replay. This one cannot, and yet it follows a disk that has become slower by itself, because reads
  * then back off until some writes are alone again.
  */
@@ -16,7 +17,12 @@ final class WriteLatency {
     /** One stall of the host must not raise the baseline much. */
     private static final int OUTLIER_FACTOR = 8;
 
+    /** A write that had the disk to itself for this many usual times was not waiting for a read. */
+    private static final int STALL_FACTOR = 2;
+
     volatile long writes;
+
+    /** A write that stalled by itself counts as a usual one here, since fewer reads would not have helped it. */
     volatile long totalNs;
     /** When the writer last had a backlog, and when one that fills its largest write. */
     volatile long limitedNs = Long.MIN_VALUE;
@@ -27,17 +33,19 @@ final class WriteLatency {
     volatile long baselineNs;
     volatile long meanNs;
 
+    /** @param aloneNs for how much of the write no read was at the disk */
     @SuppressWarnings("NonAtomicVolatileUpdate") // there is one writer
-    void record(long latencyNs, boolean wasAlone, long backlogStrides, long nowNs) {
+    void record(long latencyNs, long aloneNs, long backlogStrides, long nowNs) {
         long mean = writes == 0 ? latencyNs : meanNs + (latencyNs - meanNs) / MEAN_WRITES;
         long baseline = baselineNs == 0 ? latencyNs : baselineNs;
-        if (wasAlone) {
-            baseline += (Math.min(latencyNs, OUTLIER_FACTOR * baseline) - baseline) / BASELINE_WRITES;
+        boolean hasStalled = aloneNs > STALL_FACTOR * baseline;
+        if (aloneNs >= Math.min(latencyNs, baseline)) {
+            baseline += (Math.min(aloneNs, OUTLIER_FACTOR * baseline) - baseline) / BASELINE_WRITES;
         }
         meanNs = mean;
         baselineNs = Math.min(baseline, mean);
         lastBacklogStrides = backlogStrides;
-        totalNs += latencyNs;
+        totalNs += hasStalled ? baseline : latencyNs;
         limitedNs = backlogStrides > 0 ? nowNs : limitedNs;
         overrunNs = backlogStrides >= DiskWriter.MAX_STRIDES_PER_WRITE ? nowNs : overrunNs;
         writes++;

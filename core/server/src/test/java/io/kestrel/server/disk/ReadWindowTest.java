@@ -16,14 +16,14 @@ class ReadWindowTest {
     @BeforeEach
     void learnTheBaseline() {
         for (int write = 1; write <= 4; write++) {
-            latency.record(MS, true, 0, write * MS);
+            latency.record(MS, MS, 0, write * MS);
         }
         window.update(false, 4 * MS);
     }
 
     @Test
     void oneWriteThatUsesUpAWholeSamplesTimeShrinksTheWindowAtOnce() {
-        latency.record(8 * MS, false, 0, 12 * MS);
+        latency.record(8 * MS, 0, 0, 12 * MS);
 
         window.update(true, 14 * MS);
 
@@ -31,8 +31,16 @@ class ReadWindowTest {
     }
 
     @Test
+    void writeThatStallsWithNoReadAtTheDiskLeavesTheWindowAsItIs() {
+        latency.record(8 * MS, 6 * MS, 0, 12 * MS);
+        window.update(true, 14 * MS);
+
+        assertThat(window.bytes()).isEqualTo(initialBytes);
+    }
+
+    @Test
     void oneMildlySlowWriteLeavesTheWindowAsItIs() {
-        latency.record(3 * MS, false, 0, 12 * MS);
+        latency.record(3 * MS, 0, 0, 12 * MS);
 
         window.update(true, 14 * MS);
 
