@@ -99,8 +99,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-421: an upgrade of the FIX gateway dropped the reports that waited](loss-421-an-upgrade-dropped-waiting-fix-reports.md)
 - [loss-426: after a restore, `seal` passed a store that had missed segments](loss-426-seal-passed-a-store-that-was-behind.md)
 - [loss-431: a left-over `--accept-loss --voters` gave up an absent standby](loss-431-left-over-voters-gave-up-a-standby.md)
-- [loss-434: nodes that are stopped in turn leave the tail out of the store](loss-434-stops-in-turn-leave-the-tail.md)
-- [loss-435: a remounted folder passes for a second store](loss-435-a-remount-passes-for-a-second-store.md)
+- [loss-434: nodes that were stopped in turn left the tail out of the store](loss-434-stops-in-turn-leave-the-tail.md)
+- [loss-435: a remounted folder passed for a second store](loss-435-a-remount-passes-for-a-second-store.md)
 - [loss-490: a segment that only a standby had was never stored again](loss-490-a-standbys-only-copy-was-not-stored.md)
 - [loss-493: `seal` passed a store that had been put back on the list](loss-493-seal-passed-a-store-that-came-back.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
@@ -208,12 +208,15 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-429: `verify` passed while the unfinished stride was damaged](wrong-429-verify-passed-a-damaged-last-stride.md)
 - [wrong-437: a FIX session that had reset itself entered a forgotten order again](wrong-437-a-reset-session-passed-for-new.md)
 - [wrong-438: a FIX order for an option traded the stock](wrong-438-a-fix-option-order-traded-the-stock.md)
-- [wrong-491: what only a stopped standby keeps is silently left out](wrong-491-a-stopped-standbys-part-is-left-out.md)
+- [wrong-491: what only a stopped standby kept was silently left out](wrong-491-a-stopped-standbys-part-is-left-out.md)
 - [wrong-494: `verify` took the auditor's segment size for the nodes'](wrong-494-verify-took-another-segment-size.md)
 - [wrong-495: a replay from one node was told that the node had left](wrong-495-a-tied-replay-was-told-its-node-had-left.md)
 - [wrong-497: revoking the operator's first key was said to have failed](wrong-497-revoking-the-operators-key-failed.md)
 - [wrong-498: FIX fills repeat after an accepted loss](wrong-498-fills-repeat-after-an-accepted-loss.md)
 - [wrong-499: `key cap` misses a cap that a key inherits from the cluster file](wrong-499-key-cap-misses-an-inherited-cap.md)
+- [wrong-520: `backup` ignored an earlier `--start`](wrong-520-backup-ignored-an-earlier-start.md)
+- [wrong-521: `expire` overlooked what a standby kept](wrong-521-expire-overlooked-standbys.md)
+- [wrong-522: an end time that had expired stopped a reader short](wrong-522-an-expired-end-time-stopped-a-reader.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -387,6 +390,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-299: the Python reader printed `None` for each filtered message](other-299-python-printed-none.md)
 - [other-430: one FIX broker's backlog got another disconnected](other-430-a-busy-fix-broker-disconnected-another.md)
 - [other-436: `expire` waited for a slow member](other-436-expire-waited-for-a-slow-member.md)
-- [other-492: no first backup beside a standby that keeps more](other-492-no-backup-beside-a-standby-that-keeps-more.md)
+- [other-492: no first backup beside a standby that kept more](other-492-no-backup-beside-a-standby-that-keeps-more.md)
 - [other-496: `umask 177` kept commands from writing their files](other-496-a-strict-umask-blocked-key-files.md)
 - [wrong-439: a duplicate ClOrdID called a live order rejected](wrong-439-a-duplicate-called-a-live-order-rejected.md)

@@ -14,4 +14,4 @@
 
 **Tried, or weighed.** Only the last leader could upload. But a follower cannot tell that its leader is still alive, and a full segment needs a majority to agree on its seal.
 
-**What is left.** An independent check found loss-434. Under load, the second node to stop goes on acknowledging while it uploads. A segment that fills meanwhile has no majority left to agree on its seal, so the last node cannot upload it.
+This fix left [loss-434](loss-434-stops-in-turn-leave-the-tail.md).

@@ -14,4 +14,4 @@
 
 **Tried, or weighed.** A lasting mark in each store would take a true copy of a store for the store itself. Stopping the nodes would turn a slip in the archive into an outage of the stream.
 
-**What is left.** An independent check found loss-435: a mount that is changed after that one check is not noticed. `seal` and recycling would have to repeat it.
+This fix left [loss-435](loss-435-a-remount-passes-for-a-second-store.md).

@@ -1,11 +1,13 @@
-# loss-434: nodes that are stopped in turn leave the tail out of the store
+# loss-434: nodes that were stopped in turn left the tail out of the store
 
-**Found by** an independent check of loss-219's fix, and still open.
+**Found by** an independent check.
 
-**How it showed.** The nodes were stopped one after another under load, leader first. In three stops of four, the store lacked 56 to 211 acknowledged messages.
+**How it showed.** The nodes got SIGTERM one after another under load, and a restore from the healthy store lacked up to 211 acknowledged messages.
 
-**Cause.** By reading: the second node leaves once its first flush is stored, but acknowledges until then. A segment that fills meanwhile has no majority for its seal, and `TailUploader` stores no tail behind it.
+**Cause.** The second node uploaded what was committed when its stop began, and went on acknowledging. A segment that filled meanwhile had no majority left to agree on its seal, so the last node could not upload it.
 
-**Fix.** None has been tried. A stopping follower should first stop acknowledging, and then flush.
+**Fix.** A voter that is stopping acknowledges nothing more, and uploads until the stores have all that it has acknowledged. It first helps a new leader to its first commit, as that leader may not know how far the last one had committed.
 
-**Test.** The case `storage/stop-one-by-one-leaves-the-tail`, which is expected to fail.
+**Test.** `StoredTailTest.coldTierAloneHasEveryMessageAfterTheNodesStopOneByOneUnderLoad`.
+
+**Cost.** A follower counts toward no commit during its last upload, which takes up to 2 s.

@@ -1,11 +1,13 @@
-# other-492: no first backup beside a standby that keeps more
+# other-492: no first backup beside a standby that kept more
 
-**Found by** an independent check of other-292's fix, and still open.
+**Found by** an independent check.
 
-**How it showed.** After each voter's disk had been replaced, `backup` found no majority's seal for the standby's oldest segments.
+**How it showed.** Once every voter's disk had been replaced, `backup` failed for lack of a seal, though `verify` passed.
 
-**Cause.** By reading: `ClusterReader` asks only the voters for seals.
+**Cause.** It asked only the voters, whose new folders had no seals of what only the standby kept.
 
-**Fix.** None has been tried.
+**Fix.** It asks every member. A standby's seal counts on the same terms as a voter's: a majority must have agreed with its chain.
 
-**Test.** The case `operator/no-backup-beside-a-standby-that-keeps-more`, which is expected to fail.
+**Test.** `UnequalDisksTest.firstBackupTakesTheStandbysSealsOnceEveryVotersDiskHasBeenReplaced`.
+
+**Cost.** None.

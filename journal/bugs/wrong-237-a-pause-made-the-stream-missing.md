@@ -2,14 +2,14 @@
 
 **Found by** an independent check.
 
-**How it showed.** The only node with a large disk was paused for 8 s, and a reader was told to have the stream restored.
+**How it showed.** The only node with a large disk was paused, and a reader was told to have the stream restored.
 
 **Cause.** The other nodes knew that it keeps more, but said only that the place had not expired. A reader takes that as final after 3 s.
 
-**Fix.** For the first 10 s of such a silence, the nodes say that they cannot tell, and so readers wait. After that the error comes as before, and says that a node which keeps more may be down.
+**Fix.** While a member that may keep more is silent, the nodes say that they cannot tell where the stream starts, and so readers wait. Only its answer or its removal ends that.
 
-**Test.** `UnequalDisksTest.readerWaitsWhileTheOnlyNodeThatKeepsItsPlacePauses`.
+**Test.** `UnequalDisksTest.readerWaitsWhileTheOnlyNodeThatKeepsItsPlacePauses`. Three tests of `MissingOrExpiredTest` demanded the error for a node that is down. They now demand that readers get nothing while it is down, and every message once it is back.
 
-**Cost.** If that node is gone for good, the error comes 10 s later.
+**Cost.** If that node is gone for good, a reader or retry of anything before the others' start waits until its own timeout, or until `member remove`.
 
-**Tried, or weighed.** Waiting with no limit would leave a reader without a timeout silent for as long as the node is down. A minute failed three tests of `MissingOrExpiredTest`, which demand the error for a node that is down. So the bug stays open for a longer pause.
+**Tried.** The first fix waited for only 10 s, which moved the wrong answer to longer pauses.

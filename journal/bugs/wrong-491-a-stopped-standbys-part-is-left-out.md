@@ -1,11 +1,13 @@
-# wrong-491: what only a stopped standby keeps is silently left out
+# wrong-491: what only a stopped standby kept was silently left out
 
-**Found by** an independent check of wrong-236's fix, and still open.
+**Found by** an independent check.
 
-**How it showed.** The voters expired by size, and a standby kept everything. While it was down, a first `backup` and a replay from the start succeeded without 1,536 of 2,560 messages.
+**How it showed.** While the standby that kept the most was down, a first `backup` and a replay from the start exited 0 without 1,536 of 2,560 messages.
 
-**Cause.** `PeerArchives.expiredEnd` allows for a silent node's larger limit only if it is a voter.
+**Cause.** After 10 s of silence, the nodes took a standby to keep nothing.
 
-**Fix.** None has been tried.
+**Fix.** The rule of [wrong-237](wrong-237-a-pause-made-the-stream-missing.md) holds for every member.
 
-**Test.** The case `operator/backup-leaves-out-what-a-stopped-standby-keeps`, which is expected to fail.
+**Test.** In `UnequalDisksTest`: `whatOnlyASilentStandbyKeepsIsLeftOutOfNoReplayAndNoBackup`, and `readerStopsWaitingOnceTheSilentStandbyIsRemoved`.
+
+**Cost.** A first backup fails while that standby is down, unless it is given `--start`.

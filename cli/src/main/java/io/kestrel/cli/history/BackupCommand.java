@@ -59,7 +59,8 @@ public final class BackupCommand implements Runnable {
     @Option(
             names = "--start",
             paramLabel = "POSITION",
-            description = "For a first backup: leave out the segments before that, as when some are lost for good.")
+            description =
+                    "Copy from that segment on, as when earlier ones are lost for good. The folder keeps what it has.")
     Long from;
 
     @Option(

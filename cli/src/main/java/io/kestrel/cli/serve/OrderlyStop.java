@@ -34,8 +34,7 @@ final class OrderlyStop {
     static void flushToColdTier(Node node, int id) {
         Deadline asFollower = new Deadline(FOLLOWERS_FLUSH_PATIENCE);
         Deadline atLatest = new Deadline(FLUSH_PATIENCE);
-        node.flushToColdTier();
-        while (!node.isFlushedToColdTier() && !(asFollower.hasPassed() && followsAnother(node, id))) {
+        while (!node.flushToColdTier() && !(asFollower.hasPassed() && followsAnother(node, id))) {
             if (atLatest.hasPassed()) {
                 LoggerFactory.getLogger(OrderlyStop.class)
                         .warn(
@@ -44,10 +43,6 @@ final class OrderlyStop {
                 return;
             }
             LockSupport.parkNanos(POLL_NS);
-            if (!followsAnother(node, id)) {
-                // A leader with no successor goes on committing until its followers have stopped.
-                node.flushToColdTier();
-            }
         }
     }
 

@@ -31,8 +31,9 @@ public final class TimeSearch implements AutoCloseable {
     public OptionalLong poll() {
         try {
             scout.poll(_ -> {});
-        } catch (ExpiredException _) {
-            return OptionalLong.of(0);
+        } catch (ExpiredException e) {
+            // A reader that has yet to get there must itself be told if it has missed anything.
+            return OptionalLong.of(e.oldestPosition());
         } catch (KestrelException _) {
             // The stream has yet to reach the time, and the next poll asks again. Any other trouble is for the reader
             // to meet.

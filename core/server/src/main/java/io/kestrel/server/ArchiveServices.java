@@ -28,6 +28,7 @@ import io.kestrel.server.tiering.CatchUpSkip;
 import io.kestrel.server.tiering.ColdAccess;
 import io.kestrel.server.tiering.ColdExpiry;
 import io.kestrel.server.tiering.ColdScrub;
+import io.kestrel.server.tiering.ListConfirmation;
 import io.kestrel.server.tiering.RecyclingCheck;
 import io.kestrel.server.tiering.RepairFromCold;
 import io.kestrel.server.tiering.ScrubSchedule;
@@ -224,7 +225,7 @@ final class ArchiveServices implements Retention.Custody {
     /** A store that hangs may keep every reading thread, so each such store brings as many spare ones into use. */
     private List<Worker> workersOfAList(TieringContext tiering) {
         List<Worker> workers = new ArrayList<>();
-        workers.add(worker("disk-cold-alias", _ -> storage.guard::reviewAliases));
+        workers.add(worker("disk-cold-alias", _ -> new ListConfirmation(node, tiering, tail)::advance));
         workers.add(worker("disk-cold-start", _ -> new StartWithinReach(node, tiering)::advance));
         int streams = node.settings().cold().streams();
         for (int i = streams; i < streams * store.copies().size(); i++) {
@@ -243,14 +244,8 @@ final class ArchiveServices implements Retention.Custody {
     }
 
     /** See {@link Node#flushToColdTier}. */
-    void flush() {
-        if (node.isVoter()) {
-            tail.flush(storage.terms.commit());
-        }
-    }
-
-    boolean isFlushed() {
-        return tier == null || tail.isFlushed(tier.storedEnd());
+    boolean flush(long acknowledgedEnd) {
+        return tier == null || !node.isVoter() || tail.flush(acknowledgedEnd, storage.terms.commit(), tier.storedEnd());
     }
 
     private boolean askPeersForSeal(long segment) {

@@ -211,14 +211,12 @@ public final class Node implements AutoCloseable {
         consensusWorker.retire();
     }
 
-    /** For any thread, before a stop: starts to give the cold tier all that is committed by now. */
-    public void flushToColdTier() {
-        archiveServices.flush();
-    }
-
-    /** For any thread: whether the last {@link #flushToColdTier} has finished. */
-    public boolean isFlushedToColdTier() {
-        return archiveServices.isFlushed();
+    /**
+     * For one thread, before a stop, which calls it until it returns true. The node stops acknowledging, and gives the cold tier all that it
+     * has helped to commit. The nodes that stay may be too few to agree on a full segment's seal, and could then not upload it.
+     */
+    public boolean flushToColdTier() {
+        return archiveServices.flush(consensusWorker.stopAcknowledging());
     }
 
     /** After the workers have stopped. The witness stays behind. */

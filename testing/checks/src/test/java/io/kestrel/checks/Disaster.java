@@ -239,8 +239,10 @@ final class Disaster {
         /** As on SIGTERM. */
         void stop() {
             node.retire();
-            node.flushToColdTier();
-            world.runUntil(node::isFlushedToColdTier, 10 * World.SECOND);
+            world.runUntil(() -> state().leader() >= 0 && state().leader() != id, World.SECOND);
+            world.runUntil(node::flushToColdTier, 10 * World.SECOND);
+            // Its threads run on while the process ends.
+            world.runFor(50 * World.MS);
             kill();
         }
 

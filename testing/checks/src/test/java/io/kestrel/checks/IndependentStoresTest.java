@@ -238,6 +238,38 @@ class IndependentStoresTest extends ColdScenario {
         operator.seal();
     }
 
+    @Test
+    void noSealIsConfirmedOnceTheSecondStoresMountLeadsToTheFirst() {
+        remountTheMirrorOntoTheFirstStore();
+        assertThatThrownBy(new Recoveries(cluster)::seal).hasMessageContaining("does not yet have the stream");
+        assertThat(cluster.trace).anyMatch(line -> line.contains("is the same place as"));
+    }
+
+    @Test
+    void nothingIsRecycledOnceTheSecondStoresMountLeadsToTheFirst() {
+        remountTheMirrorOntoTheFirstStore();
+        publish(450);
+        cluster.world.runFor(10 * SECOND);
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() == 0);
+    }
+
+    @Test
+    void trueCopyOfTheFirstStoreIsASecondStore() {
+        begin(Disaster.withMirror(11, Long.MAX_VALUE));
+        publish(100);
+        cluster.mirror.objects().putAll(cluster.bucket.objects());
+        publish(1200);
+        new Recoveries(cluster).seal();
+        requireWholeStream();
+    }
+
+    private void remountTheMirrorOntoTheFirstStore() {
+        begin(Disaster.withMirror(11, Long.MAX_VALUE));
+        publish(100);
+        cluster.world.runFor(5 * SECOND);
+        cluster.mirror.shareObjectsOf(cluster.bucket);
+    }
+
     private Cluster moveTo(String... stores) {
         Settings.Cold cold = new Settings.Cold(
                 cluster.fileWithStores(stores).settings().cold().stores(), 2, 0);

@@ -13,6 +13,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Settings;
 import io.kestrel.client.Subscriber;
+import io.kestrel.client.TimeSearch;
 import io.kestrel.client.Via;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.From;
@@ -22,6 +23,7 @@ import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.FoundDecoder;
 import java.util.List;
@@ -85,20 +87,16 @@ class MissingOrExpiredTest {
         cluster.sites.getLast().kill();
         cluster.world.runFor(2 * SECOND);
 
-        Reader reader = read(From.START, feeds(0, 1, 2));
-
-        assertThat(reader.error != null || reader.delivered.containsKey(acknowledged.firstKey()))
-                .as("it gets the first message, or an error")
-                .isTrue();
+        requireReadersToWaitForTheLastNode(feeds(0, 1, 2));
     }
 
     @Test
-    void whatOnlyANodeThatIsDownKeepsIsMissingAfterTheOthersRestart() {
+    void whatOnlyANodeThatIsDownKeepsIsAwaitedAfterTheOthersRestart() {
         publishWithBudgets(12, 12, 1000);
         cluster.sites.getLast().kill();
         cluster.sites.subList(0, 2).forEach(site -> restart(site, 12L * SEGMENT, true));
 
-        requireStartIsMissing(feeds(0, 1, 2));
+        requireReadersToWaitForTheLastNode(feeds(0, 1, 2));
     }
 
     @Test
@@ -226,9 +224,11 @@ class MissingOrExpiredTest {
         cluster.sites.getFirst().wipe();
         restart(cluster.sites.getFirst(), 12L * SEGMENT, true);
 
-        assertThat(read(From.START, feeds(0)).error != null)
-                .as("it is an error")
-                .isEqualTo(segments > 12);
+        if (segments > 12) {
+            requireReadersToWaitForTheLastNode(feeds(0, 4));
+        } else {
+            assertThat(read(From.START, feeds(0)).error).isNull();
+        }
     }
 
     @Test
@@ -899,6 +899,30 @@ class MissingOrExpiredTest {
         assertThat(retryOfTheFirstNumber()).containsExactly(Failure.EXPIRED);
     }
 
+    @Test
+    void endTimeThatHasExpiredStopsNoReaderBeforeTheMessagesThatItIsOwed() {
+        cluster = new Disaster(1, 3, false);
+        cluster.sites.forEach(site -> restart(site, 12L * SEGMENT, true));
+        long owed = cluster.writer(2).publish(100).acknowledged.lastKey();
+        Host host = cluster.outside.start("sub").host();
+        From end = new From(From.Kind.TIME, host.wallClock().nanoTime());
+        publish();
+        Subscriber.Options options = new Subscriber.Options(Via.UDP, feeds(0, 1, 2));
+        try (TimeSearch search = new TimeSearch(
+                host,
+                host.networks().get(),
+                cluster.cluster,
+                cluster.key(Grant.Role.SUBSCRIBE, 0),
+                end,
+                options,
+                cluster.sites.getFirst().state().streamId())) {
+            long[] found = {-1};
+            cluster.await("the search ends", () -> (found[0] = search.poll().orElse(found[0])) >= 0);
+            assertThat(found[0])
+                    .isBetween(owed + 1, cluster.sites.getFirst().state().oldest());
+        }
+    }
+
     private void leadWithTheSmallestArchive() {
         publishWithBudgets(12, 1000, 1000);
         letTheFirstNodeLead();
@@ -914,6 +938,19 @@ class MissingOrExpiredTest {
 
     private List<Failure> retryOfTheFirstNumber() {
         return cluster.writer(1).retry(1, "other bytes").failures;
+    }
+
+    private void requireReadersToWaitForTheLastNode(List<Long> feeds) {
+        List<Reader> readers = starts().stream()
+                .map(from -> cluster.new Reader(cluster.outside, from, feeds))
+                .toList();
+        cluster.world.runFor(15 * SECOND);
+        assertThat(readers).allMatch(reader -> reader.delivered.isEmpty() && reader.error == null);
+        restart(cluster.sites.getLast(), 1000L * SEGMENT, true);
+        for (Reader reader : readers) {
+            assertThat(reader.awaitOrError(acknowledged.lastKey()).error).isNull();
+            assertThat(reader.delivered).isEqualTo(acknowledged);
+        }
     }
 
     private void requireStartIsMissing(List<Long> feeds) {

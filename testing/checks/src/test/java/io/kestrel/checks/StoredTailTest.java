@@ -9,10 +9,13 @@ import io.kestrel.archive.Hash;
 import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
 import io.kestrel.server.audit.Head;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.World;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,6 +24,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -281,6 +285,25 @@ class StoredTailTest {
         holder.stop();
         operator.loseEveryDiskAndGoOn();
         assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, true", "3, false", "4, false"})
+    void coldTierAloneHasEveryMessageAfterTheNodesStopOneByOneUnderLoad(int seed, boolean isLeaderFirst) {
+        begin(seed).publish(60);
+        for (int i = 0; i < 400; i++) {
+            cluster.world.after(i * SECOND / 100, () -> writer.send(6, 600));
+        }
+        cluster.world.runFor(SECOND);
+        List<Site> running = new ArrayList<>(cluster.sites);
+        while (!running.isEmpty()) {
+            running.sort(Comparator.comparing(site -> site.is(NodeState.Role.LEADER) != isLeaderFirst));
+            running.removeFirst().stop();
+        }
+        cluster.world.runFor(10 * SECOND);
+        writer.program.kill();
+        operator.loseEveryDiskAndGoOn();
+        assertThat(operator.replay(2)).containsAllEntriesOf(writer.acknowledged);
     }
 
     private Writer begin(long seed) {

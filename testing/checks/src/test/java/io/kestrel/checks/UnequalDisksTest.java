@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
@@ -11,25 +12,36 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
 import io.kestrel.client.status.MemberChangeClient;
 import io.kestrel.log.Counter;
+import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
+import io.kestrel.server.audit.Audit;
+import io.kestrel.server.audit.ManualExpiry;
+import io.kestrel.server.backup.Manifest;
 import io.kestrel.server.replica.StartMode;
+import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.ObjectDamage;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members whose disks hold different parts of the stream: voters with other budgets or a bad file, and a standby. */
 class UnequalDisksTest extends ColdScenario {
-    @Test
-    void readerWaitsWhileTheOnlyNodeThatKeepsItsPlacePauses() {
+    private Cluster members;
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 40})
+    void readerWaitsWhileTheOnlyNodeThatKeepsItsPlacePauses(int seconds) {
         begin(new Disaster(1, 3, false));
         limitBySize(cluster.sites.subList(0, 2));
         publish(900);
         cluster.sites.getLast().pause();
-        cluster.world.after(8 * SECOND, cluster.sites.getLast()::resume);
-        requireWholeStream();
+        requireReaderToWaitFor(seconds, cluster.sites.getLast()::resume);
     }
 
     @Test
@@ -88,6 +100,93 @@ class UnequalDisksTest extends ColdScenario {
         assertThat(site.drive.mount(site.host.start("ls")).list()).doesNotContain(Segments.name(2 * SEGMENT_BYTES));
     }
 
+    @Test
+    void whatOnlyASilentStandbyKeepsIsLeftOutOfNoReplayAndNoBackup() {
+        Site standby = publishBesideAStandbyThatKeepsAll();
+        standby.pause();
+        cluster.world.runFor(15 * SECOND);
+        assertThatThrownBy(() -> backUp(new Bucket(cluster.world, 0), OptionalLong.empty()))
+                .hasMessageContaining("kestrel status");
+        requireReaderToWaitFor(15, standby::resume);
+    }
+
+    @Test
+    void readerStopsWaitingOnceTheSilentStandbyIsRemoved() {
+        publishBesideAStandbyThatKeepsAll().kill();
+        Disaster.Reader reader = cluster.reader(From.START);
+        cluster.world.runFor(15 * SECOND);
+        changeMembers(MemberChange.remove(3));
+        assertThat(reader.awaitOrError(writer.acknowledged.lastKey()).error).isNull();
+    }
+
+    @Test
+    void firstBackupTakesTheStandbysSealsOnceEveryVotersDiskHasBeenReplaced() {
+        publishBesideAStandbyThatKeepsAll();
+        for (Site site : cluster.sites) {
+            site.wipe();
+            limitBySize(List.of(site));
+            cluster.world.runFor(2 * SECOND);
+        }
+        assertThat(backUp(new Bucket(cluster.world, 0), OptionalLong.empty()).start())
+                .isZero();
+    }
+
+    @Test
+    void backupThatIsGivenAnEarlierStartAddsWhatItsFolderLacks() {
+        publishBesideAStandbyThatKeepsAll();
+        Bucket vault = new Bucket(cluster.world, 0);
+        assertThat(backUp(vault, OptionalLong.of(writer.acknowledged.lastKey())).start())
+                .isPositive();
+        assertThat(backUp(vault, OptionalLong.of(0)).start()).isZero();
+        Site site = cluster.sites.getFirst();
+        site.wipe();
+        assertThat(new Recoveries(cluster)
+                        .restore(site, vault, null, Audit.Progress.NONE)
+                        .start())
+                .isZero();
+    }
+
+    @Test
+    void expireDeletesWhatOnlyAStandbyKeepsAndNamesOneThatIsDown() {
+        Site standby = publishBesideAStandbyThatKeepsAll();
+        Host tool = new Recoveries(cluster).toolHost(cluster.outside.start("expire"));
+        try (ManualExpiry expiry = new ManualExpiry(tool, members, cluster.key(Grant.Role.ADMIN, 0), 10 * SECOND)) {
+            ManualExpiry.Plan plan = expiry.plan(From.position(3 * SEGMENT_BYTES));
+            assertThat(plan.bytes()).isEqualTo(3 * SEGMENT_BYTES);
+            assertThat(plan.from()).isPresent();
+            assertThat(expiry.carryOut(plan)).isEmpty();
+            cluster.await("it is gone", () -> standby.state().oldest() == 3 * SEGMENT_BYTES);
+        }
+        standby.kill();
+        try (ManualExpiry expiry = new ManualExpiry(tool, members, cluster.key(Grant.Role.ADMIN, 0), SECOND)) {
+            ManualExpiry.Plan plan = expiry.plan(From.position(5 * SEGMENT_BYTES));
+            assertThat(plan.bytes()).isGreaterThanOrEqualTo(2 * SEGMENT_BYTES);
+            assertThat(expiry.carryOut(plan)).containsExactly(3);
+        }
+    }
+
+    private Site publishBesideAStandbyThatKeepsAll() {
+        begin(new Disaster(6, 3, false));
+        limitBySize(cluster.sites);
+        Site standby = addStandby();
+        publish(900);
+        return standby;
+    }
+
+    private void requireReaderToWaitFor(int seconds, Runnable comeBack) {
+        Disaster.Reader reader = cluster.reader(From.START);
+        cluster.world.runFor(seconds * SECOND);
+        comeBack.run();
+        assertThat(reader.awaitOrError(writer.acknowledged.lastKey()).error).isNull();
+        assertThat(reader.delivered).isEqualTo(writer.acknowledged);
+    }
+
+    private Manifest backUp(Bucket vault, OptionalLong from) {
+        return new Recoveries(cluster)
+                .backUp(vault, cluster.key(Grant.Role.ADMIN, 0), members, from, Audit.Progress.NONE)
+                .manifest();
+    }
+
     private void limitBySize(List<Site> sites) {
         Cluster file = cluster.cluster;
         Settings small = file.settings().toBuilder()
@@ -100,17 +199,18 @@ class UnequalDisksTest extends ColdScenario {
         }
     }
 
+    private void changeMembers(MemberChange change) {
+        Host tool = cluster.outside.start("member").host();
+        MemberChangeClient client = new MemberChangeClient(
+                tool, tool.networks().get(), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), change);
+        cluster.await("the members have changed", () -> client.poll() >= 0 && client.isDone());
+        members = client.cluster();
+    }
+
     private Site addStandby() {
         Site standby = cluster.new Site(3, cluster.fabric.addMachine());
-        Program tool = cluster.outside.start("member");
-        MemberChangeClient client = new MemberChangeClient(
-                tool.host(),
-                tool.host().networks().get(),
-                cluster.cluster,
-                cluster.key(Grant.Role.ADMIN, 0),
-                MemberChange.add(Address.toString(standby.host.address(7000))));
-        cluster.await("the standby is a member", () -> client.poll() >= 0 && client.isDone());
-        standby.start(client.cluster(), StartMode.NORMAL);
+        changeMembers(MemberChange.add(Address.toString(standby.host.address(7000))));
+        standby.start(members, StartMode.NORMAL);
         cluster.world.runFor(SECOND);
         return standby;
     }

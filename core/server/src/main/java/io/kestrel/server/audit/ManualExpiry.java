@@ -9,6 +9,7 @@ import io.kestrel.log.Chain;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
+import io.kestrel.log.MemberList;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.server.integrity.ArchiveStatusClient;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** The operator's side of {@code kestrel expire}: works out what would go, and gives the nodes the order. Its methods block. */
 public final class ManualExpiry implements AutoCloseable {
@@ -66,9 +68,8 @@ public final class ManualExpiry implements AutoCloseable {
         this.network = host.networks().get();
         this.statusClient =
                 new ArchiveStatusClient(host, network, cluster, key, status -> answers.put(status.node(), status));
-        List<Long> feeds = cluster.memberList().voterIds().stream()
-                .map(cluster::feedAddress)
-                .toList();
+        statusClient.includeStandbys();
+        List<Long> feeds = cluster.ids().stream().map(cluster::feedAddress).toList();
         this.upstream = new Upstream(host, network, cluster.settings(), key.asClient(), feeds, false);
     }
 
@@ -78,11 +79,13 @@ public final class ManualExpiry implements AutoCloseable {
         History history = historyOf(leader);
         boolean hasColdTier = answers.values().stream().anyMatch(node -> node.storedEnd() >= 0)
                 || cluster.settings().cold().exists();
-        long start = answers.values().stream()
-                .filter(node -> node.history() == leader.history())
-                .mapToLong(node -> hasColdTier ? Math.min(node.oldest(), leader.expiredEnd()) : node.oldest())
-                .min()
-                .orElseThrow();
+        long start = silentMemberMayKeepMore(leader)
+                ? 0
+                : answers.values().stream()
+                        .filter(node -> node.history() == leader.history())
+                        .mapToLong(node -> hasColdTier ? Math.min(node.oldest(), leader.expiredEnd()) : node.oldest())
+                        .min()
+                        .orElseThrow();
         long limit = Math.max(0, Retention.expirableEnd(geometry, leader.commit()));
         long wanted = before.kind() == From.Kind.TIME
                 ? offsetOfTime(before, start, limit)
@@ -102,14 +105,16 @@ public final class ManualExpiry implements AutoCloseable {
     public List<Integer> carryOut(Plan plan) {
         given = plan.order;
         Predicate<ArchiveStatus> hasOrder =
-                node -> node.history() == given.history() && node.expiryOrder().end() >= given.end();
+                node -> cluster.memberList().voterIds().contains(node.node())
+                        && node.history() == given.history()
+                        && node.expiryOrder().end() >= given.end();
         int majority = new Membership(cluster.memberList()).majoritySize();
         if (!await(() -> answers.values().stream().filter(hasOrder).count() >= majority, timeoutNs)) {
             throw new KestrelException("No majority confirmed the order in time, though it may yet take effect;"
                     + " check `kestrel status`, then try again.");
         }
         await(() -> answers.values().stream().allMatch(node -> node.oldest() >= given.end()), timeoutNs);
-        return cluster.memberList().voterIds().stream()
+        return cluster.ids().stream()
                 .filter(id -> !answers.containsKey(id) || answers.get(id).oldest() < given.end())
                 .toList();
     }
@@ -122,12 +127,18 @@ public final class ManualExpiry implements AutoCloseable {
 
     private ArchiveStatus findLeader() {
         await(() -> answers.values().stream().anyMatch(ArchiveStatus::leads), timeoutNs);
-        await(() -> answers.size() == cluster.memberList().voterIds().size(), STRAGGLER_NS);
+        await(() -> answers.size() == cluster.ids().size(), STRAGGLER_NS);
         return answers.values().stream()
                 .filter(ArchiveStatus::leads)
                 .max(Comparator.comparingLong(ArchiveStatus::history).thenComparingLong(ArchiveStatus::commit))
                 .orElseThrow(() -> new KestrelException(
                         "No leader answered; see `kestrel status`, and check that this key is still valid."));
+    }
+
+    private boolean silentMemberMayKeepMore(ArchiveStatus leader) {
+        ToLongFunction<Integer> limit = id -> leader.sizeLimits().get(MemberList.slotOf(id));
+        long mostKeptBytes = answers.keySet().stream().mapToLong(limit).max().orElseThrow();
+        return cluster.ids().stream().mapToLong(limit).anyMatch(bytes -> bytes > mostKeptBytes);
     }
 
     /** An account has only the history's ID. A feed sends the whole table. */

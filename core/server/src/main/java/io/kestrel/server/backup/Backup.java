@@ -79,7 +79,7 @@ public final class Backup {
     /**
      * Backs up all that is committed by now.
      *
-     * @param from a position in the segment with which a first backup starts; by default the oldest that has not expired
+     * @param from a position in the segment with which the backup starts at the latest; by default a first one takes all that has not expired
      * @param inParallel runs its argument on any number of threads, waits for them all, and throws what any of them did
      * @param progress is called by those threads
      */
@@ -98,7 +98,9 @@ public final class Backup {
             try (ClusterReader nodes = newReader()) {
                 Cut cut = nodes.cut();
                 requireSameHistory(earlier, cut);
-                return extend(isFirst ? begin(cut, from, nodes) : earlier, cut, nodes, inParallel, progress);
+                Manifest base = isFirst ? begin(cut, from, nodes) : earlier;
+                long start = from.isPresent() ? Math.min(base.start(), startAt(from.getAsLong(), cut)) : base.start();
+                return extend(base, start, cut, nodes, inParallel, progress);
             } catch (ClusterReader.Expired e) {
                 if (!isFirst || attempt == ATTEMPTS_OF_FIRST_BACKUP) {
                     throw e;
@@ -137,7 +139,12 @@ public final class Backup {
     }
 
     private Result extend(
-            Manifest earlier, Cut cut, ClusterReader nodes, Consumer<Runnable> inParallel, Audit.Progress progress) {
+            Manifest earlier,
+            long start,
+            Cut cut,
+            ClusterReader nodes,
+            Consumer<Runnable> inParallel,
+            Audit.Progress progress) {
         long timeNs = host.wallClock().nanoTime();
         long earlierEnd = Math.max(earlier.start(), earlier.cut().end());
         long firstNew = geometry.segmentStart(earlierEnd);
@@ -156,11 +163,11 @@ public final class Backup {
         // The tail goes first, while the nodes still have it in memory.
         StoredTail tail = target.tail(cut, signer(key, cut));
         Hash hash = copyTail(cut, nodes, tail, ofFullSegments);
-        AtomicLong next = new AtomicLong(earlier.start());
+        AtomicLong next = new AtomicLong(start);
         inParallel.accept(() ->
                 copySegments(cut, next, segment -> progress.at(firstNew, Math.max(firstNew, segment), cut.end())));
 
-        Manifest manifest = Manifest.of(cluster, cut, earlier.start(), earlier.expiredEnd(), hash, timeNs, key);
+        Manifest manifest = Manifest.of(cluster, cut, start, Math.min(start, earlier.expiredEnd()), hash, timeNs, key);
         StoredStream written = target.stream(manifest);
         if (firstNew < unfinished) {
             written.confirm(host.memory(), new Head(firstNew, beforeNew));
@@ -171,7 +178,7 @@ public final class Backup {
                 unfinished,
                 cut.end(),
                 true,
-                segment -> segment < earlier.start() || written.segments().stored(segment) != null);
+                segment -> segment < start || written.segments().stored(segment) != null);
         return new Result(manifest, cut.end() - earlierEnd);
     }
 

@@ -81,6 +81,7 @@ final class ClusterReader implements AutoCloseable {
         this.network = host.networks().get();
         this.archives =
                 new ArchiveStatusClient(host, network, cluster, key, status -> answers.put(status.node(), status));
+        archives.includeStandbys();
         // No commit waits for a standby, so those are asked first.
         List<Long> feeds = Stream.of(
                         cluster.memberList().standbyIds(), cluster.memberList().voterIds())
@@ -125,7 +126,7 @@ final class ClusterReader implements AutoCloseable {
         return geometry.segmentStart(seek(From.START).batch());
     }
 
-    /** The seal of a full segment, from a node that knows a majority to have the same. */
+    /** The seal of a full segment, from a voter or standby that knows a majority to have the same. */
     SegmentDigest seal(long segment) {
         return ask(node -> hasSeal(node, segment), () -> archives.ask(segment, -1, cut.streamId()))
                 .orElseThrow(() -> failure("No node has a majority's seal of the segment at position " + segment
@@ -137,7 +138,7 @@ final class ClusterReader implements AutoCloseable {
     Optional<SegmentDigest> findSeal(long segment) {
         BooleanSupplier hasMajorityAnswered = () -> 2
                         * answers.values().stream()
-                                .filter(node -> node.asked() == segment)
+                                .filter(node -> isVoter(node) && node.asked() == segment)
                                 .count()
                 > cluster.memberList().voterIds().size();
         require(
@@ -202,7 +203,7 @@ final class ClusterReader implements AutoCloseable {
 
     /** Whether the nodes have a cold tier, whatever this tool's cluster file says. */
     boolean hasColdTier() {
-        ArchiveStatus any = ask(_ -> true, () -> archives.ask(-1, -1, cut.streamId()))
+        ArchiveStatus any = ask(this::isVoter, () -> archives.ask(-1, -1, cut.streamId()))
                 .orElseThrow(() -> failure("No node answered"));
         return cluster.settings().cold().exists() || any.storeGeneration() > 0;
     }
@@ -211,7 +212,8 @@ final class ClusterReader implements AutoCloseable {
     boolean awaitColdTier() {
         long beganNs = nowNs();
         return ask(
-                        node -> node.confirmation().end() >= cut.end()
+                        node -> isVoter(node)
+                                && node.confirmation().end() >= cut.end()
                                 && node.confirmation().ageNs() <= nowNs() - beganNs,
                         () -> archives.askToStore(cut.streamId(), cut.history().id(), cut.end()))
                 .isPresent();
@@ -221,6 +223,10 @@ final class ClusterReader implements AutoCloseable {
     public void close() {
         upstream.close();
         network.close();
+    }
+
+    private boolean isVoter(ArchiveStatus node) {
+        return cluster.memberList().voterIds().contains(node.node());
     }
 
     private boolean hasSeal(ArchiveStatus node, long segment) {

@@ -92,7 +92,7 @@ public final class ArchiveStatusClient {
         send(-1, -1, order, 0);
     }
 
-    /** Asks every node, and has the cold tier given all of that history before that offset, which only an admin key can. */
+    /** Asks every voter, and has the cold tier given all of that history before that offset, which only an admin key can. */
     public void askToStore(long streamId, long history, long end) {
         send(-1, -1, new ExpiryOrder(streamId, history, 0), end);
     }
@@ -112,7 +112,7 @@ public final class ArchiveStatusClient {
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient());
         Cluster cluster = directory.cluster();
-        for (int node : askedIds()) {
+        for (int node : storeBefore > 0 ? cluster.memberList().voterIds() : askedIds()) {
             if (node != except) {
                 wire.send(socket, cluster.notaryAddress(node), mac);
             }

@@ -15,7 +15,6 @@ import io.kestrel.server.runtime.NodeContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -30,7 +29,6 @@ import java.util.function.Supplier;
  */
 public final class StoreGuard {
     private static final long NO_HISTORY = -1;
-    private static final long ALIAS_CHECK_RETRY_NS = TimeUnit.MINUTES.toNanos(1);
 
     private final NodeContext node;
     private final Supplier<History> history;
@@ -38,11 +36,11 @@ public final class StoreGuard {
     private final StoreRecord record;
     private final List<GuardedStore> stores;
     private final StoreAdoption adoption;
+    private final DistinctStores distinct;
     private final Store store;
 
     private StoreInUseCheck inUseCheck;
     private long rollCallHistory = NO_HISTORY;
-    private long aliasCheckDueNs = Long.MIN_VALUE;
 
     private volatile long foundedHistory = NO_HISTORY;
     private volatile boolean isRunning;
@@ -62,6 +60,7 @@ public final class StoreGuard {
         this.stores = StallBreaker.aroundCopies(cold, node.host().clock()).stream()
                 .map(copy -> new GuardedStore(node, copy, this, record, segments))
                 .toList();
+        this.distinct = new DistinctStores(node, stores);
         this.adoption = new StoreAdoption(node, this, record, segments, stores);
         this.store = MirroredStore.of(stores.stream()
                 .<Store>map(guarded -> new OwnObjectsStore(
@@ -160,23 +159,6 @@ public final class StoreGuard {
         }
     }
 
-    /**
-     * For one thread, which may wait for the stores: refuses each that is an earlier one under another name. Such an entry shows the right
-     * identity with no {@code claim-store}, so each process checks once. Returns false, as there is never more to do.
-     */
-    public boolean reviewAliases() {
-        if (node.nowNs() >= aliasCheckDueNs && node.isVoter() && identity() != null && mayWrite()) {
-            try {
-                StoreAliases.find(stores.stream().map(guarded -> guarded.store).toList(), node.host())
-                        .forEach((index, objection) -> stores.get(index).refuseForGood(objection));
-                aliasCheckDueNs = Long.MAX_VALUE;
-            } catch (UncheckedIOException _) {
-                aliasCheckDueNs = node.nowNs() + ALIAS_CHECK_RETRY_NS;
-            }
-        }
-        return false;
-    }
-
     /** For any thread: the latest history of this stream that has been handed a store for other founders; or 0. */
     public long latestOwnerElsewhere() {
         long latest = 0;
@@ -247,11 +229,12 @@ public final class StoreGuard {
     }
 
     /**
-     * Throws unless the stores that have just answered are the cluster's. A server may come back with an empty bucket, and uploads go
+     * Throws unless the stores that have just answered are the cluster's, and are different places. A server may come back with an empty bucket, and uploads go
      * into that until it is noticed.
      */
     public void confirm() {
         stores.forEach(GuardedStore::check);
+        distinct.require(node.isVoter() && identity() != null && mayWrite());
     }
 
     /** As {@link #confirm()}, for one store of the list. */

@@ -61,6 +61,8 @@ public final class ConsensusWorker implements Worker {
     private final AtomicInteger deathNotices = new AtomicInteger();
 
     private volatile boolean retiring;
+    private volatile boolean stopsAcknowledging;
+    private volatile long acknowledgedEnd = Long.MAX_VALUE;
 
     private long nowNs;
 
@@ -101,6 +103,15 @@ public final class ConsensusWorker implements Worker {
     public void retire() {
         retiring = true;
         network.wake();
+    }
+
+    /** For any thread. Returns how far this node acknowledges its leader's log at most, or -1 if it follows nobody. */
+    public long stopAcknowledging() {
+        if (!stopsAcknowledging) {
+            stopsAcknowledging = true;
+            network.wake();
+        }
+        return acknowledgedEnd;
     }
 
     /** For any thread. */
@@ -151,6 +162,9 @@ public final class ConsensusWorker implements Worker {
         peerHandshake.poll(nowNs);
         roles.lossAcceptance.poll(nowNs);
         int work = roles.doWork();
+        if (stopsAcknowledging) {
+            acknowledgedEnd = roles.follower() == null ? -1 : roles.follower().stopAcknowledging();
+        }
         roles.followMembers();
         election.tick(nowNs);
         if (nowNs >= statusDueNs || election.leader() != leaderInStatus || !statusService.isEmpty()) {

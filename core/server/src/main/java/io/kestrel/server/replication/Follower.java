@@ -82,6 +82,7 @@ final class Follower {
     private boolean mayAskAgain;
     private boolean reportOwed;
     private boolean wantOwed;
+    private long acknowledgmentLimit = Long.MAX_VALUE;
     private long toldDurable;
     private long toldAdmission;
     private long toldReceived;
@@ -125,12 +126,24 @@ final class Follower {
         return Math.max(0, leaderCommit - replica.end());
     }
 
+    /** Returns how far it acknowledges at most. It first helps a new leader to commit, as that may not know how far the last one had. */
+    long stopAcknowledging() {
+        if (replica.replicatedState.epochs().before(replica.commit()) == epoch) {
+            acknowledgmentLimit = acknowledgeable();
+        }
+        return acknowledgmentLimit;
+    }
+
+    private long acknowledgeable() {
+        return Math.min(replica.durable(), acknowledgmentLimit);
+    }
+
     void onHeartbeat(HeartbeatDecoder heartbeat, CrashVector admissions, long nowNs) {
         if (heartbeat.timeNs() <= echoNs) {
             return;
         }
         election.onHeartbeatGap(echoNs == Long.MIN_VALUE ? 0 : heartbeat.timeNs() - echoNs, nowNs);
-        boolean isHeldUp = !replica.isSettled() || replica.durable() < replica.end() || received() >= room.end();
+        boolean isHeldUp = !replica.isSettled() || acknowledgeable() < replica.end() || received() >= room.end();
         deathNotice.onHeartbeat(heartbeat);
         watch.onHeartbeat(heartbeat, received(), isHeldUp, nowNs);
         echoNs = heartbeat.timeNs();
@@ -215,7 +228,7 @@ final class Follower {
             reportOwed |= admission.seekStanding();
             lease.passOn(nowNs);
         }
-        boolean synced = stage != Stage.MATCHING && replica.durable() != toldDurable;
+        boolean synced = stage != Stage.MATCHING && acknowledgeable() != toldDurable;
         if (reportOwed || synced || toldAdmission != admission.latestNumber()) {
             report();
         }
@@ -312,7 +325,7 @@ final class Follower {
     private void report() {
         reportOwed = false;
         if (replica.isSettled()) {
-            toldDurable = stage == Stage.MATCHING ? 0 : replica.durable();
+            toldDurable = stage == Stage.MATCHING ? 0 : acknowledgeable();
             toldAdmission = admission.latestNumber();
         }
         peers.wire

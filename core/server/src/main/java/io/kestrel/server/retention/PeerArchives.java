@@ -14,9 +14,6 @@ public final class PeerArchives {
     /** Well within the time for which clients and retries wait before they believe that something is missing. */
     private static final long OVERDUE_NS = 3 * MAX_QUERY_GAP_NS;
 
-    /** Readers wait this long for a silent member that keeps more, as it may only be paused or restarting. */
-    private static final long PAUSE_NS = TimeUnit.SECONDS.toNanos(10);
-
     private static final int TICKS_UNTIL_SILENT = 20;
 
     private final NodeContext node;
@@ -153,7 +150,7 @@ public final class PeerArchives {
 
     /**
      * Where the stream starts as clients see it: all before this is on record as expired, and no node keeps it. A silent
-     * node is taken to have let go what the others have, unless it may keep more by size than any of them. It is negative while too few peers answer for this node to tell, or one that keeps more may just have died.
+     * node is taken to have let go what the others have, unless it may keep more by size than any of them. It is negative while too few peers answer for this node to tell, or one that may keep more is silent, however long: only its removal shows that it is gone.
      *
      * @param recordedEnd as {@link io.kestrel.archive.Expiry#end}
      * @param oldest the oldest position that this node has in any tier
@@ -165,13 +162,8 @@ public final class PeerArchives {
         for (int id = 0; id < statuses.length; id++) {
             ArchiveStatus peer = live(id);
             long keptFrom = keptBy(id, oldest);
-            if (!answers(id) && sizeLimits[id] > mostKeptBytes) {
-                long mayKeepFrom = statuses[id] == null ? 0 : statuses[id].oldest();
-                if (node.members().isMember(id) && node.nowNs() - Math.max(startedNs, heardNs[id]) < PAUSE_NS) {
-                    doubtedFrom = Math.min(doubtedFrom, mayKeepFrom);
-                } else if (node.members().isVoter(id)) {
-                    end = Math.min(end, mayKeepFrom);
-                }
+            if (node.members().isMember(id) && !answers(id) && sizeLimits[id] > mostKeptBytes) {
+                doubtedFrom = Math.min(doubtedFrom, statuses[id] == null ? 0 : statuses[id].oldest());
             }
             if (node.nowNs() - heardNs[id] < OVERDUE_NS) {
                 end = Math.min(end, keptFrom);

@@ -1,6 +1,7 @@
 package io.kestrel.server.tiering;
 
 import io.kestrel.log.Counter;
+import io.kestrel.server.ownership.StoreGuard;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
@@ -42,6 +43,8 @@ public final class TailSchedule {
     /** What this node wants stored before it stops. */
     private volatile Mark flushed;
 
+    private volatile Mark listConfirmed;
+
     public TailSchedule(NodeContext node, PeerArchives peers, LongSupplier history, int storeCount) {
         this.node = node;
         this.peers = peers;
@@ -49,6 +52,7 @@ public final class TailSchedule {
         this.unstored = mark(0);
         this.requested = unstored;
         this.flushed = unstored;
+        this.listConfirmed = unstored;
         this.stores = IntStream.range(0, storeCount).mapToObj(OfStore::new).toList();
     }
 
@@ -73,18 +77,32 @@ public final class TailSchedule {
         requestLapsesNs = node.nowNs() + REQUEST_LIFE_NS;
     }
 
-    /** For any thread: this node is about to stop, so it uploads all before that offset at once, unless a peer has. */
-    public void flush(long end) {
-        flushed = mark(end);
+    /**
+     * For one thread: this node is about to stop, so it uploads at once what no peer has. Returns whether every store is known to have
+     * the stream up to a commit position that covers all that this node has acknowledged.
+     *
+     * @param acknowledgedEnd negative if this node follows nobody; the stores must then have its latest commit position
+     */
+    public boolean flush(long acknowledgedEnd, long commit, long segmentsEnd) {
+        if (acknowledgedEnd < 0 || endOf(flushed) < acknowledgedEnd) {
+            flushed = mark(commit);
+        }
+        return endOf(flushed) >= acknowledgedEnd && isFlushed(segmentsEnd);
     }
 
-    /** For any thread: whether every store is known to have what {@link #flush} asked for. */
-    public boolean isFlushed(long segmentsEnd) {
+    private boolean isFlushed(long segmentsEnd) {
         return endOf(flushed) <= knownEnd(segmentsEnd);
     }
 
     /** For any thread. */
     public ArchiveStatus.Confirmation confirmation() {
+        Mark latest = stores.size() == 1 ? stores.getFirst().confirmed : listConfirmed;
+        return new ArchiveStatus.Confirmation(endOf(latest), node.nowNs() - latest.atNs);
+    }
+
+    /** For one thread, which may wait for the stores. What each has confirmed counts only if they then prove to be different places. */
+    void confirmList(StoreGuard guard) {
+        long inHistory = history.getAsLong();
         long end = Long.MAX_VALUE;
         long beganNs = Long.MAX_VALUE;
         for (OfStore store : stores) {
@@ -92,7 +110,10 @@ public final class TailSchedule {
             end = Math.min(end, endOf(latest));
             beganNs = Math.min(beganNs, latest.atNs);
         }
-        return new ArchiveStatus.Confirmation(end, node.nowNs() - beganNs);
+        if (end > 0 && (end != listConfirmed.end || beganNs != listConfirmed.atNs)) {
+            guard.confirm();
+            listConfirmed = new Mark(inHistory, end, beganNs);
+        }
     }
 
     /** For the digest worker's thread, which never waits for the store. {@code segmentsEnd} is as {@link io.kestrel.archive.cold.ColdTier#storedEnd}. */
