@@ -71,7 +71,7 @@ class CrowdTest {
 
         rig.world.runFor(8 * World.SECOND);
 
-        speed(() -> assertThat(healthy.positions).hasSameSizeAs(sender.positions.values()));
+        assertThat(healthy.positions).hasSameSizeAs(sender.positions.values());
     }
 
     private List<Replay> gather(long queueBytes) {

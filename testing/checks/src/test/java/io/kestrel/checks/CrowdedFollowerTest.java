@@ -197,8 +197,8 @@ class CrowdedFollowerTest {
 
     @Test
     void aCrowdThatNoFollowerCanServeMovesEverMoreRarely() {
-        Subscriber subscriber = subscribe(followers);
-        IntStream.range(1, CROWD).forEach(_ -> subscribe(followers));
+        List<Subscriber> crowd =
+                IntStream.range(0, CROWD).mapToObj(_ -> subscribe(followers)).toList();
         publishFor(300, 1);
         narrow(first, 1 << 20);
         narrow(second, 1 << 20);
@@ -207,7 +207,8 @@ class CrowdedFollowerTest {
         publishFor(20_000, 1);
 
         speed(() -> assertThat(moves).isLessThan(7 * CROWD));
-        speed(() -> assertThat(subscriber.position()).isGreaterThan(sender.positions.get(600L)));
+        speed(() -> assertThat(crowd.getFirst().position()).isGreaterThan(sender.positions.get(600L)));
+        assertThat(crowd).as("nobody starves").allMatch(it -> it.position() > sender.positions.get(300L));
         assertThat(sender.failures).isEmpty();
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import static io.kestrel.sim.seeds.Seeds.progress;
 import static io.kestrel.sim.seeds.Seeds.speed;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
@@ -134,8 +135,9 @@ class FairShareTest {
         // A connection's requests keep their order, so this one also waits for its neighbour's credit to drain.
         speed(() -> assertThat(behindARunaway.p99Ns()).isLessThan(commitsBehindARunaway * commitNs));
         // The link carries two copies. At so low a rate, a fifth of it goes to headers, heartbeats and answers.
-        speed(() -> assertThat(flows.stream().mapToLong(Flow::bytes).sum())
-                .isGreaterThan(SPAN_SECONDS * LINK_BYTES_PER_SECOND / 2 * payloadPercent / 100));
+        progress(
+                flows.stream().mapToLong(Flow::bytes).sum(),
+                SPAN_SECONDS * LINK_BYTES_PER_SECOND / 2 * payloadPercent / 100);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import static io.kestrel.sim.seeds.Seeds.progress;
 import static io.kestrel.sim.seeds.Seeds.speed;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
@@ -65,7 +66,7 @@ class FullLinkTest {
         IntStream.range(0, Rig.NODES).forEach(node -> subscribe(node, 4, 4));
         measure(runaway);
 
-        speed(() -> assertThat(runaway.bytes()).isGreaterThan(aloneBytes * 95 / 100));
+        progress(runaway.bytes(), aloneBytes * 95 / 100);
         assertThat(readBytes).allMatch(bytes -> bytes.get() > 0);
     }
 
@@ -100,7 +101,7 @@ class FullLinkTest {
         for (int node = 0; node < Rig.NODES; node++) {
             long leftBytes = linkBytesPerSecond * spanSeconds - alone[node];
             long usedBytes = crowded[node] - alone[node];
-            speed(() -> assertThat(usedBytes).isGreaterThan(leftBytes * 8 / 10));
+            progress(usedBytes, leftBytes * 8 / 10);
         }
     }
 
@@ -122,7 +123,7 @@ class FullLinkTest {
         });
         measure(runaway);
 
-        speed(() -> assertThat(runaway.bytes()).isGreaterThan(aloneBytes * 95 / 100));
+        progress(runaway.bytes(), aloneBytes * 95 / 100);
         assertThat(served).as("readers that have not stopped").hasSameSizeAs(readBytes);
     }
 
@@ -145,7 +146,7 @@ class FullLinkTest {
         subscribe(rig.leader(), live, 0);
         measure(runaway);
 
-        speed(() -> assertThat(runaway.bytes()).isGreaterThan(aloneBytes * 95 / 100));
+        progress(runaway.bytes(), aloneBytes * 95 / 100);
     }
 
     @Test
@@ -159,7 +160,7 @@ class FullLinkTest {
         long before = readBytes.getFirst().get();
         measure(steady);
 
-        speed(() -> assertThat(readBytes.getFirst().get() - before).isGreaterThan(steady.bytes() * 99 / 100));
+        progress(readBytes.getFirst().get() - before, steady.bytes() * 99 / 100);
     }
 
     /** Returns what each node sent meanwhile. */

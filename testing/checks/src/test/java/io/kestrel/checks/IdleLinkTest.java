@@ -1,5 +1,6 @@
 package io.kestrel.checks;
 
+import static io.kestrel.sim.seeds.Seeds.progress;
 import static io.kestrel.sim.seeds.Seeds.speed;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
@@ -64,8 +65,8 @@ class IdleLinkTest implements Subscriber.Handler {
 
         subscribeInBatches(From.START, 5, 1);
 
-        speed(() -> assertThat(rig.world.runUntil(() -> subscribers.getFirst().position() >= end, 3 * SECOND))
-                .isTrue());
+        assertThat(rig.world.runUntil(() -> subscribers.getFirst().position() >= end, 3 * SECOND))
+                .isTrue();
     }
 
     @Test
@@ -218,9 +219,8 @@ class IdleLinkTest implements Subscriber.Handler {
 
         rig.start(follower);
 
-        speed(() -> assertThat(
-                        rig.world.runUntil(() -> rig.nodes[follower].state().commit() > end() - 200_000, 15 * SECOND))
-                .isTrue());
+        assertThat(rig.world.runUntil(() -> rig.nodes[follower].state().commit() > end() - 200_000, 15 * SECOND))
+                .isTrue();
     }
 
     @Test
@@ -249,7 +249,7 @@ class IdleLinkTest implements Subscriber.Handler {
         long before = end();
         rig.world.runFor(seconds * SECOND);
 
-        speed(() -> assertThat(end() - before).isGreaterThan(seconds * 900_000L));
+        progress(end() - before, seconds * 900_000L);
         speed(() -> assertThat(subscribers.stream().map(subscriber -> end() - subscriber.position()))
                 .allMatch(bytes -> bytes < 1_000_000));
         speed(() -> assertThat(timesBehind).isZero());

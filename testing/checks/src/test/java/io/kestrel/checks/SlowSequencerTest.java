@@ -1,9 +1,8 @@
 package io.kestrel.checks;
 
-import static io.kestrel.sim.seeds.Seeds.speed;
+import static io.kestrel.sim.seeds.Seeds.progress;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.transport.Grant;
@@ -42,6 +41,6 @@ class SlowSequencerTest {
         rig.world.runFor(SECOND);
 
         long offeredBytes = SECOND / HEAVY_GAP_NS * PAYLOAD_BYTES;
-        speed(() -> assertThat(flows.getFirst().bytes()).isGreaterThan(offeredBytes * 9 / 10));
+        progress(flows.getFirst().bytes(), offeredBytes * 9 / 10);
     }
 }

@@ -1,6 +1,6 @@
 package io.kestrel.sim;
 
-import static io.kestrel.sim.seeds.Seeds.speed;
+import static io.kestrel.sim.seeds.Seeds.progress;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -195,7 +195,7 @@ class OffloadScenarioTest {
         stage.venue.bucket.slowDownloads(slow::contains, 10 * SECOND);
         stage.world.runFor(10 * SECOND);
 
-        speed(() -> assertThat(stage.committedDuring(20 * SECOND)).isGreaterThan(3 * usualBytes));
+        progress(stage.committedDuring(20 * SECOND), 3 * usualBytes);
         assertThat(stage.world.count(Mark.REFUSED_AS_FULL)).isZero();
     }
 

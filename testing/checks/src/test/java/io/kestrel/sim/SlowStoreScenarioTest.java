@@ -1,5 +1,6 @@
 package io.kestrel.sim;
 
+import static io.kestrel.sim.seeds.Seeds.progress;
 import static io.kestrel.sim.seeds.Seeds.speed;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
@@ -88,7 +89,7 @@ class SlowStoreScenarioTest {
 
         Watched watched = watch(60);
 
-        speed(() -> assertThat(watched.committedBytes).isGreaterThan((long) (0.9 * 60 * compressionRatio() * SEGMENT)));
+        progress(watched.committedBytes, (long) (0.9 * 60 * compressionRatio() * SEGMENT));
         finish();
     }
 

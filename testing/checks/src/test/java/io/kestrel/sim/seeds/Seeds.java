@@ -1,5 +1,7 @@
 package io.kestrel.sim.seeds;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
 import java.util.ArrayList;
@@ -39,5 +41,11 @@ public final class Seeds {
             }
             RUN.get().missedLimits.add(missed);
         }
+    }
+
+    /** Checks how much got done. Missing the aim is a matter of {@link #speed}, but no seed is excused for half of it or less. */
+    public static void progress(long done, long aim) {
+        assertThat(done).as("half of the aim of %d", aim).isGreaterThan(aim / 2);
+        speed(() -> assertThat(done).isGreaterThan(aim));
     }
 }
