@@ -40,7 +40,7 @@ class DeadSourceTest {
 
         rig.programs[source].kill();
 
-        assertReadsOnPromptly();
+        assertPausesBriefly();
     }
 
     @Test
@@ -50,7 +50,7 @@ class DeadSourceTest {
 
         rig.programs[source].kill();
 
-        assertReadsOnPromptly();
+        assertPausesBriefly();
     }
 
     @Test
@@ -64,7 +64,7 @@ class DeadSourceTest {
 
         rig.programs[source].kill();
 
-        assertReadsOnPromptly();
+        assertPausesBriefly();
     }
 
     /** The ages lie around the time after which the other nodes forget the subscriber's unused sessions. */
@@ -229,6 +229,12 @@ class DeadSourceTest {
         publishFor(1500);
         longestGapNs = 0;
         return subscriber;
+    }
+
+    /** The pause shows that the fault reached the reader. */
+    private void assertPausesBriefly() {
+        assertReadsOnPromptly();
+        assertThat(longestGapNs).isGreaterThanOrEqualTo(3 * World.MS);
     }
 
     private void assertReadsOnPromptly() {
