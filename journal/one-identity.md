@@ -10,14 +10,11 @@ An independent check of 2467017b showed that a drill could [delete real messages
 | Does a node with a leader take a list from a later history? | From one of its own members, yes. | Never: after a take-over from a site that was only cut off, both sites would go on for good. |
 | How does a node with `--accept-loss` hear nodes that are not in its list? | It asks for their state, as `status` does. That needs no slot and no new message, and released nodes answer. | A leader and a history in the greeting. That takes a new wire version, and a slot for each node. |
 
-`Identity` compares founders, stream and history, and says *not yet known* while either side has no stream. The survey and the accounts of archives use it. Greetings and the cold store carry no
-present history, and still compare the other two parts themselves.
+`Identity` compares founders, stream and history, and says *not yet known* while either side has no stream. The survey and the accounts of archives use it. Greetings and the cold store
+still compare its parts themselves.
 
 ## What is left
 
 - A client or command whose own cluster file names a real host uses the real cluster. With `added` left as it was, the drill's node refuses to start, but nothing stops the client.
-- Snapshots of volumes that are started on other hosts without `--from-backup` go on as after a power loss, with the real added members in their list (loss-441). To a node, that looks just like a founder's new address.
-- A left-over flag still accepts a loss once every member is up (loss-440). A second restore uses the same flag on the same node, and nothing tells the two apart.
 - Before its loss, a drill's node may repair a damaged stride from a real added voter.
-- A peer's list is believed by its version alone, though a history that was given up may have the higher ID (hang-443).
 - The model of a loss has no standbys. These rules are argued, and tested in the simulator.

@@ -101,6 +101,10 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-431: a left-over `--accept-loss --voters` gave up an absent standby](loss-431-left-over-voters-gave-up-a-standby.md)
 - [loss-434: nodes that were stopped in turn left the tail out of the store](loss-434-stops-in-turn-leave-the-tail.md)
 - [loss-435: a remounted folder passed for a second store](loss-435-a-remount-passes-for-a-second-store.md)
+- [loss-434: nodes that are stopped in turn leave the tail out of the store](loss-434-stops-in-turn-leave-the-tail.md)
+- [loss-435: a remounted folder passes for a second store](loss-435-a-remount-passes-for-a-second-store.md)
+- [loss-440: a left-over `--accept-loss` accepted the next loss](loss-440-a-left-over-flag-accepted-the-next-loss.md)
+- [loss-441: snapshots of volumes led a drill's clients to the real cluster](loss-441-snapshots-led-clients-to-the-real-cluster.md)
 - [loss-490: a segment that only a standby had was never stored again](loss-490-a-standbys-only-copy-was-not-stored.md)
 - [loss-493: `seal` passed a store that had been put back on the list](loss-493-seal-passed-a-store-that-came-back.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
@@ -188,6 +192,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-238: a search by time failed in a sound segment between two holes](wrong-238-a-search-failed-between-two-holes.md)
 - [wrong-239: a store was called forged after the nodes' key had changed in its last segment](wrong-239-a-true-store-was-called-forged.md)
 - [wrong-240: a new stream inherited an earlier one's record of expiry](wrong-240-a-new-stream-inherited-expiry.md)
+- [wrong-241: one node on an old folder gave a new reader a stream that was given up](wrong-241-a-lone-old-folder-served-a-new-reader.md)
 - [wrong-242: a late call from an uncommitted founding ended publishers](wrong-242-a-late-call-ended-publishers.md)
 - [wrong-243: with half of the disks lost, `status` said that the election should end soon](wrong-243-status-awaited-an-impossible-election.md)
 - [wrong-244: `member add` called a voter a standby](wrong-244-member-add-called-a-voter-a-standby.md)
@@ -366,7 +371,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-419: a replay taught a whole program the members of an earlier day](hang-419-a-replay-taught-old-members.md)
 - [hang-427: after a `format`, a relay kept the earlier stream's members](hang-427-a-relay-kept-old-members.md)
 - [hang-432: a running standby was dropped at a restore](hang-432-a-running-standby-was-dropped.md)
+- [hang-433: the last founder found no added voter once it was formatted again](hang-433-a-formatted-founder-found-no-added-voter.md)
 - [hang-442: new IDs with only a cold tier waited for the lost founders](hang-442-new-ids-waited-for-the-lost-founders.md)
+- [hang-443: a lost history's list of members kept the cluster from leading](hang-443-a-lost-historys-list-stopped-the-leader.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)

@@ -8,7 +8,7 @@
 
 **Fix.** Once the cluster has gone on, the node writes `accept-loss-used-N`. With that file, the same flag gives up no absent member. A start without the flag removes it. The first plan kept it only in the data folder, but the lost disk may be that very one, so a copy lies beside the cluster file. If that folder cannot be written, the node warns, and the mark does not outlive the disk.
 
-With every member present, a flag that was left still accepts the loss of a majority's disks, from the longest copy that any has.
+With every member present, a flag that was left still accepted a loss: see [loss-440](loss-440-a-left-over-flag-accepted-the-next-loss.md).
 
 **Test.** `LeftOverFlagIT`.
 

@@ -6,8 +6,9 @@
 
 **Cause.** Only a process with the flag wrote the note, and only once the new history had committed something.
 
-**Fix.** A node that starts in a history that has not begun writes the note too, once that begins. The steps now say to wait for a leader, as a service's user may be unable to write the folder; that node then warns. Writing the note at the acceptance would be wrong: that history may come to nothing, and the note would then call real messages given up.
+**Fix.** A node that starts in a history that has not begun writes the note too, once that begins. A service may be unable to write the folder, so the process with the flag writes `last-loss.pending` as soon as it enters the history.
+That history may come to nothing, so the pending note never says to cut a folder. It stops a later loss that would bring such messages back, and asks the operator whether the cluster went on.
 
-**Test.** `DisasterIT.whileTheOthersCopyTheOneFolderStatusSaysToWaitAndTheFlagMayBeTakenOut`.
+**Test.** `DisasterIT.whileTheOthersCopyTheOneFolderStatusSaysToWaitAndTheFlagMayBeTakenOut`, and `LastLossTest.pendingNoteStops...`.
 
-**Cost.** None.
+**Cost.** That question, also after a loss that came to nothing.

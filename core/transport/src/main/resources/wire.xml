@@ -253,7 +253,9 @@
     <field name="challenge" id="4" type="int64"/>
     <field name="step" id="5" type="int8"/>
     <field name="streamId" id="6" type="int64"/>
-        <field name="membersVersion" id="70" type="int64" description="Of the latest committed list of members that the sender knows"/>
+    <field name="membersVersion" id="70" type="int64" description="Of the latest committed list of members that the sender knows"/>
+    <field name="history" id="71" type="int64" sinceVersion="8"/>
+    <field name="hasLeader" id="72" type="int8" sinceVersion="8"/>
   </sbe:message>
   <sbe:message name="SettingDigest" id="28" description="Never a datagram: an entry of the list that follows a Greeting, without a header">
     <field name="tag" id="1" type="uint8"/>

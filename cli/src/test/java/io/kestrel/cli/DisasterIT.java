@@ -167,10 +167,11 @@ class DisasterIT {
             assertThat(cluster.status().get("advice").asText()).contains("Node " + survivor + " has been elected");
 
             cluster.kill(cluster.ids());
+            long pending = LastLossFile.beside(cluster.file).pending().read().id();
             Files.writeString(cluster.file, Files.readString(cluster.file).replaceAll("(?m)^replay_per_second.*", ""));
             cluster.ids().forEach(cluster::start);
             long history = cluster.leaderState().history();
-            assertThat(history).isPositive();
+            assertThat(history).isPositive().isEqualTo(pending);
             Run.until(
                     "the loss is noted",
                     () -> LastLossFile.beside(cluster.file).read().id() == history);
@@ -221,11 +222,11 @@ class DisasterIT {
             verify(cluster);
             cluster.run("leave-store").succeeds();
             cluster.loseEveryDisk();
-            cluster.run("node", "--id=1", "--data", cluster.data(1), "--accept-loss")
+            cluster.run("node", "--id=1", "--data", cluster.data(1), "--accept-loss=" + history)
                     .failsWith(1, "leave-store");
             cluster.run("claim-store").succeeds();
             List.of(0, 2).forEach(cluster::start);
-            cluster.start(1, "--accept-loss");
+            cluster.start(1, "--accept-loss=" + history);
             cluster.awaitHealthy();
             assertThat(cluster.replay()).extracting(Entry::position).contains(later);
         }

@@ -21,6 +21,14 @@ public record LastLossFile(Path path) {
         return new LastLossFile(clusterFile.resolveSibling("last-loss"));
     }
 
+    /**
+     * The record of a loss from its acceptance until its history has begun. The process that sees it begin may be a service, which
+     * cannot write here.
+     */
+    public LastLossFile pending() {
+        return new LastLossFile(path.resolveSibling("last-loss.pending"));
+    }
+
     /** The original history if there is no file. */
     public History read() {
         try {
@@ -51,14 +59,15 @@ public record LastLossFile(Path path) {
         }
     }
 
-    /** A failure is only a warning, as the cluster is running by now. */
-    public void write(History history) {
+    /** Returns false after a warning if it fails, as the loss has been accepted by now. */
+    public boolean write(History history) {
         try {
             OperatorFile.replace(path, bytesOf(history), OperatorFile.Access.PUBLIC);
-            Errors.say("The loss is noted in " + path + "; keep that file with the cluster file.");
+            return true;
         } catch (IOException e) {
             Errors.say("The loss cannot be noted in " + path + " (" + e
                     + "); never accept another on a folder from before this one, as what was given up would return.");
+            return false;
         }
     }
 
@@ -68,12 +77,14 @@ public record LastLossFile(Path path) {
         return Arrays.copyOf(bytes, length);
     }
 
-    /** A new stream has had no loss. */
+    /** With its pending record. A new stream has had no loss. */
     public void delete() {
         try {
+            OperatorFile.delete(pending().path);
             OperatorFile.delete(path);
         } catch (IOException e) {
-            throw new KestrelException("Cannot delete " + path + ", which is an earlier stream's; move it aside.", e);
+            throw new KestrelException(
+                    "Cannot delete " + path + " or its .pending, which are out of date; move them aside.", e);
         }
     }
 }

@@ -241,10 +241,12 @@ public final class SubCommand implements Runnable {
         }
         boolean hasOtherVersion = startIsOverdue && subscriber.versionMismatch().isPresent();
         if (hopeless || (hasOtherVersion && !subscriber.isLocated())) {
-            throw new KestrelException(subscriber
-                    .versionMismatch()
-                    .or(subscriber::whyNoSharedMemory)
-                    .orElse("No node or relay supplied the stream in time; check `kestrel status`."));
+            throw new KestrelException(
+                    subscriber
+                            .versionMismatch()
+                            .or(subscriber::whyNoSharedMemory)
+                            .orElse(
+                                    "No node or relay supplied the stream in time; check `kestrel status`. Without a majority, name a node with --node."));
         }
     }
 

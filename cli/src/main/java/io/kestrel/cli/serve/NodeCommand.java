@@ -8,7 +8,6 @@ import io.kestrel.archive.os.SlowDisk;
 import io.kestrel.cli.census.ListingService;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.ColdStores;
-import io.kestrel.cli.cluster.LastLossFile;
 import io.kestrel.cli.cluster.RevokedKeysFile;
 import io.kestrel.cli.doctor.AddressCheck;
 import io.kestrel.cli.metrics.Metrics;
@@ -17,16 +16,13 @@ import io.kestrel.cli.metrics.StageCollector;
 import io.kestrel.cli.metrics.TraceFile;
 import io.kestrel.cli.metrics.TraceOptions;
 import io.kestrel.cli.metrics.Watchdog;
-import io.kestrel.cli.process.Errors;
 import io.kestrel.cli.process.Output;
 import io.kestrel.cli.process.Termination;
 import io.kestrel.cli.process.UsageException;
 import io.kestrel.client.Cluster;
-import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.status.NodeState;
-import io.kestrel.log.History;
 import io.kestrel.log.MemberChange;
 import io.kestrel.log.MemberList;
 import io.kestrel.log.os.Shortage;
@@ -69,9 +65,7 @@ import picocli.CommandLine.Option;
         })
 public final class NodeCommand implements Runnable {
 
-    private static final long HISTORY_POLL_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long CATCH_UP_POLL_NS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final int NO_LEADER = -1;
 
     @Mixin
     ClusterOption options;
@@ -204,12 +198,9 @@ public final class NodeCommand implements Runnable {
         AddressCheck.onThisHost(cluster.nodes())
                 .ofNode(id, cluster.peerAddress(id))
                 .require();
-        mode = mode.acceptsLoss() ? withOperatorsRecords(mode, cluster) : mode;
-        if (!mode.acceptsLoss()) {
-            usedFlagMark().clear();
-        } else if (usedFlagMark().isSetFor(lostHistory)) {
-            mode = mode.withFlagLeftOver();
-        }
+        LossRecords records = new LossRecords(
+                options.file(), data, id, cluster.settings().cold().exists());
+        mode = records.atStart(mode, trustHistory, hasNoRevocations);
         HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
         Key key = options.nodeKey(keyFile);
         CompletableFuture<Void> stop = Termination.interceptInServer();
@@ -224,7 +215,7 @@ public final class NodeCommand implements Runnable {
             if (spins && !returns) {
                 Rehearsal.run(cluster, id, stop::isDone);
             }
-            while (serve(cluster, key, disk, mode, spins && returns, deathNotices, stop)) {
+            while (serve(cluster, key, disk, mode, records, spins && returns, deathNotices, stop)) {
                 mode = mode.importing();
             }
         }
@@ -236,6 +227,7 @@ public final class NodeCommand implements Runnable {
             Key key,
             Disk disk,
             StartMode mode,
+            LossRecords records,
             boolean rehearses,
             DeathNotices deathNotices,
             CompletableFuture<Void> stop) {
@@ -270,7 +262,7 @@ public final class NodeCommand implements Runnable {
                             .put("pid", ProcessHandle.current().pid())
                             .put("metrics", metrics.url()));
             if (mode.acceptsLoss() || node.startedInMidLoss()) {
-                noteOutcome(node, store == null, mode, end);
+                records.noteOutcome(node, mode, end);
             }
             if (rehearses) {
                 awaitCatchUp(node, cluster, end);
@@ -301,45 +293,6 @@ public final class NodeCommand implements Runnable {
         }
         int _ = options.node("--id", id);
         return listed;
-    }
-
-    private StartMode withOperatorsRecords(StartMode mode, Cluster cluster) {
-        RevokedKeysFile revoked = RevokedKeysFile.beside(options.file());
-        boolean hasColdTier = cluster.settings().cold().exists();
-        if (!hasColdTier && !hasNoRevocations && !Files.exists(revoked.path())) {
-            throw new KestrelException(
-                    "There is no " + revoked.path() + ", so a revoked key might work again; bring that file from"
-                            + " wherever `kestrel key revoke` was run, or add --no-revocations if it never was.");
-        }
-        if (revoked.read().length == 0) {
-            Errors.say("No key is listed in " + revoked.path()
-                    + ", so a key works again if only the lost disks knew that it was revoked;"
-                    + " if `kestrel key revoke` was ever run, bring that file from there, or revoke those keys again.");
-        }
-        if (hasColdTier) {
-            return mode.withRecords(trustHistory, History.ORIGINAL);
-        }
-        LastLossFile note = LastLossFile.beside(options.file());
-        note.requireWritable();
-        return mode.withRecords(trustHistory, note.read());
-    }
-
-    /** Waits until the cluster has gone on, in a new history or without one. */
-    private void noteOutcome(Node node, boolean keepsLastLoss, StartMode mode, CompletableFuture<?> end) {
-        while (!end.isDone() && (node.state().leader() == NO_LEADER || node.begunHistory() == null)) {
-            LockSupport.parkNanos(HISTORY_POLL_NS);
-        }
-        History begun = node.begunHistory();
-        if (mode.acceptsLoss() && !end.isDone()) {
-            usedFlagMark().set(lostHistory);
-        }
-        if (keepsLastLoss && begun != null && begun.id() > mode.lastLoss().id()) {
-            LastLossFile.beside(options.file()).write(begun);
-        }
-    }
-
-    private UsedFlagMark usedFlagMark() {
-        return new UsedFlagMark(options.file(), data, id);
     }
 
     private static List<Worker> workers(Node node, long[] revoked) {

@@ -1,9 +1,11 @@
 package io.kestrel.cli.serve;
 
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.os.OperatorFile;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,12 +30,25 @@ final class UsedFlagMark {
         return copies.stream().anyMatch(copy -> holds(copy, history));
     }
 
+    /** Without the copy beside the cluster file, the flag would pass for new as soon as the disk is lost, or not mounted. */
+    void requireWritable() {
+        try {
+            OperatorFile.requireReplaceable(copies.getLast(), new byte[1], OperatorFile.Access.PUBLIC);
+        } catch (IOException e) {
+            throw new KestrelException(
+                    "The use of --accept-loss could not be noted, as " + copies.getLast()
+                            + " cannot be written; take the flag out of the service's file, and run this node by hand, with"
+                            + " a cluster file in a folder that it may write.",
+                    e);
+        }
+    }
+
     void set(long history) {
         for (Path copy : copies) {
             try {
                 if (!holds(copy, history)) {
-                    Files.deleteIfExists(copy);
-                    Files.writeString(copy, history + "\n", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+                    OperatorFile.replace(
+                            copy, (history + "\n").getBytes(StandardCharsets.US_ASCII), OperatorFile.Access.PUBLIC);
                 }
             } catch (IOException e) {
                 LOG.warn(
@@ -52,7 +67,7 @@ final class UsedFlagMark {
                 }
             } catch (IOException e) {
                 LOG.warn(
-                        "Cannot delete {} ({}); delete it, or the next --accept-loss will wait for every node",
+                        "Cannot delete {} ({}); delete it, or the next --accept-loss will be taken for left over",
                         copy,
                         e.toString());
             }

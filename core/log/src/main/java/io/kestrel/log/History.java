@@ -56,6 +56,11 @@ public record History(List<Jump> jumps, int epoch, long end) {
         return jumps.isEmpty() ? 0 : jumps.getLast().position;
     }
 
+    /** Whether this is the history with that ID, or has kept a part of it. A higher ID alone does not show that. */
+    public boolean continues(long historyId) {
+        return historyId == 0 || jumps.stream().anyMatch(jump -> jump.position == historyId);
+    }
+
     /** The offset at which it starts. */
     public long start() {
         return jumps.isEmpty() ? 0 : jumps.getLast().offset;

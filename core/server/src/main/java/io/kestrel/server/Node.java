@@ -176,6 +176,11 @@ public final class Node implements AutoCloseable {
         return nodeStatus.begunHistory();
     }
 
+    /** For any thread: the node's history, which may not have begun. */
+    public History history() {
+        return nodeStatus.history();
+    }
+
     /** Whether the folder had entered a history, but had not yet seen that begin. */
     public boolean startedInMidLoss() {
         return startedInMidLoss;
@@ -282,6 +287,7 @@ public final class Node implements AutoCloseable {
                 segments,
                 storage.replicatedState,
                 nodeStatus::leads,
+                nodeStatus::hasMetMajority,
                 node.link(),
                 null,
                 settings.multicastGroupOf(node.slot()),

@@ -20,6 +20,8 @@ public final class Feeds {
 
     /** On a relay: its chain of sources ends at one that is current, however far each trails. */
     public static final int IN_TOUCH = 64;
+    /** The source is a node that has met no majority since its start, so its folder may be of a stream or history that was given up. */
+    public static final int UNCONFIRMED = 128;
 
     /** How many of the relays that a stream has come through an offer names. */
     public static final int MAX_HOPS = 8;

@@ -37,7 +37,6 @@ class DrillBesideClusterTest extends StandbyScenario {
     }
 
     @Test
-    @KnownIssue("loss-441")
     void snapshotsOfVolumesThatAreStartedWithNoFlagTellTheirClientsOfNoRealMember() {
         begin(false);
         copyFoldersToSpares();
@@ -45,6 +44,42 @@ class DrillBesideClusterTest extends StandbyScenario {
         spares.forEach(site -> site.start(drillFile, StartMode.NORMAL));
 
         assertThat(membersToldTo(drillFile).ids()).containsExactly(0, 1, 2);
+    }
+
+    /** Such nodes would go on in the real history, whose lists a subscriber takes from the stream itself. */
+    @Test
+    void snapshotsOfVolumesDoNotGoOnAsAfterAPowerLossUntilTheyAreCalledBackups() {
+        begin(false);
+        copyFoldersToSpares();
+
+        for (StartMode mode : List.of(StartMode.NORMAL, StartMode.ACCEPT_LOSS, StartMode.TRUST_DISK)) {
+            spares.forEach(site -> site.start(drillFile, mode));
+            cluster.world.runFor(World.SECOND);
+            assertThat(spares)
+                    .allSatisfy(site -> assertThat(site.lastWords).contains("other `nodes`", "--from-backup"));
+        }
+
+        spares.forEach(site -> site.start(drillFile, RESTORE));
+        cluster.await("the drill has a leader", this::drillHasLeader);
+        spares.forEach(site -> site.start(drillFile, StartMode.NORMAL));
+        cluster.await("it has one after a restart", this::drillHasLeader);
+    }
+
+    @Test
+    void founderGetsANewAddressBesideAListedStandbyWhichNeedNotStayListed() {
+        begin(false);
+        cluster.sites.getLast().kill();
+        spares = List.of(cluster.sites.get(0), cluster.sites.get(1), newHosts(2).getFirst());
+        Cluster moved = fileOfSpares();
+        Cluster listed = listing(moved, secondSite.subList(0, 1));
+
+        secondSite.getFirst().start(listed, StartMode.NORMAL);
+        for (Cluster file : List.of(listed, moved)) {
+            spares.forEach(site -> site.start(file, StartMode.NORMAL));
+            cluster.await("there is a leader", this::drillHasLeader);
+            assertThat(membersToldTo(moved).ids()).containsExactly(0, 1, 2, 3);
+            assertThat(spares).allMatch(Site::runs);
+        }
     }
 
     @Test
@@ -148,9 +183,13 @@ class DrillBesideClusterTest extends StandbyScenario {
         cluster.world.runFor(World.SECOND);
         spares = newHosts(0, 1, 2);
         spares.forEach(site -> site.comeBackWith(cluster.sites.get(site.id).backUp()));
+        drillFile = fileOfSpares();
+    }
+
+    private Cluster fileOfSpares() {
         List<Long> addresses =
                 spares.stream().map(site -> site.host.address(7000)).toList();
-        drillFile = new Cluster(cluster.cluster.id(), addresses, List.of(), cluster.cluster.settings());
+        return new Cluster(cluster.cluster.id(), addresses, List.of(), cluster.cluster.settings());
     }
 
     private boolean drillHasLeader() {

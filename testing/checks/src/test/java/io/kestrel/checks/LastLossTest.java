@@ -31,6 +31,23 @@ class LastLossTest extends LossScenario {
         assertThat(cluster.hasLeader()).isFalse();
     }
 
+    @Test
+    void pendingNoteStopsSuchAFolderTooButAsksWhetherItsHistoryBegan() {
+        begin(1, false);
+        Folder shorter = site(0).backUp();
+        writer.publish(50).program.kill();
+        cluster.world.runFor(SECOND);
+        Folder withGivenUp = site(0).backUp();
+        restore(shorter, 0, History.ORIGINAL);
+        cluster.writer(2).publish(10).program.kill();
+
+        restore(withGivenUp, 0, StartMode.ACCEPT_LOSS.withPendingLoss(site(0).begunHistory()));
+        cluster.world.runFor(15 * SECOND);
+
+        assertThat(site(0).lastWords).contains("last-loss.pending").doesNotContain("cut its");
+        assertThat(cluster.hasLeader()).isFalse();
+    }
+
     /** Hosts whose clocks start from the same date at each boot give each restore nearly the same time. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
@@ -66,12 +83,14 @@ class LastLossTest extends LossScenario {
     }
 
     private void restore(Folder onNodeZero, int flagged, History noted) {
+        restore(onNodeZero, flagged, StartMode.ACCEPT_LOSS.withRecords(false, noted));
+    }
+
+    private void restore(Folder onNodeZero, int flagged, StartMode mode) {
         cluster.sites.forEach(Site::wipe);
         site(0).comeBackWith(onNodeZero);
         for (Site site : cluster.sites) {
-            site.start(
-                    cluster.cluster,
-                    site.id == flagged ? StartMode.ACCEPT_LOSS.withRecords(false, noted) : StartMode.NORMAL);
+            site.start(cluster.cluster, site.id == flagged ? mode : StartMode.NORMAL);
         }
     }
 }

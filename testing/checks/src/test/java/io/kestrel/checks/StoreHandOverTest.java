@@ -136,6 +136,10 @@ class StoreHandOverTest extends LossScenario {
         assertThat(cluster.bucket.objects()).containsKey(Index.name(0));
         assertThat(awaitsClaim(cluster)).isTrue();
         assertThat(cluster.trace).anyMatch(line -> line.contains("has not been handed to history"));
+        // A replay that starts in the very moment of an expiry may rightly be overtaken by it.
+        cluster.await(
+                "every node has heard of the expiry",
+                () -> cluster.sites.stream().allMatch(site -> site.counter(Counter.COLD_START) > 0));
         requireReplayFromTheStart();
 
         cluster.handStoreOver();

@@ -144,15 +144,7 @@ class StreamIdTest extends LossScenario {
         List.of(site(0), site(1)).forEach(Site::kill);
         cluster.world.runFor(5 * SECOND);
 
-        Rig.subscribe(
-                cluster.outside.start("subscriber"),
-                cluster.cluster,
-                cluster.key(Grant.Role.ADMIN, 0),
-                From.START,
-                new Subscriber.Options(
-                        Via.UDP,
-                        Stream.of(0, 1, 2).map(cluster.cluster::feedAddress).toList()),
-                message -> delivered.add(message.position()));
+        subscribeAsOperator(0, 1, 2);
         cluster.world.runFor(5 * SECOND);
 
         assertThat(delivered).containsAll(writer.acknowledged.keySet()).endsWith(later.acknowledged.lastKey());
@@ -409,7 +401,44 @@ class StreamIdTest extends LossScenario {
             cluster.world.after(50 * MS, () -> cluster.fabric.mend(site.host, cluster.outside));
         }
 
-        // A node that has no leader lets in no lesser key.
+        subscribeAsOperator(2, 0, 1);
+        cluster.world.runFor(SECOND);
+
+        assertThat(subscriber.streamId()).isEqualTo(site(0).state().streamId());
+        assertThat(delivered).containsExactlyElementsOf(second.acknowledged.keySet());
+    }
+
+    @Test
+    void newSubscriberTakesNothingFromAnOldFolderThatHasMetNoPeerUnlessItNamesOnlyThatNode() {
+        begin(1, false);
+        writer.program.kill();
+        cluster.world.runFor(SECOND);
+        site(2).kill();
+        Folder old = site(2).backUp();
+        Machine.Uptime host = site(2).host.uptime();
+        formatAgain();
+        Writer second = cluster.writer(2).publish(100);
+        site(2).comeBackWith(old);
+        site(2).host.resume(host);
+        List.of(site(0), site(1)).forEach(Site::pause);
+        site(2).start();
+
+        subscribeAsOperator(2, 0, 1);
+        cluster.world.runFor(5 * SECOND);
+        assertThat(delivered).isEmpty();
+
+        List.of(site(0), site(1)).forEach(Site::resume);
+        cluster.world.runFor(5 * SECOND);
+        assertThat(delivered).containsExactlyElementsOf(second.acknowledged.keySet());
+
+        delivered.clear();
+        subscribeAsOperator(2);
+        cluster.world.runFor(SECOND);
+        assertThat(delivered).containsExactlyElementsOf(writer.acknowledged.keySet());
+    }
+
+    /** A node that has no leader lets in no lesser key. */
+    private void subscribeAsOperator(Integer... nodes) {
         subscriber = Rig.subscribe(
                 cluster.outside.start("subscriber"),
                 cluster.cluster,
@@ -417,12 +446,8 @@ class StreamIdTest extends LossScenario {
                 From.START,
                 new Subscriber.Options(
                         Via.UDP,
-                        Stream.of(2, 0, 1).map(cluster.cluster::feedAddress).toList()),
+                        Stream.of(nodes).map(cluster.cluster::feedAddress).toList()),
                 message -> delivered.add(message.position()));
-        cluster.world.runFor(SECOND);
-
-        assertThat(subscriber.streamId()).isEqualTo(site(0).state().streamId());
-        assertThat(delivered).containsExactlyElementsOf(second.acknowledged.keySet());
     }
 
     private Program subscribe(long stream, long position, List<Long> feeds) {

@@ -143,7 +143,6 @@ class TakeOverTest extends StandbyScenario {
     }
 
     @Test
-    @KnownIssue("loss-440")
     void flagThatIsLeftOverAcceptsNoLossThoughEveryMemberIsUp() {
         beginWithoutStandby(false);
         cluster.sites.forEach(Site::wipe);
@@ -238,7 +237,6 @@ class TakeOverTest extends StandbyScenario {
 
     /** Slow clocks cause a blind jump, so the history that is given up has the higher ID, and its lists have the higher versions. */
     @Test
-    @KnownIssue("hang-443")
     void listOfAnEarlierHistoryWithAHigherIdDoesNotKeepTheClusterFromLeading() {
         beginWithoutStandby(false);
         writer.program.kill();
@@ -294,7 +292,6 @@ class TakeOverTest extends StandbyScenario {
     }
 
     @Test
-    @KnownIssue("hang-433")
     void lastFounderThatIsFormattedAgainFindsTheAddedVoters() {
         begin(false);
         addStandby(secondSite.get(1));

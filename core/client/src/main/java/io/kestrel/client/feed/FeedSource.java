@@ -63,6 +63,7 @@ final class FeedSource {
     long offerAskedNs = Long.MIN_VALUE;
 
     int flags;
+    boolean isUnconfirmed;
 
     /** When its last offer was sent, by this host's clock. */
     long offeredNs;

@@ -43,16 +43,18 @@ final class StreamFilter {
 
     /**
      * Whether a place that this source has found may be taken. The first place decides the reader's stream, and a source with no
-     * leader may be one disk of a stream that was given up. So the others first get a moment to answer.
+     * leader may be one disk of a stream that was given up. So the others first get a moment to answer, and a node that has met no
+     * majority since its start counts only for a reader that has named no other source.
      */
     boolean mayTakePlaceFrom(FeedSource source, long nowNs) {
-        return (streamId != StreamId.UNKNOWN || source.has(Feeds.CURRENT) || hasWaitedForOthers(nowNs))
+        return (streamId != StreamId.UNKNOWN || source.has(Feeds.CURRENT) || isBestOnOffer(source, nowNs))
                 && isOfOwnStream(source);
     }
 
-    private boolean hasWaitedForOthers(long nowNs) {
+    private boolean isBestOnOffer(FeedSource source, long nowNs) {
         firstDoubtNs = Math.min(firstDoubtNs, nowNs);
-        return selector.sources.length == 1 || nowNs - firstDoubtNs >= SourceSelector.SILENCE_NS;
+        return selector.sources.length == 1
+                || (!source.isUnconfirmed && nowNs - firstDoubtNs >= SourceSelector.SILENCE_NS);
     }
 
     /** No source is used until it has offered that history. */
@@ -80,6 +82,7 @@ final class StreamFilter {
      */
     void onOffer(FeedSource source, OfferDecoder offer, History history, long nowNs) {
         source.streamId = offer.streamId();
+        source.isUnconfirmed = (offer.flags() & Feeds.UNCONFIRMED) != 0;
         boolean isOfOtherStream = StreamId.differ(source.streamId, streamId);
         source.isOfOtherHistory = isOfOtherStream || history.id() != historyId;
         boolean isCurrent = (offer.flags() & Feeds.CURRENT) != 0;
@@ -91,7 +94,7 @@ final class StreamFilter {
         if (!isOfOtherStream
                 && history.id() > latestHistory.id()
                 && history.isBegunBy(offer.commit())
-                && (isCurrent || (isFirstChoice && hasWaitedForOthers(nowNs)))) {
+                && (isCurrent || (isFirstChoice && isBestOnOffer(source, nowNs)))) {
             latestHistory = history;
             // A history means nothing outside its stream.
             streamId = streamId == StreamId.UNKNOWN ? offer.streamId() : streamId;

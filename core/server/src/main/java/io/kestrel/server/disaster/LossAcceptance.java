@@ -102,7 +102,7 @@ public final class LossAcceptance {
         this.forkCheck = forkCheck;
         this.highestHistory =
                 Math.max(storage.highestStoredHistory(), mode.lastLoss().id());
-        this.refusals = new LossRefusals(node, storage, replica, mode.lastLoss());
+        this.refusals = new LossRefusals(node, storage, replica, mode);
         this.otherHistories = new OtherHistories(node, replica, election, announcer);
         this.survey = new MemberSurvey(node, peers.network, replica, members, announcer.absentAfterNs());
         this.founderChoice = new FounderChoice(node, replica, members, announcer, survey, forkCheck, refusals, mode);
@@ -293,10 +293,6 @@ public final class LossAcceptance {
         if (!survivors.knowTheirHistory() && !takesOverFromStore) {
             return "Every folder within reach was empty, so this waits for nodes " + absent
                     + "; if their disks are gone too, start them on empty folders";
-        }
-        if (mode.lostHistory() == StartMode.LEFT_OVER) {
-            return "--accept-loss is left over from an earlier start, so this waits for nodes " + absent
-                    + "; to give them up, start this node once without the flag, and then with it";
         }
         if (mode.lostHistory() != replica.history().id()) {
             return "A loss has been accepted before, so this one waits for nodes " + absent

@@ -5,6 +5,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.log.History;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.replica.Replica;
+import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.runtime.NodeContext;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -23,15 +24,17 @@ final class LossRefusals {
     private final NodeContext node;
     private final Replica replica;
     private final History lastLoss;
+    private final boolean lastLossIsPending;
     private final Segments segments;
     private final Set<Long> holes;
 
     private long damagedSinceNs = NOT_YET;
 
-    LossRefusals(NodeContext node, NodeStorage storage, Replica replica, History lastLoss) {
+    LossRefusals(NodeContext node, NodeStorage storage, Replica replica, StartMode mode) {
         this.node = node;
         this.replica = replica;
-        this.lastLoss = lastLoss;
+        this.lastLoss = mode.lastLoss();
+        this.lastLossIsPending = mode.lastLossIsPending();
         this.segments = storage.segments;
         this.holes = storage.holes();
     }
@@ -42,6 +45,13 @@ final class LossRefusals {
         if (lastLoss.id() > one.history().id()
                 && one.log().epoch() != 0
                 && one.log().position() > keptEnd) {
+            if (lastLossIsPending) {
+                throw new KestrelException(
+                        "The folder of node " + one.node() + " holds messages that were given up at the loss"
+                                + " which the file last-loss.pending records; if the cluster ever went on from position "
+                                + lastLoss.id()
+                                + ", rename that file to last-loss, and otherwise delete it.");
+            }
             long segment = node.geometry().segmentStart(keptEnd);
             throw new KestrelException("The folder of node " + one.node()
                     + " holds messages that were given up at the loss"

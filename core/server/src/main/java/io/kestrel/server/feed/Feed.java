@@ -78,6 +78,7 @@ public final class Feed implements Worker {
             StrideSource strideSource,
             ReplicatedState replicatedState,
             BooleanSupplier leads,
+            BooleanSupplier hasMetMajority,
             LinkScheduler link,
             ChunkDigests digests,
             long multicastGroup,
@@ -417,6 +418,7 @@ public final class Feed implements Worker {
                 | (subscriberSession.sender.isMissing() ? Feeds.MISSING : 0)
                 | (nowNs < movingUntilNs ? Feeds.MOVING : 0)
                 | (isRelay() && revocationGuard.isInTouch() ? Feeds.IN_TOUCH : 0)
+                | (station.hasMetMajority.getAsBoolean() ? 0 : Feeds.UNCONFIRMED)
                 | (isRelay() ? Feeds.RELAY : 0);
         wire.begin(offer)
                 .session(subscriberSession.session.id())

@@ -17,8 +17,6 @@ import io.kestrel.transport.wire.MembersDecoder;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.function.ObjIntConsumer;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,8 +46,7 @@ public final class PeerHandshake {
     private final PeerChallenges challenges;
     private final Listener listener;
     private final LongSupplier streamId;
-    private final Supplier<MemberList> committed;
-    private final ObjIntConsumer<MemberList> onMembers;
+    private final MemberGossip gossip;
     private final PacketMac mac;
     private final long members;
     private final SettingDigests digests;
@@ -72,16 +69,9 @@ public final class PeerHandshake {
         boolean onDifferences(int peer, long bits);
     }
 
-    /** {@code onMembers} takes a later list than {@code committed}, and the ID of the node that has sent it. */
     public PeerHandshake(
-            NodeContext node,
-            PeerChannel peers,
-            Listener listener,
-            LongSupplier streamId,
-            Supplier<MemberList> committed,
-            ObjIntConsumer<MemberList> onMembers) {
-        this.committed = committed;
-        this.onMembers = onMembers;
+            NodeContext node, PeerChannel peers, Listener listener, LongSupplier streamId, MemberGossip gossip) {
+        this.gossip = gossip;
         this.streamId = streamId;
         long tickNs = node.settings().backgroundTickNs();
         this.node = node;
@@ -149,7 +139,7 @@ public final class PeerHandshake {
                 onMember(sender, nowNs);
             }
             if (hasSameFounders) {
-                tellMembers(address);
+                tellMembers(address, nowNs);
             } else {
                 onStranger(from, nowNs);
             }
@@ -163,14 +153,15 @@ public final class PeerHandshake {
         MemberList list =
                 wire.bears(mac) && wire.readTrailer() ? MemberDirectory.readDatagram(wire, new MembersDecoder()) : null;
         if (list != null && challenges.isCurrent(wire.echo(), nowNs)) {
-            onMembers.accept(list, (int) wire.session());
+            gossip.onList(list, (int) wire.session(), nowNs);
         }
         return list != null;
     }
 
-    private void tellMembers(long address) {
-        if (in.membersVersion() < committed.get().version() && !StreamId.differ(in.streamId(), streamId.getAsLong())) {
-            MemberDirectory.beginDatagram(peers.wire, node.id(), committed.get());
+    private void tellMembers(long address, long nowNs) {
+        MemberList list = StreamId.differ(in.streamId(), streamId.getAsLong()) ? null : gossip.onGreeting(in, nowNs);
+        if (list != null) {
+            MemberDirectory.beginDatagram(peers.wire, node.id(), list);
             peers.send(address, mac, in.challenge());
         }
     }
@@ -245,10 +236,10 @@ public final class PeerHandshake {
                 .sender(node.id())
                 .segmentBytes(node.settings().segmentBytes())
                 .members(members)
-                .membersVersion(committed.get().version())
                 .streamId(streamId.getAsLong())
                 .challenge(challenges.issue(nowNs))
                 .step(step);
+        gossip.describeThisNode(out, nowNs);
         digests.appendTo(wire);
         peers.send(address, mac, echo);
     }

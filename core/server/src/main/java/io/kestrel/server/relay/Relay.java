@@ -135,6 +135,7 @@ public final class Relay implements AutoCloseable {
                         StrideSource.NONE,
                         replicatedState,
                         () -> false,
+                        () -> true,
                         null,
                         digests,
                         0,

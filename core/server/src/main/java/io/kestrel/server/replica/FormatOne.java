@@ -140,7 +140,7 @@ final class FormatOne {
         int segmentBytes = (int) Math.abs(values[SEGMENT_BYTES]);
         if (values.length == FIRST_BALLOT_VALUES) {
             HardState state = HardState.blank(ballot.epoch() > 0 ? DiskState.INTACT : disk);
-            return new HardStateFile.Contents(segmentBytes, members, true, state.with(ballot));
+            return new HardStateFile.Contents(segmentBytes, members, true, state.with(ballot), 0);
         }
         History history = History.fromWords(Arrays.copyOfRange(values, HISTORY, values.length));
         HardState state = new HardState(
@@ -151,6 +151,6 @@ final class FormatOne {
         // After an accepted loss the segment size was negated, and the number of members moved to its word's upper
         // half.
         long recordedMembers = values[SEGMENT_BYTES] < 0 ? values[MEMBERS] >>> Integer.SIZE : values[MEMBERS];
-        return new HardStateFile.Contents(segmentBytes, (int) recordedMembers, true, state);
+        return new HardStateFile.Contents(segmentBytes, (int) recordedMembers, true, state, 0);
     }
 }

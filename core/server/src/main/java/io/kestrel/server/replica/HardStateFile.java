@@ -14,8 +14,10 @@ import io.kestrel.consensus.LogEnd;
 import io.kestrel.consensus.Membership;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
+import io.kestrel.log.MemberList;
 import io.kestrel.log.Memory;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
@@ -29,14 +31,15 @@ public final class HardStateFile {
      * of it.
      *
      * @param isMigrating the folder's other files may still be of an older format: see {@link Migration}
+     * @param founders the low half of the {@link Cluster#membersChecksum} with which the folder last ran; 0 if an earlier release wrote the file
      */
-    public record Contents(int segmentBytes, int members, boolean isMigrating, HardState state) {
+    public record Contents(int segmentBytes, int members, boolean isMigrating, HardState state, int founders) {
         public Contents with(HardState other) {
-            return new Contents(segmentBytes, members, isMigrating, other);
+            return new Contents(segmentBytes, members, isMigrating, other, founders);
         }
 
         Contents migrated() {
-            return new Contents(segmentBytes, members, false, state);
+            return new Contents(segmentBytes, members, false, state, founders);
         }
 
         private static Contents read(Fields in) {
@@ -50,7 +53,7 @@ public final class HardStateFile {
             LogEnd droppedLog = new LogEnd(in.nextInt(), in.nextLong());
             HardState state =
                     new HardState(ballot, CrashVector.from(node -> admissions[node]), disk, history, droppedLog);
-            return new Contents(segmentBytes, members, isMigrating, state);
+            return new Contents(segmentBytes, members, isMigrating, state, in.nextInt());
         }
 
         private void write(Fields out) {
@@ -66,19 +69,22 @@ public final class HardStateFile {
                             .toArray())
                     .putLongs(state.history().toWords())
                     .putInt(state.droppedLog().epoch())
-                    .putLong(state.droppedLog().position());
+                    .putLong(state.droppedLog().position())
+                    .putInt(founders);
         }
     }
 
     private final TwoSlotFile<Contents> slots;
     private final Cluster cluster;
     private final Contents found;
+    private int founders;
 
     /** Throws, before it writes anything, if the folder is not that node's in that cluster. */
     public HardStateFile(Cluster cluster, SmallFiles files) {
         this.slots = files.open(TYPE);
         this.cluster = cluster;
         this.found = readOwn(cluster, files) == null ? null : slots.readAndRepair();
+        this.founders = found == null || found.founders == 0 ? (int) cluster.membersChecksum() : found.founders;
     }
 
     /** For a tool that has no cluster file and changes nothing: the small files, in either format, of whichever node the ballot names. */
@@ -108,12 +114,36 @@ public final class HardStateFile {
         return found == null ? null : found.state();
     }
 
+    /**
+     * From the next save on, the folder is of the cluster file's founders. A disk that may be current and comes from other founders
+     * means either a founder's new address, or a snapshot of a cluster that still runs. Only in the first are the log's added members
+     * this cluster's own, so this throws unless the cluster file lists them.
+     *
+     * @param logged the log's latest list, or null
+     */
+    void adoptFounders(DiskState disk, MemberList logged) {
+        if (founders != (int) cluster.membersChecksum() && disk == DiskState.INTACT && logged != null) {
+            List<String> unlisted = logged.members().stream()
+                    .filter(member ->
+                            !member.endpoint().isEmpty() && !member.endpoint().equals(cluster.endpoint(member.id())))
+                    .map(member -> "\"" + member.id() + "=" + member.endpoint() + "\"")
+                    .toList();
+            if (!unlisted.isEmpty()) {
+                throw new KestrelException(
+                        "This folder last ran with other `nodes`, and its log names the members " + unlisted
+                                + ", which may be another cluster's; for a drill or a restore, start with --from-backup. If a founder"
+                                + " has a new address, list them under `added` instead.");
+            }
+        }
+        founders = (int) cluster.membersChecksum();
+    }
+
     TwoSlotFile<?> file() {
         return slots;
     }
 
     public void save(HardState state) {
-        slots.write(new Contents(cluster.settings().segmentBytes(), cluster.size(), false, state));
+        slots.write(new Contents(cluster.settings().segmentBytes(), cluster.size(), false, state, founders));
     }
 
     private static void requireSame(SmallFiles.Owner own, SmallFiles.Owner writer) {

@@ -22,7 +22,8 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
         SKIPS_COLD_CHECK,
         IMPORTS,
         TRUSTS_HISTORY,
-        TRUSTS_UNSIGNED
+        TRUSTS_UNSIGNED,
+        LAST_LOSS_IS_PENDING
     }
 
     /** The operator's word on a folder that may be a copy. */
@@ -33,9 +34,6 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
         /** It was copied after the node last ran, and the original will not run again. */
         MOVED
     }
-
-    /** As the lost history: the flag has served at an earlier start, so it names none. */
-    public static final long LEFT_OVER = -1;
 
     /** The node recovers unless its witness shows the disk to be current. */
     public static final StartMode NORMAL = new StartMode(Set.of(), Origin.UNSTATED, 0, History.ORIGINAL, List.of());
@@ -77,6 +75,11 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
         return flags.contains(Flag.TRUSTS_UNSIGNED);
     }
 
+    /** No record says whether the history of {@link #lastLoss} began, or came to nothing. */
+    public boolean lastLossIsPending() {
+        return flags.contains(Flag.LAST_LOSS_IS_PENDING);
+    }
+
     boolean isFromBackup() {
         return origin == Origin.BACKUP;
     }
@@ -110,8 +113,14 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
         return new StartMode(stated, origin, lostHistory, notedLoss, namedVoters);
     }
 
+    /** A flag that has served at an earlier start is no decision about the next loss, so this is a start without it. */
     public StartMode withFlagLeftOver() {
-        return new StartMode(flags, origin, LEFT_OVER, lastLoss, namedVoters);
+        return (skipsColdCheck() ? NORMAL.skippingColdCheck() : NORMAL).from(origin);
+    }
+
+    /** With a loss that was accepted, and whose history may or may not have begun. */
+    public StartMode withPendingLoss(History pending) {
+        return with(Flag.LAST_LOSS_IS_PENDING).withRecords(false, pending);
     }
 
     public StartMode withVoters(List<Integer> ids) {

@@ -4,10 +4,9 @@ import io.kestrel.archive.Retention;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.Membership;
-import io.kestrel.log.DiskState;
-import io.kestrel.log.MemberList;
 import io.kestrel.server.dedup.RetryLookups;
 import io.kestrel.server.ingress.SequencerPipe;
+import io.kestrel.server.peer.MemberGossip;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.peer.PeerHandshake;
 import io.kestrel.server.replay.ArchiveReader;
@@ -82,18 +81,17 @@ public final class ConsensusWorker implements Worker {
         this.parts = parts;
         this.replica = parts.replica;
         this.peers = peers;
-        this.peerHandshake = new PeerHandshake(
-                node,
-                peers,
-                parts.nodeStatus::setDifferences,
-                replica.replicatedState::streamId,
-                parts.members::committed,
-                this::onMembers);
         this.catchUp = new CatchUp(node, replica, archives, network);
         this.statusService = new StatusService(node, peers, parts.nodeStatus, replica.replicatedState);
         this.nowNs = node.nowNs();
         this.roles = new RoleSwitch(node, peers, parts, storage, catchUp, mode, nowNs);
         this.election = roles.election;
+        this.peerHandshake = new PeerHandshake(
+                node,
+                peers,
+                parts.nodeStatus::setDifferences,
+                replica.replicatedState::streamId,
+                new MemberGossip(node, parts.members, election, roles::followMembers));
         AdminService adminService = new AdminService(node, peers, statusService, replica.replicatedState);
         this.dispatcher = new PeerDispatcher(node, peers, peerHandshake, statusService, adminService, roles);
 
@@ -184,18 +182,10 @@ public final class ConsensusWorker implements Worker {
         return election.silenceLimitNs(nowNs) / 4;
     }
 
-    /**
-     * A node that is no member may be of a restored copy of the cluster, so it is believed only while there is no leader to ask. Beside
-     * a newly formatted founder, a node that is no founder is of an earlier stream.
-     */
-    private void onMembers(MemberList committed, int senderId) {
-        boolean isBelieved = election.voter().state().disk() == DiskState.FORMATTED
-                ? senderId < node.cluster().size()
-                : node.members().slotOfId(senderId) >= 0 || !election.hasLiveLeader(nowNs);
-        if (isBelieved) {
-            parts.members.learn(committed);
-            roles.followMembers();
-        }
+    private boolean hearsMajority() {
+        int heard = roles.lossAcceptance.peersInStanding(nowNs) | Membership.setOf(node.slot());
+        return election.hasLiveLeader(nowNs)
+                || node.members().hasMajorityThat(slot -> (heard & Membership.setOf(slot)) != 0);
     }
 
     private void attendToOperator() {
@@ -204,6 +194,9 @@ public final class ConsensusWorker implements Worker {
         leaderInStatus = election.leader();
         Follower follower = roles.follower();
         parts.nodeStatus.update(election, replica, follower == null ? 0 : follower.behindBytes(), catchUp.timeLeftNs());
+        if (!parts.nodeStatus.hasMetMajority() && hearsMajority()) {
+            parts.nodeStatus.onMetMajority();
+        }
         statusService.answer(roles.leader(), roles.memberAdmin(), nowNs);
         if (retiring) {
             election.voter().retire();

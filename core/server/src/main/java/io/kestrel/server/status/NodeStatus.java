@@ -34,6 +34,7 @@ public final class NodeStatus {
     private volatile long durable;
     private volatile long behindBytes;
     private volatile long catchUpNs;
+    private volatile boolean hasMetMajority;
 
     public NodeStatus(NodeContext node, StrideSource strideSource) {
         this.node = node;
@@ -78,6 +79,19 @@ public final class NodeStatus {
 
     public boolean leads() {
         return role == NodeState.Role.LEADER;
+    }
+
+    /** Whether the node has had a leader since its start, or has heard a majority in good standing in its own stream and history. */
+    public boolean hasMetMajority() {
+        return hasMetMajority;
+    }
+
+    public void onMetMajority() {
+        hasMetMajority = true;
+    }
+
+    public History history() {
+        return history;
     }
 
     public History begunHistory() {
