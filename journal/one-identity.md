@@ -17,4 +17,4 @@ still compare its parts themselves.
 
 - A client or command whose own cluster file names a real host uses the real cluster. With `added` left as it was, the drill's node refuses to start, but nothing stops the client.
 - Before its loss, a drill's node may repair a damaged stride from a real added voter.
-- The model of a loss has no standbys. These rules are argued, and tested in the simulator.
+- The model of a loss has one standby, but no added voters and no second cluster. The rules for those are argued, and tested in the simulator.

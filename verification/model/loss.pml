@@ -25,6 +25,10 @@
 #define ACCEPTS 1    /* histories that are founded, at most 3 */
 #endif
 
+#ifndef STANDBY
+#define STANDBY 0    /* 1 adds node N, which has no vote, and which a log's first entry made a member */
+#endif
+
 /* Stops when a history has committed a whole log after a loss, with every node in good standing. */
 #ifndef SEEK_RECOVERY
 #define SEEK_RECOVERY 0
@@ -55,6 +59,12 @@
 #endif
 #ifndef FOUNDING_LOG
 #define FOUNDING_LOG 1   /* Only a log that is not behind the founder's stands. */
+#endif
+#ifndef STANDBY_EPOCH
+#define STANDBY_EPOCH 1  /* A standby's log is compared by epoch, and not by length alone. */
+#endif
+#ifndef LISTED
+#define LISTED 1         /* A member that the cluster file lists is heard, though the founder's log lacks it. */
 #endif
 
 /* ---- State ---- */
@@ -97,7 +107,7 @@ typedef Positions {
     byte entry[LOG]
 }
 
-Node node[N];
+Node node[N + STANDBY];
 History history[ACCEPTS + 1];
 Positions given[ACCEPTS + 1];
 byte latest, losses = LOSSES, restarts = RESTARTS;
@@ -133,7 +143,7 @@ hidden byte k, p, h, ok, shared, jump;
 #define IS_AHEAD(i, j) IS_BEHIND(node[i], node[j])
 #define MAY_STAND(i, j) (!FOUNDING_LOG || !IS_BEHIND(node[j], OWN(j)))
 
-#define CAN_ELECT(i) (COUNT(HAS_STANDING, i) >= MAJORITY || (chosen == EVERYONE && COUNT(IS_CREDIBLE, i) >= MAJORITY))
+#define CAN_ELECT(i) (COUNT(HAS_STANDING, i) >= MAJORITY || ((chosen & EVERYONE) == EVERYONE && COUNT(IS_CREDIBLE, i) >= MAJORITY))
 
 inline cutLog(i, newLength) {
     node[i].length = newLength;
@@ -229,7 +239,15 @@ inline commitNext(i) {
         (node[j].commit <= node[i].length -> !HOLDS(node[i], node[j], node[j].commit) \
                 : LAST_EPOCH(node[i]) > EPOCH_BEFORE(node[j], node[j].commit)))
 #define IS_CONTRADICTED(i) (COUNT(CONTRADICTS, i) > 0)
-#define FOUNDS(i) (ARE_STUCK(i) && !IS_CONTRADICTED(i) && (!LONGEST || COUNT(IS_AHEAD, i) == 0))
+#if STANDBY
+#define STANDBY_ANSWERS(i) (IN(chosen, N) && !IS_STRANGER(i, N))
+#define KNOWS_STANDBYS_END(i, j) (node[j].commit >= node[N].length)
+#define STANDBY_HAS_MORE(i) (STANDBY_ANSWERS(i) && (LISTED || node[i].length > 0) && (node[N].commit > node[i].length \
+        || (STANDBY_EPOCH && IS_AHEAD(i, N) && COUNT(KNOWS_STANDBYS_END, i) == 0)))
+#else
+#define STANDBY_HAS_MORE(i) 0
+#endif
+#define FOUNDS(i) (ARE_STUCK(i) && !STANDBY_HAS_MORE(i) && !IS_CONTRADICTED(i) && (!LONGEST || COUNT(IS_AHEAD, i) == 0))
 
 inline requireKept(j, next) {
     EACH_ENTRY(p) {
@@ -250,7 +268,7 @@ inline found(i) {
     history[latest].start = (BY_CLOCK -> latest : OWN(i).start + 1);
     history[latest].lossesBefore = LAST_EPOCH(node[i]) / RANGE + 1;
     history[latest].parent = node[i].history;
-    history[latest].invited = chosen;
+    history[latest].invited = chosen & EVERYONE;
     history[latest].length = node[i].length;
     jump = (JUMP_AT_COMMIT -> 0 : node[i].length);
     EACH_NODE(k) { WHEN(IN(chosen, k) && HOLDS(node[i], node[k], node[k].commit) && node[k].commit > jump, jump = node[k].commit) }
@@ -259,6 +277,9 @@ inline found(i) {
         history[latest].shiftedBy[p] = (p < jump -> OWN(i).shiftedBy[p] : history[latest].start)
     }
     EACH_NODE(k) { WHEN(IN(chosen, k), requireKept(k, latest)) }
+#if STANDBY
+    WHEN(STANDBY_ANSWERS(i), requireKept(N, latest));
+#endif
     join(i, latest, 1)
 }
 
@@ -323,9 +344,9 @@ end:
     do
     :: CHOICE(node[I].epoch % RANGE < EPOCHS && node[I].length < LOG && MAY_STAND(I, I), EVERYONE, WINS(I), "node %d is elected by set %d", lead(I))
     :: STEP(node[I].leads && node[I].length < LOG, "node %d appends", append(I))
-    :: CHOICE(node[I].leads, N - 1, REACHES(I, chosen), "node %d replicates to node %d", replicate(chosen, I))
+    :: CHOICE(node[I].leads, N - 1 + STANDBY, REACHES(I, chosen), "node %d replicates to node %d", replicate(chosen, I))
     :: CHOICE(node[I].leads, EVERYONE, COUNT(HAS_NEXT, I) >= MAJORITY, "node %d commits with set %d", commitNext(I))
-    :: CHOICE(node[I].leads, N - 1, REACHES(I, chosen) && node[chosen].commit < node[I].commit && HOLDS(node[chosen], node[I], node[chosen].commit + 1),
+    :: CHOICE(node[I].leads, N - 1 + STANDBY, REACHES(I, chosen) && node[chosen].commit < node[I].commit && HOLDS(node[chosen], node[I], node[chosen].commit + 1),
             "node %d tells node %d of a commit", hearLeader(chosen, I); node[chosen].commit++)
     :: CHOICE(node[I].leads, N - 1, REACHES(I, chosen) && !node[chosen].standing && node[I].commit == node[I].length && IS_CONFIRMED(I),
             "node %d admits node %d", hearLeader(chosen, I); admit(chosen, I))
@@ -333,7 +354,7 @@ end:
 
     :: CHOICE(!node[I].leads && node[I].commit < node[I].length, EVERYONE, ARE_STUCK(I) && IS_CONTRADICTED(I), "node %d cuts off a tail that set %d contradicts",
             cutLog(I, node[I].commit))
-    :: CHOICE(!node[I].leads && latest < ACCEPTS, EVERYONE, FOUNDS(I), "node %d founds a history, and invites set %d", found(I))
+    :: CHOICE(!node[I].leads && latest < ACCEPTS, (EVERYONE + (STANDBY << N)), FOUNDS(I), "node %d founds a history, and invites set %d", found(I))
     :: CHOICE(!node[I].leads && latest > 0, ACCEPTS, MAY_TURN_TO(I, chosen) && IS_INVITED(I, chosen), "node %d takes its invitation to history %d",
             join(I, chosen, 1))
     :: CHOICE(!node[I].leads && latest > 0, ACCEPTS, MAY_TURN_TO(I, chosen) && (!EMPTY_ONLY || node[I].length == 0 || ENDS_SPLIT(I, chosen)),
