@@ -253,6 +253,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [crash-265: `dev` ended in an internal error if an added member led](crash-265-dev-knew-only-the-founders.md)
 - [crash-405: a copy under another account could not read shared snapshots](crash-405-snapshots-were-private.md)
 - [crash-406: a service could not start while its outputs' cluster had one node up](crash-406-one-node-of-the-outputs-stopped-a-start.md)
+- [crash-525: a file `*.aside` that could not be opened stopped its node](crash-525-an-aside-file-could-not-be-opened.md)
 - [access-1: replayed datagrams between nodes were believed](access-1-replayed-datagrams.md)
 - [access-2: one publish key ran leader after leader out of heap](access-2-client-ids-filled-the-heap.md)
 - [access-3: a publisher over shared memory could stop a node, or rewrite its stream](access-3-publishers-could-write-shared-memory.md)
@@ -374,6 +375,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-433: the last founder found no added voter once it was formatted again](hang-433-a-formatted-founder-found-no-added-voter.md)
 - [hang-442: new IDs with only a cold tier waited for the lost founders](hang-442-new-ids-waited-for-the-lost-founders.md)
 - [hang-443: a lost history's list of members kept the cluster from leading](hang-443-a-lost-historys-list-stopped-the-leader.md)
+- [hang-526: an index that could not be read held up the cold scrub, untold](hang-526-an-unreadable-index-held-the-scrub.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)
@@ -399,4 +401,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-436: `expire` waited for a slow member](other-436-expire-waited-for-a-slow-member.md)
 - [other-492: no first backup beside a standby that kept more](other-492-no-backup-beside-a-standby-that-keeps-more.md)
 - [other-496: `umask 177` kept commands from writing their files](other-496-a-strict-umask-blocked-key-files.md)
+- [other-527: a failed write left its draft in a folder store](other-527-a-failed-write-left-its-draft.md)
+- [other-528: a backup did not put back its record of the history](other-528-a-backup-did-not-put-back-its-history.md)
 - [wrong-439: a duplicate ClOrdID called a live order rejected](wrong-439-a-duplicate-called-a-live-order-rejected.md)
+- [wrong-523: `verify` took a standby's word on what had expired](wrong-523-verify-took-a-standbys-expiry.md)
+- [wrong-524: damaged copies were set aside while a standby was down](wrong-524-copies-were-set-aside-while-a-standby-was-down.md)

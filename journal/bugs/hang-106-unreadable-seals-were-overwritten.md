@@ -8,8 +8,9 @@
 
 **Fix.** Such a block first takes what `last-seals` has of it.
 
-**Still open.** That file has only the last block, of 32 seals. A seal that is lost on every node is not computed again, though its segment is there and the next seal could confirm it; that has not been tried.
+That file has only the last block, of 32 seals. So a seal that a majority lacks is also computed again from its segment (`SealRebuilder`).
+It counts only if it leads from the seal before it, which may come from the store, to the seal after it. So a changed segment gets no seal this way.
 
-**Tests.** `PassingReadErrorTest.uploadsGoOnThough...`; `uploadsGoOnThoughEveryNodeHasLostTheSealsOfAnEarlierBlock` is expected to fail.
+**Tests.** `PassingReadErrorTest.uploadsGoOnThough...`, and `lostSealsAreComputedAgainThoughTheOneBeforeThemIsOnlyInTheStore`.
 
-**Cost.** None.
+**Cost.** A run of seals that cannot be proven is tried again each minute, which reads its segments.

@@ -11,3 +11,6 @@
 **Test.** `StoredTailTest.coldTierAloneHasEveryMessageAfterTheNodesStopOneByOneUnderLoad`.
 
 **Cost.** A follower counts toward no commit during its last upload, which takes up to 2 s.
+
+**A second cause** came to light when the case was run again, and one last node warned after 10 s. A simulated test then showed such a node waiting for the upload lease of a node that had gone, which takes 20 election timeouts.
+A node that stops while it follows nobody now needs no lease (`lastNodeToStopUploadsWithoutWaitingForTheLeaseOfOneThatHasGone`).

@@ -12,4 +12,16 @@
 
 **Cost.** None.
 
-**Tried, or weighed.** The bug's other half is still open: a store that is made from a backup is refused if an interrupted backup left later segments there. The nodes could believe the key that signed the manifest, but then any such key could forge a cold store. `claim-store` could delete those segments, but they may be the last copy of acknowledged messages.
+## A store that was made from a backup
+
+**How it showed.** The site was lost during a second backup, and a copy of that folder became the store. `--accept-loss` called it forged.
+
+**Cause.** The interrupted backup had left segments beyond its manifest, and no node had signed them.
+
+**Fix.** Such segments are no part of the backup, so the node warns, and goes on from its restored folder. They stay in the store, unread. If the manifest itself reaches beyond the folder, the node asks for a restore from that backup.
+
+**Tests.** In `BackupAfterMishapsTest`: `folderOfAnInterruptedBackupCanBecomeTheStore`, and `storeThatWasMadeFromALaterBackup...`.
+
+**Cost.** Those segments never expire in the store.
+
+**Weighed.** The nodes could believe the key that signed the manifest, but then any such key could forge a cold store. `claim-store` could delete the segments, but they may be the last copy of acknowledged messages.

@@ -34,8 +34,8 @@ public final class AsideAges {
 
     /** @param logStart the first segment whose age can be looked up */
     public boolean isOldOrEmpty(String name, long logStart) {
-        if (!aside.isPresent(name)) {
-            return true;
+        if (!aside.canOpen(name)) {
+            return !aside.isPresent(name);
         }
         Contents file = contents.computeIfAbsent(name, this::read);
         long next = SetAside.segmentOf(name) + geometry.segmentBytes();

@@ -87,6 +87,9 @@ public final class AsideCheck {
         if (ofOtherStream.contains(name)) {
             return Finding.OTHER_STREAM;
         }
+        if (!aside.canOpen(name) && aside.isPresent(name)) {
+            return Finding.UNKNOWN;
+        }
         StrideSource file = aside.strideSource(name);
         theirs = theirs == null ? memory.allocate(geometry.strideBytes()) : theirs;
         long tailStart = aside.tailStart(name);

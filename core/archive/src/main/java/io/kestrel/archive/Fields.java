@@ -15,6 +15,10 @@ public final class Fields {
         this.body = body;
     }
 
+    public boolean hasNext() {
+        return at < body.capacity();
+    }
+
     public long nextLong() {
         at += Long.BYTES;
         return at <= body.capacity() ? body.getLong(at - Long.BYTES) : 0;

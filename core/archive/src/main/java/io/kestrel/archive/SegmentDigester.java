@@ -30,6 +30,7 @@ public final class SegmentDigester {
     private final UnsafeBuffer stride;
     private final Hasher hasher;
     private final MissedHashes missed;
+    private final SealRebuilder rebuilder;
     private final NavigableSet<Long> doubts = new ConcurrentSkipListSet<>();
 
     /** In the order in which they were computed. */
@@ -59,6 +60,7 @@ public final class SegmentDigester {
         this.counters = counters;
         this.missed = new MissedHashes(segments);
         this.stride = memory.allocate(geometry.strideBytes());
+        this.rebuilder = new SealRebuilder(this, segments, reader, stride, giveWay);
     }
 
     /** For any thread: the chain reaches this far. */
@@ -83,6 +85,7 @@ public final class SegmentDigester {
      * still here. Damage beyond the chain's end has hit no imprint, and is made blank. A round that finds nothing is followed by a rest.
      */
     public void review(long nowNs) {
+        rebuilder.onTime(nowNs);
         if (nowNs < reviewDueNs || sealedEnd == 0) {
             return;
         }
@@ -151,8 +154,14 @@ public final class SegmentDigester {
         if (!isAnchored() && stored != null && stored.segment() == frontier()) {
             record(stored);
         }
-        storedAnchor = isAnchored() ? null : storedAnchor;
-        missingAnchor = isAnchored() ? -1 : frontier();
+        missingAnchor = isAnchored() ? rebuilder.missingAnchor() : frontier();
+        if (missingAnchor < 0) {
+            storedAnchor = null;
+        }
+        return extend(durable) || rebuilder.advance(stored);
+    }
+
+    private boolean extend(long durable) {
         if (digest != null) {
             SegmentDigest own = new SegmentDigest(segment, hashedEnd, last == null ? Hash.ORIGIN : last.head(), digest);
             onHashed(segment, digest);
@@ -224,6 +233,13 @@ public final class SegmentDigester {
         }
     }
 
+    /** A majority lacks that imprint, so it is computed again if its segment is here. */
+    public void rebuild(long wanted) {
+        if (wanted >= segments.oldest() && wanted < sealedEnd) {
+            rebuilder.want(wanted);
+        }
+    }
+
     /** No peer has that imprint. If its segment has left the disk too, a damaged record of it is made blank. */
     public void giveUp(long wanted) {
         if (wanted < segments.oldest()) {
@@ -237,6 +253,7 @@ public final class SegmentDigester {
         recentDigests.clear();
         offers = new DigestOffers();
         doubts.clear();
+        rebuilder.forget();
         storedAnchor = null;
         sealedEnd = Math.min(sealedEnd, changed);
         counters.set(Counter.SEALED_END, sealedEnd);

@@ -179,11 +179,17 @@ public final class SetAside {
 
     /** An operator who needs the room may have moved the file away, and it is then forgotten. */
     boolean isPresent(String name) {
+        return canOpen(name) || names.contains(name);
+    }
+
+    boolean canOpen(String name) {
         try (Disk.File file = disk.open(name)) {
             if (file == null) {
                 names.remove(name);
             }
             return file != null;
+        } catch (Disk.CannotOpen _) {
+            return false;
         }
     }
 

@@ -76,6 +76,7 @@ final class ArchiveServices implements Retention.Custody {
     private final StoredSeals storedSeals = new StoredSeals();
     private final TailSchedule tail;
     private final Network digestNetwork;
+    private volatile boolean stopsAlone;
 
     ArchiveServices(
             NodeContext node,
@@ -215,8 +216,9 @@ final class ArchiveServices implements Retention.Custody {
             }));
             for (int i = 0; i < node.settings().cold().streams(); i++) {
                 workers.add(worker("disk-cold-" + i, this::addColdReader));
-                workers.add(
-                        worker("disk-uploader-" + i, network -> new Uploader(node, network, tiering, window)::advance));
+                workers.add(worker(
+                        "disk-uploader-" + i,
+                        network -> new Uploader(node, network, tiering, window, () -> stopsAlone)::advance));
             }
         }
         return workers;
@@ -245,7 +247,11 @@ final class ArchiveServices implements Retention.Custody {
 
     /** See {@link Node#flushToColdTier}. */
     boolean flush(long acknowledgedEnd) {
-        return tier == null || !node.isVoter() || tail.flush(acknowledgedEnd, storage.terms.commit(), tier.storedEnd());
+        if (tier == null || !node.isVoter()) {
+            return true;
+        }
+        stopsAlone = acknowledgedEnd < 0;
+        return tail.flush(acknowledgedEnd, storage.terms.commit(), tier.storedEnd());
     }
 
     private boolean askPeersForSeal(long segment) {
@@ -311,7 +317,7 @@ final class ArchiveServices implements Retention.Custody {
 
     @Override
     public boolean hearsAllPeers() {
-        return peers.allAnswer();
+        return peers.allMembersAnswer();
     }
 
     @Override

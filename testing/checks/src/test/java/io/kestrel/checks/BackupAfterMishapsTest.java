@@ -16,6 +16,7 @@ import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.Head;
 import io.kestrel.server.backup.Restore;
 import io.kestrel.server.backup.RestoreSource;
+import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Program;
@@ -23,6 +24,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -116,6 +118,63 @@ class BackupAfterMishapsTest extends ColdScenario {
         }
         backUp(operatorsFile(SEGMENT_BYTES), OptionalLong.empty());
         assertThat(segmentsIn(vault)).isEqualTo(segmentsIn(cluster.bucket)).contains(0L);
+    }
+
+    @Test
+    void folderOfAnInterruptedBackupCanBecomeTheStore() {
+        publish(300);
+        var finished = new TreeMap<>(writer.acknowledged);
+        Head head = backUp(cluster.cluster, OptionalLong.empty());
+        publish(300);
+        vault.refuseWrites("manifest"::equals);
+        assertThatThrownBy(() -> backUp(cluster.cluster, OptionalLong.empty())).hasMessageContaining("manifest");
+        makeTheBackupTheStore();
+
+        restoreFirstNode(vault, head);
+        operator.acceptLoss();
+        assertThat(operator.replay(2)).isEqualTo(finished);
+
+        cluster.handStoreOver();
+        writer = cluster.writer(3);
+        publish(900);
+        operator.seal();
+        operator.verify(head);
+    }
+
+    @Test
+    void storeThatWasMadeFromALaterBackupThanTheRestoredOneIsNeitherCutShortNorCalledForged() {
+        publish(300);
+        Head head = backUp(cluster.cluster, OptionalLong.empty());
+        Bucket earlier = new Bucket(cluster.world, 0);
+        earlier.objects().putAll(vault.objects());
+        publish(300);
+        backUp(cluster.cluster, OptionalLong.empty());
+        makeTheBackupTheStore();
+
+        restoreFirstNode(earlier, head);
+        operator.startAcceptingLoss();
+
+        assertThat(first.lastWords).contains("restore this node from that backup");
+    }
+
+    @Test
+    void backupPutsBackItsRecordOfTheHistory() {
+        writer.publish(70).program.kill();
+        operator.seal();
+        operator.loseEveryDiskAndGoOn();
+        backUp(cluster.cluster, OptionalLong.empty());
+        assertThat(vault.objects().remove(cluster.historyRecord())).isNotNull();
+        backUp(cluster.cluster, OptionalLong.empty());
+        assertThat(vault.objects().keySet()).contains(cluster.historyRecord());
+    }
+
+    private void makeTheBackupTheStore() {
+        writer.program.kill();
+        cluster.sites.forEach(Site::wipe);
+        cluster.bucket.objects().clear();
+        cluster.bucket.objects().putAll(vault.objects());
+        cluster.bucket.objects().keySet().removeIf(name -> name.startsWith("unfinished/"));
+        cluster.storeCommands().claim(false, new StoreClaims.Heir(0, true));
     }
 
     private void requireMessagesIn(long from, long end) {

@@ -263,6 +263,22 @@ class IndependentStoresTest extends ColdScenario {
         requireWholeStream();
     }
 
+    @Test
+    void indexThatCannotBeReadIsReportedThoughNoNodeHasItsSeal() {
+        begin(new Disaster(12, 3, true));
+        publish(1200);
+        for (Site site : cluster.sites) {
+            site.wipe();
+            site.start();
+            cluster.awaitHealthy();
+        }
+        byte[] unreadable = cluster.bucket.objects().get(Index.name(2 * SEGMENT_BYTES));
+        cluster.bucket.refuseReads(bytes -> bytes == unreadable);
+        cluster.sites.forEach(Site::start);
+        assertThat(cluster.world.runUntil(() -> total(Counter.COLD_DAMAGED_SEGMENTS) > 0, 90 * SECOND))
+                .isTrue();
+    }
+
     private void remountTheMirrorOntoTheFirstStore() {
         begin(Disaster.withMirror(11, Long.MAX_VALUE));
         publish(100);

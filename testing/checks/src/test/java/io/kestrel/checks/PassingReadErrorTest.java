@@ -161,7 +161,6 @@ class PassingReadErrorTest {
 
     /** A block holds four seals here, and only the last block has a copy. */
     @Test
-    @KnownIssue("hang-106")
     void uploadsGoOnThoughEveryNodeHasLostTheSealsOfAnEarlierBlock() {
         Disaster cluster = new Disaster(1, 3, true);
         cluster.writer(1).publish(1);
@@ -174,6 +173,25 @@ class PassingReadErrorTest {
         cluster.sites.forEach(site -> site.drive.folder().overwrite(SEALS, 0, spoilt));
 
         requireUploads(cluster);
+    }
+
+    @Test
+    void lostSealsAreComputedAgainThoughTheOneBeforeThemIsOnlyInTheStore() {
+        Disaster cluster = new Disaster(1, 3, true);
+        Disaster.Writer writer = cluster.writer(1).publish(110);
+        cluster.world.runFor(SECOND);
+        cluster.bucket.fill();
+        writer.publish(500);
+        cluster.world.runFor(5 * SECOND);
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() == 2 * Disaster.SEGMENT_BYTES);
+        byte[] spoilt = new byte[512];
+        Arrays.fill(spoilt, (byte) -1);
+        cluster.sites.forEach(site -> site.drive.folder().overwrite(SEALS, 0, spoilt));
+        cluster.bucket.heal();
+
+        cluster.await(
+                "the next segment is uploaded",
+                () -> cluster.bucket.objects().containsKey(Index.name(2 * Disaster.SEGMENT_BYTES)));
     }
 
     private static void requireUploads(Disaster cluster) {

@@ -9,9 +9,12 @@ import io.kestrel.archive.Hash;
 import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Settings;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
 import io.kestrel.server.audit.Head;
+import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.World;
 import java.util.ArrayList;
@@ -304,6 +307,32 @@ class StoredTailTest {
         writer.program.kill();
         operator.loseEveryDiskAndGoOn();
         assertThat(operator.replay(2)).containsAllEntriesOf(writer.acknowledged);
+    }
+
+    @Test
+    void lastNodeToStopUploadsWithoutWaitingForTheLeaseOfOneThatHasGone() {
+        begin(5);
+        Cluster file = cluster.cluster;
+        Settings patient = file.settings().toBuilder().electionTimeoutNs(SECOND).build();
+        for (Site site : cluster.sites) {
+            site.start(new Cluster(file.id(), file.nodes(), file.relays(), patient), StartMode.NORMAL);
+            cluster.awaitHealthy();
+        }
+        cluster.world.runFor(10 * SECOND);
+        Site last = cluster.sites.stream()
+                .filter(site -> site.is(NodeState.Role.LEADER))
+                .findAny()
+                .orElseThrow();
+        List<Site> others =
+                cluster.sites.stream().filter(site -> !site.equals(last)).toList();
+        others.forEach(site -> site.hold("disk-uploader", 60 * SECOND));
+        writer.publish(100);
+        cluster.world.runFor(SECOND);
+        others.forEach(Site::kill);
+        last.stop();
+        writer.program.kill();
+        operator.loseEveryDiskAndGoOn();
+        assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
     }
 
     private Writer begin(long seed) {

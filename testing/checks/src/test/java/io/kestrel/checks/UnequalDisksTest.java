@@ -15,6 +15,8 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
 import io.kestrel.server.audit.Audit;
+import io.kestrel.server.audit.ClusterAudit;
+import io.kestrel.server.audit.Finding;
 import io.kestrel.server.audit.ManualExpiry;
 import io.kestrel.server.backup.Manifest;
 import io.kestrel.server.replica.StartMode;
@@ -165,6 +167,81 @@ class UnequalDisksTest extends ColdScenario {
         }
     }
 
+    @Test
+    void verifyTakesNoStandbysWordThatWhatTheVotersHaveLostHasExpired() {
+        begin(new Disaster(7, 3, false));
+        Site standby = addStandby();
+        Cluster small = new Cluster(members.id(), members.nodes(), members.relays(), smallDisk());
+        standby.start(small.with(members.memberList(), _ -> standby.host.address(7000)), StartMode.NORMAL);
+        publish(900);
+        for (Site site : cluster.sites) {
+            site.kill();
+            site.drive.folder().lose(Segments.name(0));
+            site.drive.folder().lose("start");
+        }
+        cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+        Host tool = new Recoveries(cluster).toolHost(cluster.outside.start("verify"));
+        try (ClusterAudit audit = new ClusterAudit(tool, members, cluster.key(Grant.Role.ADMIN, 0))) {
+            assertThatThrownBy(() -> audit.verify(null, 0, null, Audit.Progress.NONE))
+                    .isInstanceOf(Finding.class);
+        }
+    }
+
+    @Test
+    void damagedCopiesAreNotSetAsideWhileAStandbyThatCanMendThemIsDown() {
+        begin(new Disaster(8, 3, true));
+        Site standby = addStandby();
+        publish(100);
+        cluster.bucket.fill();
+        publish(350);
+        standby.kill();
+        cluster.sites.forEach(site -> site.drive.folder().flipBit(Segments.name(3L * SEGMENT_BYTES), 100, 3));
+        cluster.bucket.heal();
+        for (int i = 0; i < 60; i++) {
+            writer.send(20, 300);
+            cluster.world.runFor(SECOND / 2);
+        }
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() == 3L * SEGMENT_BYTES);
+
+        standby.start(members, StartMode.NORMAL);
+        cluster.await("it is uploaded", () -> segmentsIn(cluster.bucket).contains(3L * SEGMENT_BYTES));
+    }
+
+    @Test
+    void fileThatWasSetAsideAndCannotBeOpenedHoldsUpNoExpiry() {
+        begin(new Disaster(9, 3, false, 2 * SECOND));
+        Site site = cluster.sites.getFirst();
+        String aside = "0000000000000000.0.aside";
+        site.drive.mount(site.host.start("cp")).create(aside, SEGMENT_BYTES).close();
+        site.drive.refuseToOpen(aside);
+        site.start();
+        publish(600);
+        cluster.world.runFor(5 * SECOND);
+        assertThat(site.runs()).isTrue();
+        assertThat(site.state().oldest()).isPositive();
+        assertThat(site.drive.folder().names()).contains(aside);
+    }
+
+    @Test
+    void lastingDamageIsRepairedFromAMemberThatHasJoinedSince() {
+        begin(new Disaster(10, 3, false));
+        publish(600);
+        Site damaged = cluster.sites.getFirst();
+        List<Site> peers = cluster.sites.subList(1, 3);
+        peers.forEach(site -> site.hold("disk-reader", 10 * SECOND));
+        damaged.drive.folder().flipBit(Segments.name(2 * SEGMENT_BYTES), 100, 3);
+        cluster.world.runFor(9 * SECOND);
+        assertThat(damaged.counter(Counter.DAMAGED_STRIDES)).isPositive();
+        damaged.hold("disk-housekeeping", 10 * SECOND);
+        addStandby();
+        cluster.world.runFor(6 * SECOND);
+        assertThat(damaged.counter(Counter.REPAIRED_STRIDES)).isZero();
+        peers.forEach(site -> site.hold("disk-reader", 3600 * SECOND));
+
+        cluster.await("it is repaired", () -> damaged.counter(Counter.REPAIRED_STRIDES) > 0);
+    }
+
     private Site publishBesideAStandbyThatKeepsAll() {
         begin(new Disaster(6, 3, false));
         limitBySize(cluster.sites);
@@ -187,14 +264,17 @@ class UnequalDisksTest extends ColdScenario {
                 .manifest();
     }
 
-    private void limitBySize(List<Site> sites) {
-        Cluster file = cluster.cluster;
-        Settings small = file.settings().toBuilder()
+    private Settings smallDisk() {
+        return cluster.cluster.settings().toBuilder()
                 .expireBySize(true)
                 .diskBudgetBytes(12L * SEGMENT_BYTES)
                 .build();
+    }
+
+    private void limitBySize(List<Site> sites) {
+        Cluster file = cluster.cluster;
         for (Site site : sites) {
-            site.start(new Cluster(file.id(), file.nodes(), file.relays(), small), StartMode.NORMAL);
+            site.start(new Cluster(file.id(), file.nodes(), file.relays(), smallDisk()), StartMode.NORMAL);
             cluster.awaitHealthy();
         }
     }

@@ -71,6 +71,16 @@ public final class ColdImport {
         stored.requireSignatures(signers, memory);
     }
 
+    /** Whether all that the store has beyond the disk's whole segments was written by a backup, as far as its indexes say. */
+    public boolean goesOnOnlyAsABackup() {
+        return end() == end
+                && end > committed
+                && LongStream.iterate(end - bytes(1), at -> at >= stored.lowest, at -> at - bytes(1))
+                        .allMatch(at -> cold.copies().stream()
+                                .map(copy -> copy.index(at))
+                                .allMatch(index -> index == null || Packer.isOfBackup(index)));
+    }
+
     /** See {@link StoredEnd#requireNoStrandedPieces}. */
     public void requireNoStrandedPieces(long expiredEnd) {
         stored.requireNoStrandedPieces(expiredEnd);

@@ -14,6 +14,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Takes one segment at a time from the disk or from a store, and puts it into any number of stores. It belongs to one thread. */
 public final class Packer {
+    /** Stands in the names of a backup's objects where a node's ID would. */
+    public static final int BACKUP = 99;
+
     /** Added to a node's ID for the other of the two names under which it may upload a segment. */
     private static final int SECOND_NAME = 100;
 
@@ -38,6 +41,10 @@ public final class Packer {
         this.pieces = Index.pieces(geometry);
         this.object = new ObjectBuffer(geometry, memory, codec, giveWay);
         this.indexBytes = memory.allocate(Index.signedBytes(pieces));
+    }
+
+    static boolean isOfBackup(Index index) {
+        return index.uploader() % SECOND_NAME == BACKUP;
     }
 
     /** Compresses the segment into this packer's buffer. */

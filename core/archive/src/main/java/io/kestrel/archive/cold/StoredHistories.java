@@ -144,7 +144,7 @@ public final class StoredHistories {
         ColdReader cold = HistoryStore.reader(store, geometry, memory, earlier);
         long keptEnd = parting < later.start() ? parting : later.end();
         Index beyond = cold.nextFrom(geometry.segmentStart(keptEnd));
-        while (beyond != null && !cold.hasObject(beyond)) {
+        while (beyond != null && (!cold.hasObject(beyond) || isOfInterruptedBackup(beyond))) {
             beyond = cold.nextFrom(beyond.imprint().end());
         }
         if (beyond != null) {
@@ -158,6 +158,12 @@ public final class StoredHistories {
                         .map(StoredTail.Piece::name)
                         .findFirst()
                         .orElse(null);
+    }
+
+    /** No restore takes such a segment, so it has not been overlooked. */
+    private boolean isOfInterruptedBackup(Index index) {
+        long end = Packer.isOfBackup(index) ? ManifestHeader.backupEnd(store, memory) : 0;
+        return end > 0 && end < index.imprint().end();
     }
 
     private void recordInOneStore(History own) {

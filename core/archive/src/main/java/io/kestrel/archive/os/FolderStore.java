@@ -56,8 +56,14 @@ public final class FolderStore implements Store {
             requireRoot();
             FolderDisk.makeDurably(path.getParent());
             Files.deleteIfExists(draft);
-            write(draft, from, length);
-            Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+            try {
+                write(draft, from, length);
+                Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+            } catch (IOException | UncheckedIOException e) {
+                // In a full store, drafts would take the room that expiry frees.
+                boolean _ = draft.toFile().delete();
+                throw e;
+            }
             FolderDisk.sync(path.getParent());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + path + ": " + e, e);

@@ -239,7 +239,13 @@ public final class ClusterAudit implements AutoCloseable {
     }
 
     private long expiredEnd() {
-        return freshAccounts(-1).stream()
+        return recordedExpiry(freshAccounts(-1));
+    }
+
+    /** As among the nodes, what a standby has let go has not expired for that. */
+    private long recordedExpiry(List<ArchiveStatus> nodes) {
+        return nodes.stream()
+                .filter(node -> cluster.memberList().voterIds().contains(node.node()))
                 .mapToLong(ArchiveStatus::expiredEnd)
                 .max()
                 .orElseThrow();
@@ -248,8 +254,7 @@ public final class ClusterAudit implements AutoCloseable {
     /** The store as the nodes see it: without what has expired, but waits for the hand-over to be deleted. */
     private Store viewOf(Store store, History history, long owner, List<ArchiveStatus> nodes) {
         Geometry geometry = cluster.settings().geometry();
-        long expiredEnd =
-                nodes.stream().mapToLong(ArchiveStatus::expiredEnd).max().orElseThrow();
+        long expiredEnd = recordedExpiry(nodes);
         List<OwnObjectsStore> copies = store.copies().stream()
                 .map(copy -> new OwnObjectsStore(
                         copy, geometry, host.memory(), () -> history, () -> owner, () -> expiredEnd))

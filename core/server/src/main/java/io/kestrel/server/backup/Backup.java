@@ -44,9 +44,6 @@ public final class Backup {
     /** A first backup starts at the oldest segment, which is the next to expire. */
     private static final int ATTEMPTS_OF_FIRST_BACKUP = 4;
 
-    /** Stands in the objects' names where a node's ID would. */
-    private static final int UPLOADER = 99;
-
     private final Supplier<Host> hosts;
     private final Host host;
     private final Cluster cluster;
@@ -134,7 +131,6 @@ public final class Backup {
         Manifest empty =
                 Manifest.of(cluster, new Cut(cut.streamId(), cut.history(), 0), start, expiredEnd, Hash.ORIGIN, 0, key);
         empty.writeTo(target.store(), host.memory());
-        new StoredHistories(target.store(), geometry, host.memory()).record(cut.history());
         return empty;
     }
 
@@ -160,6 +156,7 @@ public final class Backup {
                     "holds messages that the cluster does not, as when the nodes run on old copies of their disks");
         }
 
+        new StoredHistories(target.store(), geometry, host.memory()).record(cut.history());
         // The tail goes first, while the nodes still have it in memory.
         StoredTail tail = target.tail(cut, signer(key, cut));
         Hash hash = copyTail(cut, nodes, tail, ofFullSegments);
@@ -203,7 +200,7 @@ public final class Backup {
             nodes.keepTo(cut);
             SegmentSource source = new SegmentSource(cut, nodes);
             ColdReader present = target.segments(cut);
-            Packer packer = new Packer(geometry, host.memory(), UPLOADER, signer(key, cut), () -> {});
+            Packer packer = new Packer(geometry, host.memory(), Packer.BACKUP, signer(key, cut), () -> {});
             for (long segment; (segment = next.getAndAdd(geometry.segmentBytes())) < end; onDone.accept(segment)) {
                 if (present.stored(segment) == null) {
                     source.load(segment, packer);

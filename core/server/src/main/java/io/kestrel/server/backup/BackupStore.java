@@ -3,6 +3,7 @@ package io.kestrel.server.backup;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.IndexSigner;
+import io.kestrel.archive.cold.ManifestHeader;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.client.Cluster;
@@ -24,7 +25,7 @@ public record BackupStore(Store store, Cluster cluster, Memory memory) {
         if (manifest == null) {
             throw new KestrelException("There is no backup of this cluster in " + store.location() + ", as it lacks "
                     + "%016x/%s; name the folder that `kestrel backup --to` was given, and that cluster's file."
-                            .formatted(cluster.id(), Manifest.NAME));
+                            .formatted(cluster.id(), ManifestHeader.NAME));
         }
         if (!manifest.isFinished()) {
             throw new KestrelException("The first backup to " + store.location()

@@ -1,13 +1,16 @@
 package io.kestrel.server.backup;
 
+import static io.kestrel.archive.cold.ManifestHeader.MAX_BYTES;
+import static io.kestrel.archive.cold.ManifestHeader.NAME;
+
 import io.kestrel.archive.Checksum;
 import io.kestrel.archive.Fields;
 import io.kestrel.archive.Hash;
+import io.kestrel.archive.cold.ManifestHeader;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.UnsignedException;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
-import io.kestrel.log.History;
 import io.kestrel.log.Memory;
 import io.kestrel.server.audit.Head;
 import io.kestrel.transport.Grant;
@@ -37,11 +40,6 @@ public record Manifest(
         long timeNs,
         Grant author,
         Hash mac) {
-    static final String NAME = "manifest";
-
-    private static final long MAGIC = 0x4B45_5354_424B_0001L;
-    private static final int MAX_BYTES = 4096;
-
     /** A manifest that is signed by that key. */
     static Manifest of(Cluster cluster, Cut cut, long start, long expiredEnd, Hash hash, long timeNs, Key key) {
         int segmentBytes = cluster.settings().segmentBytes();
@@ -53,18 +51,16 @@ public record Manifest(
 
     /** Null if the store has none. Throws if it is damaged, or does not fit that cluster. */
     static Manifest readFrom(Store store, Cluster cluster, Memory memory) {
-        UnsafeBuffer buffer = memory.allocate(MAX_BYTES);
-        int length = store.get(NAME, 0, buffer, MAX_BYTES);
-        if (length == Store.MISSING) {
+        Fields in = ManifestHeader.open(store, memory);
+        if (in == null) {
             return null;
         }
-        Fields in = new Fields(buffer);
-        int checkedBytes = new Checksum().checkedBytes(buffer, 0, length);
-        if (checkedBytes < 0 || in.nextLong() != MAGIC) {
+        ManifestHeader header = ManifestHeader.read(in);
+        if (header == null) {
             throw new KestrelException("The file named " + NAME + " in " + store.location()
                     + " is damaged; put back a sound copy, or use another backup.");
         }
-        Manifest found = read(in, checkedBytes);
+        Manifest found = read(header, in);
         if (found.clusterId != cluster.id()) {
             throw new KestrelException(
                     store.location() + " holds another cluster's backup; pass that cluster's file, or another folder.");
@@ -76,17 +72,16 @@ public record Manifest(
         return found;
     }
 
-    private static Manifest read(Fields in, int bytes) {
-        long clusterId = in.nextLong();
-        int segmentBytes = in.nextInt();
-        Cut cut = new Cut(in.nextLong(), History.fromWords(in.nextLongs()), in.nextLong());
+    private static Manifest read(ManifestHeader header, Fields in) {
+        Cut cut = new Cut(header.streamId(), header.history(), header.end());
         long start = in.nextLong();
         Hash hash = nextHash(in);
         long timeNs = in.nextLong();
         Grant author = Grant.decode(in.nextLong(), in.nextInt(), in.nextInt(), in.nextInt(), ReadLimit.NONE);
         Hash mac = nextHash(in);
-        long expiredEnd = in.written().length < bytes ? Math.min(start, in.nextLong()) : start;
-        return new Manifest(clusterId, segmentBytes, cut, start, expiredEnd, hash, timeNs, author, mac);
+        long expiredEnd = in.hasNext() ? Math.min(start, in.nextLong()) : start;
+        return new Manifest(
+                header.clusterId(), header.segmentBytes(), cut, start, expiredEnd, hash, timeNs, author, mac);
     }
 
     public Head head() {
@@ -120,10 +115,8 @@ public record Manifest(
     }
 
     private Fields putSignedFields(UnsafeBuffer buffer) {
-        Fields out = new Fields(buffer).putLong(MAGIC).putLong(clusterId).putInt(segmentBytes);
-        out.putLong(cut.streamId())
-                .putLongs(cut.history().toWords())
-                .putLong(cut.end())
+        Fields out = new ManifestHeader(clusterId, segmentBytes, cut.streamId(), cut.history(), cut.end())
+                .write(new Fields(buffer))
                 .putLong(start);
         return put(out, hash)
                 .putLong(timeNs)

@@ -103,6 +103,9 @@ public final class DigestQuorum {
             denials.clear();
         }
         int deniers = denials.merge(segment, Membership.setOf(peer), (some, more) -> some | more);
+        if (members.hasMajorityThat(node -> node == id || Membership.contains(deniers, node))) {
+            digester.rebuild(segment);
+        }
         if (members.allVoters(node -> node == id || Membership.contains(deniers, node))) {
             denials.remove(segment);
             digester.giveUp(segment);

@@ -8,6 +8,7 @@ import io.kestrel.archive.cold.ColdImport;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.ManifestHeader;
 import io.kestrel.client.KestrelException;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.LogEnd;
@@ -69,6 +70,13 @@ final class ColdRestore {
         }
         ColdImport cold = compare(toRestore);
         if (cold.end() > replicatedState.commit() && !storage.mode.trustsUnsigned()) {
+            if (cold.goesOnOnlyAsABackup() && holdsTheBackup()) {
+                LOG.warn(
+                        "The cold tier is a copy of this node's backup. A later one was interrupted, and left segments up to offset {} there;"
+                                + " nothing vouches for them, so they are not restored",
+                        cold.end());
+                return new Findings(highestHistory, cold.furthestEnd(), LogEnd.EMPTY, findHoles(cold));
+            }
             cold.requireSignatures(ColdAccess.signers(node.key(), replicatedState::streamId));
         }
         // The nodes take all before their disks to be in every store, so a seal must wait for the survey.
@@ -141,6 +149,20 @@ final class ColdRestore {
             cold = access.newImport(store, storage.history(), replicatedState.commit());
         }
         return cold;
+    }
+
+    /**
+     * False if the store has no backup's manifest, and throws if that reaches beyond this log. The manifest is not proven here, as a
+     * forger gains no more by it than by deleting objects.
+     */
+    private boolean holdsTheBackup() {
+        long end = ManifestHeader.backupEnd(store, node.host().memory());
+        if (end > replicatedState.commit()) {
+            throw new KestrelException(
+                    "The cold tier is a copy of a backup that reaches further than this folder, and only `kestrel restore` can prove a backup;"
+                            + " restore this node from that backup first.");
+        }
+        return end > 0;
     }
 
     private static void requireNothingOnlyOnDisk(ColdImport cold) {

@@ -118,6 +118,15 @@ public final class PeerArchives {
         return node.members().allVoters(id -> id == node.slot() || live(id) != null);
     }
 
+    public synchronized boolean allMembersAnswer() {
+        for (int id = 0; id < statuses.length; id++) {
+            if (id != node.slot() && node.members().isMember(id) && !answers(id)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** This node counts too. */
     public boolean majorityAnswers() {
         return node.members().hasMajorityThat(id -> id == node.slot() || live(id) != null);

@@ -85,7 +85,7 @@ final class SegmentCopier {
 
     /** Reads each store's copy in full, and replaces those that are not sound. Returns whether every store now has a sound one. */
     boolean scrub(long segment) {
-        SegmentDigest seal = cold.seal(segment);
+        SegmentDigest seal = sealIfReadable(segment);
         List<Found> copies = new ArrayList<>();
         for (StoreReader store : cold.copies()) {
             copies.add(examineTwice(store, segment, seal));
@@ -107,6 +107,20 @@ final class SegmentCopier {
         parts.scrub().onSound(segment);
         parts.damage().onSound(segment);
         return true;
+    }
+
+    /** A node that lacks the seal takes it from an index. If that is what fails, the examination must still come to report it. */
+    private SegmentDigest sealIfReadable(long segment) {
+        try {
+            return cold.seal(segment);
+        } catch (UncheckedIOException e) {
+            try {
+                Index _ = cold.index(segment);
+            } catch (UncheckedIOException _) {
+                return null;
+            }
+            throw e;
+        }
     }
 
     private boolean mend(long segment, SegmentDigest seal, List<Found> unsound, Found sound) {

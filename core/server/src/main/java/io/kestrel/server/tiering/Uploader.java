@@ -6,6 +6,7 @@ import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 
 /**
@@ -24,8 +25,11 @@ public final class Uploader {
     private final ColdReader cold;
     private final SegmentCopier copier;
     private final LongPredicate isWanted;
+    private final BooleanSupplier stopsAlone;
 
-    private long storedByPeers;
+    /** What is missing before this needs no lease. */
+    private long overdueEnd;
+
     private boolean hasJustRead;
     private boolean isTimingRead;
     private boolean wasReadSound;
@@ -35,15 +39,17 @@ public final class Uploader {
     private long dueNs = Long.MIN_VALUE;
     private long anchorDueNs = Long.MAX_VALUE;
 
-    public Uploader(NodeContext node, Network network, TieringContext parts, UploadWindow window) {
+    /** @param stopsAlone true once this node is stopping and follows nobody. It then cannot wait for a holder of the lease that may have gone */
+    public Uploader(
+            NodeContext node, Network network, TieringContext parts, UploadWindow window, BooleanSupplier stopsAlone) {
+        this.stopsAlone = stopsAlone;
         this.node = node;
         this.parts = parts;
         this.window = window;
         this.tier = parts.tier();
         this.cold = parts.newColdReader(node);
         this.copier = new SegmentCopier(node, network, parts, this::onStored);
-        this.isWanted =
-                segment -> segment < storedByPeers || (parts.lease().mayUpload() && window.mayStart(node.nowNs()));
+        this.isWanted = segment -> segment < overdueEnd || (parts.lease().mayUpload() && window.mayStart(node.nowNs()));
     }
 
     /** Reading and uploading take turns, as room waits for both. */
@@ -79,14 +85,16 @@ public final class Uploader {
 
     /** A node that hears no majority still looks for what its peers have stored, or it could never recycle. */
     private boolean storeNext() {
-        storedByPeers = Math.min(parts.digester().sealedEnd(), parts.peers().storedEnd());
-        long limit = Math.max(parts.agreedEnd().getAsLong(), storedByPeers);
+        overdueEnd = Math.min(
+                parts.digester().sealedEnd(),
+                stopsAlone.getAsBoolean() ? Long.MAX_VALUE : parts.peers().storedEnd());
+        long limit = Math.max(parts.agreedEnd().getAsLong(), overdueEnd);
         long segment = node.nowNs() < dueNs ? -1 : tier.take(preferredFrom(), limit, isWanted);
         if (segment < 0) {
             return false;
         }
         startedNs = node.nowNs();
-        isWriting = segment >= storedByPeers;
+        isWriting = segment >= overdueEnd;
         isAlone = isWriting && window.onStarted(startedNs);
         boolean stored = false;
 
