@@ -222,6 +222,12 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-520: `backup` ignored an earlier `--start`](wrong-520-backup-ignored-an-earlier-start.md)
 - [wrong-521: `expire` overlooked what a standby kept](wrong-521-expire-overlooked-standbys.md)
 - [wrong-522: an end time that had expired stopped a reader short](wrong-522-an-expired-end-time-stopped-a-reader.md)
+- [wrong-540: a gateway's messages followed its `closed` event](wrong-540-messages-followed-closed.md)
+- [wrong-541: a live gateway was reported as closed when a rival resumption closed](wrong-541-a-live-gateway-was-reported-closed.md)
+- [wrong-542: a `Subscriber` got stale events with no notice](wrong-542-stale-events-came-untold.md)
+- [wrong-543: after nine quiet minutes, an old commit could pass for new](wrong-543-an-old-commit-passed-for-new.md)
+- [wrong-544: a retry that could not be looked up was told "no majority"](wrong-544-a-slow-look-up-blamed-the-majority.md)
+- [wrong-548: in `sub`'s text, a payload could pass for a topic](wrong-548-a-payload-passed-for-a-topic.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -275,6 +281,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [access-423: a session that a relay had moved between its threads outlived its retired key](access-423-a-moved-reader-outlived-its-key.md)
 - [access-424: `key revoke` succeeded beside an old `issued-keys`, and the renewed key worked](access-424-revoke-trusted-an-old-register.md)
 - [access-425: a rewritten key lost its ACL, and was opened to its group](access-425-a-rewritten-key-lost-its-acl.md)
+- [access-547: a relay with a smaller `segment` than the nodes' missed earlier revocations](access-547-a-relay-with-small-segments-missed-revocations.md)
 - [hang-1: one slow disk kept a majority from electing a leader, or from keeping one](hang-1-one-slow-disk.md)
 - [hang-2: a leader that served nobody led for ever](hang-2-leader-that-served-nobody.md)
 - [hang-3: readers waited for ever](hang-3-source-that-supplies-nothing.md)
@@ -406,3 +413,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-439: a duplicate ClOrdID called a live order rejected](wrong-439-a-duplicate-called-a-live-order-rejected.md)
 - [wrong-523: `verify` took a standby's word on what had expired](wrong-523-verify-took-a-standbys-expiry.md)
 - [wrong-524: damaged copies were set aside while a standby was down](wrong-524-copies-were-set-aside-while-a-standby-was-down.md)
+- [other-545: a polling publisher that found no room to open gave no reason](other-545-a-refused-publisher-gave-no-reason.md)
+- [other-546: a distant client took 2 MiB more for each new session](other-546-each-wide-session-took-more-memory.md)

@@ -12,4 +12,15 @@
 
 **Cost.** Under such a cap, a connection with several gateways gets one share. A gateway whose commits take over 100 ms stays below a small cap, as it did below a large one.
 
-**Still open.** A program's gateway accepts up to 768 KiB before it is open, so that callers ride out an outage; a smaller room would hold every program back then. An idle session keeps its credit, so over a dozen that burst at once can still accept too much.
+## Bursts
+
+Two more causes were mended later. A gateway accepted 768 KiB before it was open. And only sessions that had sent something to the present leader had their credit cut, so after a fail-over even one idle gateway accepted a megabyte.
+
+**Fix.** Until a leader has answered, a connection accepts 8 KiB. After a second, or a quarter of its timeout, it takes that for an outage and accepts as much as before.
+Each lane limits every session of a capped key, so that all together get half a second of the cap as credit (`CapShare`).
+
+**Test.** `FairShareTest.gatewayThatBurstsBeforeItIsOpenLosesNothingUnderASmallCap` and `idleGatewaysThatBurstAtOnceLoseNothingUnderASmallCap`.
+
+**Cost.** `publishAsync` may hold its caller at the start, for up to a second. One busy connection among 400 idle ones of its key gets 1.25 ms of the cap in each commit, and so may stay below the cap.
+
+What a gateway accepted before its cap was set, or in an outage at its start, must still drain, and may time out.

@@ -5,6 +5,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /**
  * A payload as one line that is safe on a terminal. Visible characters in UTF-8 stay as they are. Every other byte, and
@@ -12,6 +13,9 @@ import java.util.HexFormat;
  */
 final class PayloadText {
     private static final HexFormat ESCAPE = HexFormat.of().withPrefix("\\x");
+
+    /** A payload that starts so would pass for one with a topic, so its first space is escaped. */
+    private static final Pattern TOPIC = Pattern.compile("topic \\d+ ");
 
     private PayloadText() {}
 
@@ -27,6 +31,9 @@ final class PayloadText {
             if (stoppedAtBadByte) {
                 ESCAPE.formatHex(text, new byte[] {bytes.get()});
             }
+        }
+        if (TOPIC.matcher(text).lookingAt()) {
+            text.replace("topic".length(), "topic ".length(), "\\x20");
         }
         return text.toString();
     }

@@ -7,6 +7,11 @@ import org.junit.jupiter.api.Test;
 
 class PayloadTextTest {
     @Test
+    void payloadCannotPassForATopic() {
+        assertThat(PayloadText.of("topic 12 filled".getBytes(UTF_8))).isEqualTo("topic\\x2012 filled");
+    }
+
+    @Test
     void visibleTextStaysText() {
         assertThat(PayloadText.of("achète 5 € 株".getBytes(UTF_8))).isEqualTo("achète 5 € 株");
     }

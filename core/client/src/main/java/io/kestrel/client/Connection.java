@@ -39,6 +39,9 @@ import org.agrona.concurrent.NanoClock;
  */
 public final class Connection implements AutoCloseable {
     private static final long AGAIN_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** A leader says again in each round trip that it is looking a retry up. */
+    private static final long LOOK_UP_NEWS_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final long SHARED_MEMORY_POLL_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
     /**
@@ -70,6 +73,7 @@ public final class Connection implements AutoCloseable {
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
     private long attempt;
+    private long looksUpUntilNs = Long.MIN_VALUE;
     private long beginDueNs = Long.MAX_VALUE;
     private boolean begun;
     private boolean polling;
@@ -278,6 +282,11 @@ public final class Connection implements AutoCloseable {
         }
     }
 
+    /** Whether the leader has just said that it is searching its archive for a retry's first copy. */
+    boolean awaitsLookUp() {
+        return nowNs < looksUpUntilNs;
+    }
+
     /** Whether the leader has just said that it has no room for this connection. */
     boolean isRefusedAPlace() {
         return members.isRefusedAPlace(nowNs);
@@ -430,7 +439,7 @@ public final class Connection implements AutoCloseable {
         } else if (kind == Answer.BEGUN) {
             begun = value == attempt;
         } else if (begun && kind == Answer.AGAIN) {
-            requests.onLookUp(value);
+            looksUpUntilNs = requests.onLookUp(value) ? nowNs + LOOK_UP_NEWS_NS : looksUpUntilNs;
             beginAgain(nowNs + AGAIN_NS);
         } else if (begun) {
             leader.keepToStream();

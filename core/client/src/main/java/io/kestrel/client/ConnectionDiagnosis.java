@@ -8,9 +8,13 @@ final class ConnectionDiagnosis {
     static final String NOT_SENT =
             "no majority could be reached in time, or the cluster is overloaded; check `kestrel status`, then retry";
 
+    private static final String LOOKING_UP =
+            "this connection is held up by a retry of an old number, whose first copy the leader has not"
+                    + " found in the archive in time; check the cold store and `kestrel verify`, then retry with the same number";
+
     private final Connection connection;
     private volatile Rejection rejection;
-    /** What is known to keep this client from the leader, or null. */
+    /** What is known to keep this client from an answer, or null. */
     private volatile String cause;
 
     ConnectionDiagnosis(Connection connection) {
@@ -42,6 +46,7 @@ final class ConnectionDiagnosis {
         String outOfReach = connection.whyLeaderIsOutOfReach();
         Rejection claimed = outOfReach == null ? connection.rejection().orElse(null) : null;
         rejection = claimed;
-        cause = claimed == null ? outOfReach : "a node turned this client away, as " + claimed.advice();
+        String obstacle = outOfReach == null && connection.awaitsLookUp() ? LOOKING_UP : outOfReach;
+        cause = claimed == null ? obstacle : "a node turned this client away, as " + claimed.advice();
     }
 }

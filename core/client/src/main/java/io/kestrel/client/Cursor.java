@@ -39,7 +39,7 @@ final class Cursor {
     private boolean tooEarly;
     /** A loss was accepted before the end of the present run of batches. */
     private boolean isShifted;
-    /** The batch's current frame is a message that has been counted, and waits while the handler is told it is late. */
+    /** The batch's current frame is an event, or a message that has been counted, and waits while the handler is told it is late. */
     private boolean heldBack;
 
     private boolean live;
@@ -140,7 +140,7 @@ final class Cursor {
             throw unreadable;
         }
         if (heldBack) {
-            handOverHeldBack(handler);
+            handOverFrame(handler);
         }
         BatchRun run = frames;
         while (!closed) {
@@ -176,20 +176,28 @@ final class Cursor {
             return;
         }
         if (live && backlog.isStale(run.batchPosition())) {
-            heldBack = true;
-            fallBehind(handler);
-            handOverHeldBack(handler);
+            handOverLate(handler);
         } else {
             position = run.frameEnd();
             handler.onMessage(next);
         }
     }
 
-    private void handOverHeldBack(Handler handler) {
+    private void handOverLate(Handler handler) {
+        heldBack = true;
+        fallBehind(handler);
+        handOverFrame(handler);
+    }
+
+    private void handOverFrame(Handler handler) {
         if (!closed) {
             heldBack = false;
             position = frames.frameEnd();
-            handler.onMessage(message);
+            if (Frame.isMessage(frames.type())) {
+                handler.onMessage(message);
+            } else {
+                handler.onEvent(Event.of(frames.asBatch(), message.shift));
+            }
         }
     }
 
@@ -207,8 +215,11 @@ final class Cursor {
         }
         message.isTimeUncertain |= record.type() == Frame.UNCERTAIN_TIMESTAMP;
         if (filter.passesEvents() && Frame.isEvent(record.type()) && record.framePosition() >= position && !tooEarly) {
-            position = record.frameEnd();
-            handler.onEvent(Event.of(record, message.shift));
+            if (live && backlog.isStale(frames.batchPosition())) {
+                handOverLate(handler);
+            } else {
+                handOverFrame(handler);
+            }
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -28,6 +29,11 @@ final class GatewayWorker implements Worker {
     private static final int CREDITS_PER_ROOM = 3;
 
     private static final int ROOM_BYTES = 768 << 10;
+    /** Until a leader has answered, the key may have a small cap. This is half of the burst that every cap allows. */
+    private static final int FIRST_ROOM_BYTES = 8 << 10;
+    /** If no leader has answered by then, there is an outage to ride out. */
+    private static final long FIRST_ANSWER_NS = TimeUnit.SECONDS.toNanos(1);
+
     private static final int OFFERS_PER_CYCLE = 1024;
 
     private final NanoClock clock;
@@ -35,6 +41,7 @@ final class GatewayWorker implements Worker {
     private final LentMemory memory;
     private final Connection connection;
     private final long timeoutNs;
+    private final long startedNs;
     private final Set<Thread> owners;
 
     private final HandOver handOver;
@@ -67,7 +74,7 @@ final class GatewayWorker implements Worker {
      * How much of one gateway's may wait before its callers are held. It follows the leader's credit, as a long queue
      * in front of a slow cluster would use up its messages' time.
      */
-    private volatile int roomBytes = ROOM_BYTES;
+    private volatile int roomBytes = FIRST_ROOM_BYTES;
 
     private int sharedRoomBytes = ROOM_BYTES;
     private boolean hasOwner;
@@ -91,7 +98,8 @@ final class GatewayWorker implements Worker {
             network.close();
             throw e;
         }
-        this.movedNs = clock.nanoTime();
+        this.startedNs = clock.nanoTime();
+        this.movedNs = startedNs;
         this.handOver = new HandOver(network);
         this.diagnosis = new ConnectionDiagnosis(connection);
         this.opener = new GatewayOpener(connection, diagnosis, handOver, clock, timeoutNs);
@@ -241,7 +249,10 @@ final class GatewayWorker implements Worker {
                 connection.outbox().roomBytes() - ROOM_BYTES);
         boolean isSlow = timeLeftNs(delayed, nowNs) < timeoutNs - timeoutNs / 8;
         sharedRoomBytes = Math.clamp(wantedBytes, 0, isSlow ? sharedRoomBytes : ROOM_BYTES);
-        roomBytes = jammed ? ROOM_BYTES : sharedRoomBytes / Math.max(1, backlogged.size());
+        boolean awaitsCredit = answeredTo == 0 && nowNs - startedNs < Math.min(FIRST_ANSWER_NS, timeoutNs / 4);
+        roomBytes = jammed
+                ? ROOM_BYTES
+                : (awaitsCredit ? FIRST_ROOM_BYTES : sharedRoomBytes) / Math.max(1, backlogged.size());
     }
 
     private void abandon(PendingMessage pendingMessage) {

@@ -77,12 +77,18 @@ final class PresenceSender {
         }
     }
 
+    /** A resumption that has had no answer may have the token of another that has won, and must not report that one as closed. */
+    private static boolean isReported(Publisher publisher, boolean isClosing) {
+        return publisher.state() == Publisher.State.OPEN
+                || (publisher.state() == Publisher.State.OPENING && !(isClosing && publisher.opening.resumes()));
+    }
+
     private void send(NodeSession leader, boolean isClosing) {
         Session session = leader == null ? null : leader.session();
         boolean isBegun = false;
         for (int i = 0; session != null && i < publishers.size(); i++) {
             Publisher publisher = publishers.get(i);
-            if (publisher.state() != Publisher.State.OPEN && publisher.state() != Publisher.State.OPENING) {
+            if (!isReported(publisher, isClosing)) {
                 continue;
             }
             if (!isBegun) {

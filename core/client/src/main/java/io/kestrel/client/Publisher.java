@@ -104,6 +104,7 @@ public final class Publisher {
     private long highestAhead;
 
     private boolean numberWasRefused;
+    private boolean opensAgain;
 
     Publisher(Connection connection, int index, int client, boolean twin, FenceRequest opening, Listener listener) {
         this.connection = connection;
@@ -284,6 +285,7 @@ public final class Publisher {
 
     /** For a {@link Gateway}, which opens only while somebody waits for it, and tries again after a refusal. */
     void openUntil(long deadlineNs) {
+        opensAgain = true;
         state = state == State.REFUSED && endedBy == null ? State.OPENING : state;
         opening.deadlineNs = deadlineNs;
         connection.attendTo(this);
@@ -307,9 +309,11 @@ public final class Publisher {
         onSequencedThrough(lastSeq);
     }
 
-    /** The obstacle may pass, so a {@link Gateway} asks again when it is next used. */
+    /** The obstacle may pass, so a {@link Gateway} asks again when it is next used. Any other publisher ends, and can have lacked only room. */
     void onOpeningRefused(String obstacle) {
-        if (state == State.OPENING) {
+        if (!opensAgain) {
+            end(Failure.FULL, obstacle);
+        } else if (state == State.OPENING) {
             state = State.REFUSED;
             opening.obstacle = obstacle;
         }

@@ -180,12 +180,14 @@ final class RequestTracker {
         }
     }
 
-    /** The leader is looking the oldest request up. If that is a message, it has said how far its client has got. */
-    void onLookUp(long lastSeq) {
+    /** The leader is looking the oldest request up. If that is a message, it has said how far its client has got. Returns whether it is a retry. */
+    boolean onLookUp(long lastSeq) {
         outbox.awaitLookUp();
+        boolean isRetry = false;
         if (outbox.awaitsAnswer() && Request.isMessage(Request.type(ring, outbox.first()))) {
             Publisher publisher = publishers.get(outbox.owner(outbox.first()));
             publisher.onLeaderHas(lastSeq);
+            isRetry = Request.seq(ring, outbox.first()) <= lastSeq;
             // A twin's probe has started the look-up, and need not hold up the connection until that is done.
             if (publisher.uncompared.isStalled()
                     && outbox.has(outbox.first(), Outbox.RESENT)
@@ -194,6 +196,7 @@ final class RequestTracker {
             }
         }
         giveUpConfirmed();
+        return isRetry;
     }
 
     private void giveUpConfirmed() {

@@ -56,7 +56,7 @@ public final class Subscriber implements AutoCloseable {
         default void onEvent(Event event) {}
 
         /**
-         * The subscriber was live, and its next message has been committed for longer than {@code behind_after}, or has
+         * The subscriber was live, and its next message or event has been committed for longer than {@code behind_after}, or has
          * left memory and will come from the archive. This comes before that message, and nothing is skipped.
          * {@link Subscriber#lagBytes} and {@link Subscriber#lagNs} say how far behind it is.
          */

@@ -19,6 +19,7 @@ public final class CommitTimes {
     private static final int FIRST_RING_SHIFT = 24;
     private static final int RINGS = 6;
     private static final int SLOTS = 32;
+    private static final long LAST_RING_SLOT_NS = 1L << (FIRST_RING_SHIFT + 2 * (RINGS - 1));
     private static final int POSITION = 0;
     private static final int TIME = 8;
     private static final int SAMPLE_BYTES = 16;
@@ -58,9 +59,9 @@ public final class CommitTimes {
         if (end <= 0) {
             return;
         }
+        keepEarlierLap(timeNs);
         for (int ring = 0; ring < RINGS; ring++) {
-            int slot = (int) (timeNs >> (FIRST_RING_SHIFT + 2 * ring)) & (SLOTS - 1);
-            merge((1 + ring * SLOTS + slot) * SAMPLE_BYTES, end, timeNs);
+            merge(slotAt(ring, timeNs), end, timeNs);
         }
         merge(NEWEST, end, timeNs);
         if (timeNs < newestNs() - RESOLUTION_NS) {
@@ -124,6 +125,20 @@ public final class CommitTimes {
             }
         }
         return found;
+    }
+
+    private static int slotAt(int ring, long timeNs) {
+        int slot = (int) (timeNs >> (FIRST_RING_SHIFT + 2 * ring)) & (SLOTS - 1);
+        return (1 + ring * SLOTS + slot) * SAMPLE_BYTES;
+    }
+
+    /** The last ring's oldest sample moves on to the next slot, since what it covers would otherwise pass for new after a quiet lap. */
+    private void keepEarlierLap(long timeNs) {
+        int at = slotAt(RINGS - 1, timeNs);
+        long oldNs = samples.getLong(at + TIME);
+        if (timeNs - oldNs > MAX_AGE_NS && endAt(at) > 0) {
+            merge(slotAt(RINGS - 1, timeNs + LAST_RING_SLOT_NS), endAt(at), oldNs);
+        }
     }
 
     private void nextGeneration() {

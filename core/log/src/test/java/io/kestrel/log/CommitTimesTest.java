@@ -14,6 +14,16 @@ class CommitTimesTest {
     private final CommitTimes times = new CommitTimes();
     private final CommitTimes.Sample sample = new CommitTimes.Sample();
 
+    @Test
+    void commitAfterALongQuietDoesNotMakeTheOneBeforeLookNew() {
+        long lapNs = 1L << 39;
+        times.record(100, 5 * MS);
+        times.record(200, 5 * MS + lapNs);
+
+        assertThat(times.find(50, sample)).isTrue();
+        assertThat(sample.timeNs).isEqualTo(5 * MS);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, -900_000 * MS, Long.MIN_VALUE / 2})
     void anAgeIsNeverTooHighAndAtMostASeventhTooLowWhereverTheClockStarts(long startNs) {

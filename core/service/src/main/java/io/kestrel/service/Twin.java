@@ -24,7 +24,7 @@ final class Twin implements Publisher.Listener, AutoCloseable {
         if (publisher.state() != Publisher.State.OPEN
                 && publisher.state() != Publisher.State.OPENING
                 && publisher.endedBy().orElse(null) != Failure.SHUT_OUT) {
-            throw cannotPublish(publisher.endedBy().orElse(Failure.FULL));
+            throw cannotPublish(publisher.endedBy().orElseThrow());
         }
         // A twin that sends no message would never be told, and its requests for the time would be ignored.
         if (publisher.state() == Publisher.State.OPEN && publisher.precedesLoss()) {

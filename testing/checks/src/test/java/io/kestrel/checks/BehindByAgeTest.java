@@ -4,9 +4,11 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Event;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
+import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.sim.world.Machine;
@@ -44,6 +46,7 @@ class BehindByAgeTest implements Subscriber.Handler {
     private final Map<Long, Long> acknowledgedNs = new HashMap<>();
 
     private Subscriber subscriber;
+    private Filter filter = Filter.ALL;
     private long handlingNs;
     private long lastSeq;
     private boolean behind;
@@ -53,6 +56,18 @@ class BehindByAgeTest implements Subscriber.Handler {
 
     BehindByAgeTest() {
         sender.onAcknowledged = () -> acknowledgedNs.put((long) sender.positions.size(), rig.world.nowNs());
+    }
+
+    @Test
+    void aStoppedSubscriberIsToldBeforeItsFirstStaleEvent() {
+        filter = Filter.ALL.withEvents();
+        subscribe(Route.NODE_MEMORY, From.LIVE);
+
+        sender.program.execute(sender.connection::close);
+        rig.world.runFor(5 * SECOND);
+        pollFor(SECOND);
+
+        assertThat(notices).containsExactly("fell behind", "CLOSED", "caught up");
     }
 
     @ParameterizedTest
@@ -208,6 +223,11 @@ class BehindByAgeTest implements Subscriber.Handler {
     }
 
     @Override
+    public void onEvent(Event event) {
+        notices.add(event.kind().name());
+    }
+
+    @Override
     public void onFellBehind(long position) {
         notices.add("fell behind");
         behind = true;
@@ -244,7 +264,7 @@ class BehindByAgeTest implements Subscriber.Handler {
                 rig.cluster,
                 key,
                 from,
-                new Subscriber.Options(via, feeds));
+                new Subscriber.Options(via, feeds).with(filter));
         pollUntil("it has found its place", subscriber::isLocated);
         if (from.kind() == From.Kind.LIVE) {
             pollFor(SECOND);

@@ -233,7 +233,6 @@ class FairShareTest {
                 .isGreaterThan(14L * cap);
     }
 
-    @KnownIssue("other-291")
     @Test
     void gatewayThatBurstsBeforeItIsOpenLosesNothingUnderASmallCap() {
         Key key = key();
@@ -247,6 +246,33 @@ class FairShareTest {
         rig.world.runFor(6 * SECOND);
 
         assertThat(caller.count(Outcome.Sequenced.class)).isEqualTo(caller.outcomes.size());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40, false", "40, true", "1, true"})
+    void idleGatewaysThatBurstAtOnceLoseNothingUnderASmallCap(int programs, boolean leaderChanges) {
+        Key key = key();
+        rig.administer(rig.nodeKey, AdminChange.cap(key.grant().keyId(), 20_000));
+        List<PlainClient.Caller> callers = IntStream.range(0, programs)
+                .mapToObj(client ->
+                        new PlainClient(rig.outside.start("gateway"), rig.cluster, key, 5 * SECOND).gateway(client))
+                .toList();
+        rig.await("they are open", () -> callers.stream().allMatch(PlainClient.Caller::hasOpened));
+        if (leaderChanges) {
+            rig.programs[rig.leader()].kill();
+        }
+        rig.world.runFor(2 * SECOND);
+
+        for (PlainClient.Caller caller : callers) {
+            while (!caller.isHeld()) {
+                caller.publish(new byte[120]);
+            }
+        }
+        rig.world.runFor(6 * SECOND);
+
+        assertThat(callers)
+                .allSatisfy(caller ->
+                        assertThat(caller.count(Outcome.Sequenced.class)).isEqualTo(caller.outcomes.size()));
     }
 
     @Test

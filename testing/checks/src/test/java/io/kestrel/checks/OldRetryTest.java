@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Failure;
+import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
@@ -25,6 +26,23 @@ class OldRetryTest {
     @BeforeEach
     void publishMoreThanMemoryHolds() {
         sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(MESSAGES);
+    }
+
+    @Test
+    void retryThatCannotBeLookedUpDoesNotBlameTheMajorityAndNorDoesTheMessageBehindIt() {
+        Desk desk = new Desk(rig, World.SECOND);
+        Caller gateway = desk.awaitOpen(desk.client.gateway(1));
+        holdArchiveReaders(3600 * World.SECOND);
+
+        gateway.publish(1, Desk.message("old"));
+        desk.publish(gateway, "new");
+
+        assertThat(gateway.outcomes)
+                .allSatisfy(outcome -> assertThat(outcome.join())
+                        .asString()
+                        .contains("archive")
+                        .doesNotContain("majority"));
+        assertThat(desk.cutOff().publish(gateway, "cut off")).asString().contains("majority");
     }
 
     @Test

@@ -23,6 +23,28 @@ class PresenceTest {
     private static final Settings USUAL = Rig.realisticSettings(Map.of());
 
     @Test
+    void winnerOfTwoResumptionsIsNotReportedAsClosedWhenTheLoserCloses() {
+        Rig rig = new Rig(USUAL);
+        List<Event> events = StreamEventsTest.listen(rig);
+        Desk older = new Desk(rig, 5 * SECOND);
+        Caller first = older.awaitOpen(older.client.gateway(1));
+        rig.world.runFor(10 * SECOND);
+        Desk younger = new Desk(rig, 5 * SECOND);
+        rig.world.runFor(SECOND);
+
+        Caller winner = younger.client.resume(first);
+        rig.world.runFor(30 * US);
+        Caller loser = older.client.resume(first);
+        rig.await("the loser has its ticket", loser::mayFence);
+        older.deafenTo(rig.leader());
+        younger.awaitOpen(winner);
+        older.client.close();
+        rig.world.runFor(5 * SECOND);
+
+        assertThat(events).map(Event::kind).containsOnly(Kind.OPENED);
+    }
+
+    @Test
     void gatewayWhoseFileHasALongerTimeoutThanTheNodesIsNotReported() {
         Rig rig = new Rig(USUAL.toBuilder().gatewayTimeoutNs(300 * MS).build());
         List<Event> events = StreamEventsTest.listen(rig);

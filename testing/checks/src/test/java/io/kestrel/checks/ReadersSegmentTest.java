@@ -9,8 +9,10 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
 import io.kestrel.server.relay.Relay;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Key;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,23 @@ class ReadersSegmentTest {
     private static final long RETENTION_NS = 5 * SECOND;
 
     private final Rig rig = new Rig(Disaster.settings(false, RETENTION_NS, SEGMENT_BYTES));
+
+    @Test
+    void relayWithSmallerSegmentsKnowsOfAnEarlierRevocation() {
+        Rig large = new Rig(Disaster.settings(false, Long.MAX_VALUE, 2 * SEGMENT_BYTES));
+        Key revoked = large.key(Grant.Role.SUBSCRIBE, 0);
+        large.revoke(revoked);
+        new Sender(large, large.outside, 1).awaitOpen().publish(5 * SEGMENT_BYTES / 4 / Sender.PAYLOAD_BYTES);
+        Machine host = large.fabric.addMachine();
+        Program program = host.start("relay");
+        Cluster wrong = new Cluster(large.cluster.id(), large.cluster.nodes(), List.of(), rig.cluster.settings());
+
+        Relay relay = new Relay(program.host(), wrong, large.key(Grant.Role.RELAY, 0), host.address(7600), List.of());
+        relay.workers().forEach(program::run);
+        large.await("the relay is current", relay::isCurrent);
+
+        assertThat(relay.isRevoked(revoked.grant().keyId())).isTrue();
+    }
 
     @Test
     void readerWithAnotherSegmentSizeIsToldTheTrueOldestPosition() {

@@ -4,14 +4,24 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Connection;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient;
 import io.kestrel.client.PlainClient.Caller;
+import io.kestrel.client.Publisher;
+import io.kestrel.log.Memory;
 import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.UdpPipe;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +35,43 @@ class SlowClusterTest {
     private final PlainClient client =
             new PlainClient(rig.outside.start("plain"), rig.cluster, rig.key(Grant.Role.PUBLISH, 1, 9), 2 * SECOND);
     private final Caller runaway = open(1);
+
+    @Test
+    void distantPublisherTakesNoMoreMemoryForEachNewSession() {
+        Rig far = new Rig(Rig.realisticSettings(Map.of()));
+        far.moveAway(far.outside, 20 * MS);
+        Program program = far.outside.start("gateway");
+        Memory memory = program.host().memory();
+        List<Object> sizes = new ArrayList<>();
+        Memory counted = (Memory) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Memory.class}, (_, method, arguments) -> {
+                    sizes.add(arguments[0]);
+                    return method.invoke(memory, arguments);
+                });
+        Network network = program.host().networks().get();
+        Connection connection = new Connection(
+                program.host().with(counted),
+                network,
+                far.cluster,
+                far.key(Grant.Role.PUBLISH, 1),
+                Connection.Options.DEFAULTS);
+        Publisher publisher = connection.publisher(1, new Sender(far, far.outside, 2));
+        Rig.run(program, network, connection::poll);
+        UnsafeBuffer bytes = new UnsafeBuffer(new byte[20_000]);
+
+        for (int session = 0; session <= Rig.NODES; session++) {
+            for (int i = 0; i < 200; i++) {
+                far.await(
+                        "it is accepted",
+                        () -> publisher.offer(bytes, 0, bytes.capacity()) == Publisher.Offer.ACCEPTED);
+            }
+            far.handOut(far.nodeKey);
+        }
+
+        assertThat(sizes)
+                .filteredOn(size -> size.equals(UdpPipe.WIDE_WINDOW_BYTES))
+                .hasSizeBetween(1, Rig.NODES);
+    }
 
     @Test
     void runawayGatewayDoesNotMakeTheOthersOfItsClientTimeOut() {

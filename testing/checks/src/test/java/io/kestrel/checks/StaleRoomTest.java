@@ -4,6 +4,7 @@ import static io.kestrel.checks.Rig.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
 import io.kestrel.sim.world.Drive;
 import java.util.Arrays;
@@ -14,14 +15,17 @@ class StaleRoomTest {
     private final Rig rig = new Rig();
 
     @Test
+    void publisherThatFindsNoRoomToOpenSaysWhyItHasEnded() {
+        fillDisks();
+        Publisher publisher = new Sender(rig, rig.outside, 2).publisher;
+        rig.await("it is refused", () -> publisher.state() == Publisher.State.REFUSED);
+
+        assertThat(publisher.endedBy()).contains(Failure.FULL);
+    }
+
+    @Test
     void newPublisherIsNotRefusedForALackOfRoomThatEndedBeforeItAsked() {
-        Sender first = new Sender(rig, rig.outside, 1).awaitOpen();
-        // A full disk still takes fences in the first three quarters of the last segment.
-        while (rig.nodes[rig.leader()].state().commit() < SEGMENT_BYTES * 7 / 8) {
-            first.publish(1);
-        }
-        rig.drives.forEach(drive -> drive.fill(0));
-        rig.world.runFor(SECOND);
+        fillDisks();
         assertThat(open(2)).isEqualTo(Publisher.State.REFUSED);
 
         // On every node, or the leader would give way to a follower that has seen the room.
@@ -32,6 +36,16 @@ class StaleRoomTest {
         rig.drives.forEach(Drive::makeRoom);
 
         assertThat(open(3)).isEqualTo(Publisher.State.OPEN);
+    }
+
+    private void fillDisks() {
+        Sender first = new Sender(rig, rig.outside, 1).awaitOpen();
+        // A full disk still takes fences in the first three quarters of the last segment.
+        while (rig.nodes[rig.leader()].state().commit() < SEGMENT_BYTES * 7 / 8) {
+            first.publish(1);
+        }
+        rig.drives.forEach(drive -> drive.fill(0));
+        rig.world.runFor(SECOND);
     }
 
     private Publisher.State open(int client) {

@@ -33,6 +33,27 @@ class StreamEventsTest {
     private final Machine host = rig.fabric.addMachine();
 
     @Test
+    void closingOvertakesNoMessageThatWaitsAtTheLeader() {
+        Rig roomy = new Rig(Rig.realisticSettings(Map.of()));
+        List<Event> heard = listen(roomy);
+        Sender gateway = new Sender(roomy, roomy.outside, 1).awaitOpen().publish(1000);
+        List<Long> positions = new ArrayList<>();
+        roomy.subscribe(
+                roomy.outside.start("reader"),
+                From.START,
+                Subscriber.Options.DEFAULTS,
+                message -> positions.add(message.position()));
+        roomy.holdAtLeader("core", 5 * MS);
+        IntStream.range(0, 100).forEach(_ -> assertThat(gateway.offer()).isTrue());
+        roomy.world.runFor(3 * MS);
+        gateway.program.execute(gateway.connection::close);
+        roomy.world.runFor(2 * SECOND);
+
+        assertThat(heard).map(Event::kind).containsExactly(Kind.OPENED, Kind.CLOSED);
+        assertThat(heard.getLast().position()).isGreaterThan(positions.getLast());
+    }
+
+    @Test
     void gatewayThatClosesIsReportedAtOnceAndAfterItsMessages() {
         Sender gateway = new Sender(rig, host, 1).awaitOpen().publish(3);
         gateway.program.execute(gateway.connection::close);

@@ -111,6 +111,10 @@ public final class PlainClient {
         return open(client, true, 0, FenceRequest.ANEW);
     }
 
+    public void close() {
+        gatewayWorker.end(Failure.CLOSED.reason());
+    }
+
     private Caller open(int client, boolean twin, long firstSeq, int resumeCode) {
         return new Caller(
                 gatewayWorker.open(client, twin, new FenceRequest(host.clock().nanoTime(), firstSeq, resumeCode)));

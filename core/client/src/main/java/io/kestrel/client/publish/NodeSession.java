@@ -94,6 +94,8 @@ public final class NodeSession {
     private long probedNs;
     private long doubtedStreamId = StreamId.UNKNOWN;
     private long silentSinceNs = NOT_WAITING;
+    /** Null until a session has needed a wide window. Later sessions use it again. */
+    private Ring wideOut;
 
     public NodeSession(Host host, Cluster cluster, int node, Key key, Via via, Wire wire, Socket socket) {
         this(host, cluster, node, 0, key, via, wire, socket);
@@ -221,7 +223,8 @@ public final class NodeSession {
         } else if (type == PieceDecoder.TEMPLATE_ID && session != null && wire.bears(session.seal())) {
             if (udp.onPiece(nowNs)) {
                 if (udp.isOutTooNarrow()) {
-                    udp.widenOut(new Ring(memory.allocate(UdpPipe.WIDE_WINDOW_BYTES)));
+                    wideOut = wideOut == null ? new Ring(memory.allocate(UdpPipe.WIDE_WINDOW_BYTES)) : wideOut;
+                    udp.widenOut(wideOut);
                 }
                 silentSinceNs = NOT_WAITING;
                 if (nowNs < offerAgainNs && (route == null || !route.isSwitching())) {

@@ -48,7 +48,7 @@ public final class ClientCensus {
     private ClientRow rowOf(GatewayReports.Holder holder, Map<Long, Long> caps, UnsafeBuffer header) {
         ClientRecord client = holder.record;
         long lastSeq = client.lastSeq();
-        boolean hasDeparted = holder.isClosed || client.hasDeparted();
+        boolean hasDeparted = holder.isClosed() || client.hasDeparted();
         long address = holder.address;
         long keyId = holder.keyId;
         return new ClientRow(

@@ -88,7 +88,8 @@ public final class IngressScheduler {
     public void setCaps(KeyCaps.Table logged) {
         if (logged != capsOfLog) {
             capsOfLog = logged;
-            fairQueue.setCaps(new SharedCaps(nodeKey, logged).byNewestId(capsOfFile), nowNs);
+            leadership.caps = new SharedCaps(nodeKey, logged).byNewestId(capsOfFile);
+            fairQueue.setCaps(leadership.caps, nowNs);
             // A newly capped session may wait in the burst queue, and no session may be in both queues.
             burstQueue.moveTo(fairQueue, nowNs);
             isSharingFairly = true;

@@ -172,6 +172,12 @@ public final class Lane implements Worker, AutoCloseable {
 
     /** Tells that client that this node leads, if it does and has not said so yet, and any change in its credit. */
     void call(PublisherSession publisherSession) {
+        if (leadership != null) {
+            publisherSession.capShare.update(
+                    leadership.caps,
+                    publisherSessions.counts.of(publisherSession.keyId()),
+                    node.settings().lanes());
+        }
         boolean isAnnounced = publisherSession.announce(leadership, nowNs);
         isAnnounced |= publisherSession.tellMembers(node.directory().committed());
         if (publisherSession.tellCredit(leadership, nowNs) || isAnnounced) {

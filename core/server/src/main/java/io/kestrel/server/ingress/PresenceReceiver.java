@@ -46,8 +46,10 @@ final class PresenceReceiver {
                     : sender.region != null ? GatewayPath.SHM : GatewayPath.UDP;
             holder.keyId = grant.keyId();
             holder.address = sender.session.address();
-            if (leadership.gateways.onPresence(
-                    holder, entry.client(), entry.token(), presence.isClosing() != 0, entry.wantedTimeNs())) {
+            boolean wakes = presence.isClosing() != 0
+                    ? leadership.gateways.onClosing(holder, entry.token(), sender.stopForwarding())
+                    : leadership.gateways.onPresence(holder, entry.client(), entry.token(), entry.wantedTimeNs());
+            if (wakes) {
                 coreNetwork.wake();
             }
         }

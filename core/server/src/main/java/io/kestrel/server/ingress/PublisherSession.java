@@ -18,6 +18,7 @@ import io.kestrel.transport.Trunk;
 import io.kestrel.transport.TunnelPipe;
 import io.kestrel.transport.UdpPipe;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One connection's session with a lane: its pipe, and what it has in flight. */
@@ -62,6 +63,7 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
     /** The tunnel that this connection's next session may claim, or null. */
     LaneTunnel offeredTunnel;
 
+    CapShare capShare;
     long heardNs;
     boolean isReady;
     boolean isClosed;
@@ -73,6 +75,7 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
     private int ticket;
 
     private int epoch;
+    private boolean hasClientClosed;
     private int announcedEpoch;
     private long toldMembersVersion;
     private int unanswered;
@@ -195,7 +198,7 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
         if (leadership == null || leadership.epoch != announcedEpoch) {
             return false;
         }
-        int bytes = Math.min(leadership.creditCeilingBytes, account.creditBytes());
+        int bytes = Math.min(leadership.creditCeilingBytes, Math.min(account.creditBytes(), capShare.creditBytes()));
         boolean isTentative = nowNs < creditDueNs && bytes >= Request.FIRST_CREDIT_BYTES;
         if (isTentative
                 || Math.abs(bytes - toldCreditBytes) <= toldCreditBytes / CREDIT_PRECISION
@@ -252,7 +255,7 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
         int quantumBytes = toldCreditBytes == 0
                 ? sequencerPipe.quantumBytes
                 : Math.min(sequencerPipe.quantumBytes, toldCreditBytes / ENVELOPES_PER_CREDIT);
-        boolean isServing = leadership != null && leadership.epoch == epoch;
+        boolean isServing = leadership != null && leadership.epoch == epoch && !hasClientClosed;
         // The sequencer pays by the envelope. While it is behind, a small one waits until the session's last has been
         // taken, as in Nagle's algorithm, so the longer the backlog is, the less each message costs.
         boolean isGathering =
@@ -312,6 +315,12 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
             unanswered += requests;
         }
         return isMalformed ? Progress.MISBEHAVED : taken == available ? Progress.DRAINED : Progress.HELD;
+    }
+
+    /** Drops all further requests, as the client has closed. Any thread may ask the result whether the earlier ones are done with. */
+    BooleanSupplier stopForwarding() {
+        hasClientClosed = true;
+        return account.whetherTakenSoFar();
     }
 
     /** Passes on a reply whose hold is committed, if it is for the present attempt. */

@@ -53,7 +53,7 @@ final class PublisherSessions implements Acceptor.Sessions {
     private final int laneIndex;
     private final LaneDirectory directory;
     private final Long2ObjectHashMap<PublisherSession> byId = new Long2ObjectHashMap<>();
-    private final SessionCounts counts = new SessionCounts();
+    final SessionCounts counts = new SessionCounts();
     private final Queue<UnsafeBuffer> spareRings = new ArrayDeque<>();
 
     /** No session was last heard before this. */
@@ -207,6 +207,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         slots.set(slot, publisherSession);
         byId.put(session.id(), publisherSession);
         counts.add(publisherSession.keyId());
+        publisherSession.capShare = new CapShare(node.key().newestIdOf(publisherSession.keyId()));
         node.outdatedClients().onOpened(session);
         publishRoom();
         if (region != null) {

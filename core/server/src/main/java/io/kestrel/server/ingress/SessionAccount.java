@@ -1,5 +1,7 @@
 package io.kestrel.server.ingress;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * A lane's view of one session's way to the sequencer: how much has been forwarded, and the session's credit. The lane writes here for
  * every envelope, and the sequencer seldom looks. What the sequencer writes for every envelope is in the {@link SessionQueue}.
@@ -44,6 +46,12 @@ final class SessionAccount {
     /** For the lane. */
     void onForwarded(int bytes) {
         forwardedBytes += bytes;
+    }
+
+    /** For the lane. The result tells any thread whether the sequencer has finished with all that has been forwarded by now. */
+    BooleanSupplier whetherTakenSoFar() {
+        long endBytes = forwardedBytes;
+        return () -> queue.takenBytes() >= endBytes;
     }
 
     /** For the lane. Nobody waits for what is left, and the slot's next session would wait behind it. */

@@ -3,8 +3,10 @@ package io.kestrel.server.relay;
 import io.kestrel.client.Settings;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.consensus.ReplicatedState;
+import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
 import io.kestrel.log.CommitTimes;
+import io.kestrel.log.Frame;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
@@ -57,6 +59,7 @@ final class RelayReceiver implements Worker {
     private ReadLease lease = new ReadLease();
     private int[] relays = new int[Feeds.MAX_HOPS];
     private boolean located;
+    private long start;
 
     /** Room that has been offered to a source is never taken back. */
     private long offeredEnd;
@@ -197,7 +200,12 @@ final class RelayReceiver implements Worker {
         if (upstream.place() == null) {
             return 0;
         }
-        long start = geometry.segmentStart(upstream.place().batch());
+        startAt(geometry.segmentStart(upstream.place().batch()));
+        return 1;
+    }
+
+    private void startAt(long position) {
+        start = position;
         LOG.info("Relaying from position {}", start);
         terms.restartAt(start);
         feeds.onRestart();
@@ -210,7 +218,11 @@ final class RelayReceiver implements Worker {
         upstream.follow(terms.ring(), start, nowNs);
         offeredEnd = start;
         located = true;
-        return 1;
+    }
+
+    private boolean isCheckpointAt(long position) {
+        Batch batch = new Batch().wrap(terms.ring().buffer(), terms.ring().offset(position));
+        return batch.nextFrame() && batch.type() == Frame.CHECKPOINT;
     }
 
     /** Whether the cluster's stream does not go on from this copy: it is confirmed to be shorter, or no source's next batch joins. */
@@ -225,7 +237,7 @@ final class RelayReceiver implements Worker {
     private void forgetStream() {
         LOG.warn(
                 "The cluster's stream does not go on from this relay's copy at position {}, as if the cluster ran"
-                        + " on old copies; dropping the copy",
+                        + " on old copies, or had another setting of segment; dropping the copy",
                 chain.position());
         terms.restartAt(Long.MAX_VALUE);
         terms.commitTimes().clear();
@@ -248,6 +260,11 @@ final class RelayReceiver implements Worker {
         while ((link = chain.extend(
                         ring.buffer(), ring.offset(chain.position()), upstream.received() - chain.position()))
                 == Chain.Link.JOINED) {
+            if (chain.batch().position() == start && start > 0 && !isCheckpointAt(start)) {
+                // The nodes' segments are larger than this relay's, and both sizes are powers of two.
+                startAt(start - Long.lowestOneBit(start));
+                return 1;
+            }
             replicatedState.applyOnlyRevocations(chain.batch());
             // The upstream's time and not the present one, so that readers see the delay of a relay that trails.
             terms.commitTimes()

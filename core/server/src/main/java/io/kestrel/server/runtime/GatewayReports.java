@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BooleanSupplier;
 import org.agrona.collections.Long2LongHashMap;
 
 /** What gateways have told this leader's lanes about themselves. The lanes write it, and the consensus thread turns it into events. */
@@ -29,7 +30,8 @@ public final class GatewayReports {
         /** Set by a lane, and cleared by the consensus thread. */
         public volatile boolean isHeard = true;
 
-        public volatile boolean isClosed;
+        /** Null until the gateway has closed. Then it says whether the sequencer has finished with all that its session had sent. */
+        private volatile BooleanSupplier isDrained;
         /** For the consensus thread: the client's last number when it last looked, and its observed time at the last sign of life. */
         public long lastSeq;
 
@@ -49,6 +51,11 @@ public final class GatewayReports {
             this.record = record;
             this.firstToken = record.token();
             this.lastToken = record.lastToken();
+        }
+
+        /** Whether the gateway has closed, and no message of its session is still to come. */
+        public boolean isClosed() {
+            return isDrained != null && isDrained.getAsBoolean();
         }
 
         /**
@@ -84,21 +91,22 @@ public final class GatewayReports {
     /** Null unless a publisher with that token holds the client ID. Nobody else's report is believed. */
     public Holder holder(int client, long token) {
         Holder holder = holders.get(client);
-        return holder == null || token < holder.firstToken || token > holder.lastToken || holder.isClosed
+        return holder == null || token < holder.firstToken || token > holder.lastToken || holder.isDrained != null
                 ? null
                 : holder;
     }
 
     /** For a lane. Returns whether the consensus thread should be woken. */
-    public boolean onPresence(Holder holder, int client, long token, boolean isClosing, long wantedTimeNs) {
-        if (!isClosing) {
-            holder.isHeard = true;
-            return (wantedTimeNs > written.timeNs || !holder.requests.isEmpty())
-                    && replace(holder, new TimeRequest(wantedTimeNs, client, token));
-        }
-        // A twin that closes may leave others running, so twins only ever fall silent.
+    public boolean onPresence(Holder holder, int client, long token, long wantedTimeNs) {
+        holder.isHeard = true;
+        return (wantedTimeNs > written.timeNs || !holder.requests.isEmpty())
+                && replace(holder, new TimeRequest(wantedTimeNs, client, token));
+    }
+
+    /** As {@link #onPresence}, for a closing. A twin that closes may leave others running, so twins only ever fall silent. */
+    public boolean onClosing(Holder holder, long token, BooleanSupplier isDrained) {
         if (token < 0) {
-            holder.isClosed = true;
+            holder.isDrained = isDrained;
             hasClosings = true;
         }
         return token < 0;

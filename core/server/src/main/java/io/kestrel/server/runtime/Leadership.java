@@ -2,6 +2,7 @@ package io.kestrel.server.runtime;
 
 import io.kestrel.log.History;
 import io.kestrel.transport.Request;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -22,6 +23,8 @@ public final class Leadership {
     private final AtomicLongArray positions = new AtomicLongArray(48);
     /** The most credit that any session should have. */
     public volatile int creditCeilingBytes = Request.FIRST_CREDIT_BYTES;
+    /** The keys' caps in bytes a second, by newest ID. The map is replaced, and never changed. */
+    public volatile Map<Long, Long> caps = Map.of();
     /** How far a client ID may trail the busiest of its session and still make up for it. */
     public volatile int shareLagBytes;
     /** The most that may be on its way to one follower. */

@@ -17,6 +17,10 @@ public final class SessionCounts {
         total--;
     }
 
+    public long of(long keyId) {
+        return byKey.get(keyId);
+    }
+
     public int total() {
         return total;
     }

@@ -124,7 +124,7 @@ public final class EventWriter {
             holder.lastSeq = client.lastSeq();
             holder.heardNs = observedNs + Math.min(nowNs - listenedUntilNs, 2 * MAX_STEP_NS);
         }
-        boolean isClosed = holder.isClosed;
+        boolean isClosed = holder.isClosed();
         if ((isClosed || observedNs - holder.heardNs >= timeoutNs) && sequencer.hasRoomForEvent()) {
             Departures.append(sequencer.appender(), client, isClosed);
         }
