@@ -4,6 +4,7 @@ import io.kestrel.log.History;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.wire.OfferDecoder;
+import java.util.Arrays;
 
 /** Keeps an {@link Upstream} to the sources of one stream and one history, and notes what other ones are on offer. */
 final class StreamFilter {
@@ -54,7 +55,17 @@ final class StreamFilter {
     private boolean isBestOnOffer(FeedSource source, long nowNs) {
         firstDoubtNs = Math.min(firstDoubtNs, nowNs);
         return selector.sources.length == 1
-                || (!source.isUnconfirmed && nowNs - firstDoubtNs >= SourceSelector.SILENCE_NS);
+                || (isConfirmed(source) && nowNs - firstDoubtNs >= SourceSelector.SILENCE_NS);
+    }
+
+    /** Another source's word for the same stream will do, as the unconfirmed one may be alone in holding the place. */
+    private boolean isConfirmed(FeedSource source) {
+        return !source.isUnconfirmed
+                || Arrays.stream(selector.sources)
+                        .anyMatch(other -> other.hasOffered()
+                                && !other.isUnconfirmed
+                                && !other.isOfOtherHistory
+                                && other.streamId == source.streamId);
     }
 
     /** No source is used until it has offered that history. */
