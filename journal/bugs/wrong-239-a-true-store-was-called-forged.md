@@ -18,9 +18,10 @@
 
 **Cause.** The interrupted backup had left segments beyond its manifest, and no node had signed them.
 
-**Fix.** Such segments are no part of the backup, so the node warns, and goes on from its restored folder. They stay in the store, unread. If the manifest itself reaches beyond the folder, the node asks for a restore from that backup.
+**Fix.** Such segments are no part of the backup, so the node warns, and goes on from its restored folder. They stay in the store, unread. If the manifest itself reaches beyond every node's folder, the node asks for a restore from that backup.
+An independent check found the same false alarm when the flag went to an empty node beside a restored one, so the peers are heard first.
 
-**Tests.** In `BackupAfterMishapsTest`: `folderOfAnInterruptedBackupCanBecomeTheStore`, and `storeThatWasMadeFromALaterBackup...`.
+**Tests.** In `BackupAfterMishapsTest`: `folderOfAnInterruptedBackupCanBecomeTheStore`, `lossIsAcceptedOnAnEmptyFolderIf...`, and `storeThatWasMadeFromALaterBackup...`.
 
 **Cost.** Those segments never expire in the store.
 

@@ -1,8 +1,8 @@
 # wrong-521: `expire` overlooked what a standby kept
 
-**Found by** an independent check, by reading. A simulated test then showed it.
+**Found by** an independent check by reading, and another on real processes.
 
-**How it showed.** `expire` said that there was nothing to expire, while a standby kept and served those messages. It never named a standby as pending.
+**How it showed.** `expire` said that there was nothing to expire, while a standby kept and served those messages. With a later position, it deleted them without having shown them. It never named a standby as pending.
 
 **Cause.** It asked only the voters.
 

@@ -14,6 +14,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.log.From;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.Head;
+import io.kestrel.server.audit.ManualExpiry;
 import io.kestrel.server.backup.Restore;
 import io.kestrel.server.backup.RestoreSource;
 import io.kestrel.server.ownership.StoreClaims;
@@ -153,6 +154,7 @@ class BackupAfterMishapsTest extends ColdScenario {
 
         restoreFirstNode(earlier, head);
         operator.startAcceptingLoss();
+        cluster.await("the node stops", () -> first.lastWords != null);
 
         assertThat(first.lastWords).contains("restore this node from that backup");
     }
@@ -166,6 +168,31 @@ class BackupAfterMishapsTest extends ColdScenario {
         assertThat(vault.objects().remove(cluster.historyRecord())).isNotNull();
         backUp(cluster.cluster, OptionalLong.empty());
         assertThat(vault.objects().keySet()).contains(cluster.historyRecord());
+    }
+
+    @Test
+    void lossIsAcceptedOnAnEmptyFolderIfAPeerHasRestoredTheBackupThatIsNowTheStore() {
+        publish(300);
+        Head head = backUp(cluster.cluster, OptionalLong.empty());
+        makeTheBackupTheStore();
+
+        operator.restore(cluster.sites.getLast(), vault, head, Audit.Progress.NONE);
+        operator.acceptLoss();
+
+        assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
+    }
+
+    @Test
+    void expireRefusesAClusterFileWithAnotherSegmentSize() {
+        publish(600);
+        try (ManualExpiry expiry = new ManualExpiry(
+                operator.toolHost(cluster.outside.start("expire")),
+                operatorsFile(4 * SEGMENT_BYTES),
+                cluster.key(Grant.Role.ADMIN, 0),
+                SECOND)) {
+            assertThatThrownBy(() -> expiry.plan(From.position(2 * SEGMENT_BYTES)))
+                    .hasMessageContaining("The nodes have segments of " + SEGMENT_BYTES);
+        }
     }
 
     private void makeTheBackupTheStore() {

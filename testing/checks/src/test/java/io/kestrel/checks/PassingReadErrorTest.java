@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.RecordType;
+import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.SmallFiles;
 import io.kestrel.archive.cold.Index;
@@ -14,6 +15,7 @@ import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Program;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -192,6 +194,27 @@ class PassingReadErrorTest {
         cluster.await(
                 "the next segment is uploaded",
                 () -> cluster.bucket.objects().containsKey(Index.name(2 * Disaster.SEGMENT_BYTES)));
+    }
+
+    @Test
+    void lostSealIsNotComputedAgainIfItWouldNotLeadToTheNext() {
+        Disaster cluster = new Disaster(1, 3, true);
+        cluster.writer(1).publish(1);
+        cluster.bucket.fill();
+        cluster.writer(2).publish(250);
+        cluster.world.runFor(SECOND);
+        UnsafeBuffer seals = new UnsafeBuffer(firstSeals(cluster.sites.getFirst()));
+        SegmentDigest second = SegmentDigest.read(seals, SegmentDigest.BYTES);
+        seals.setMemory(0, SegmentDigest.BYTES, (byte) -1);
+        // As if the first segment had been sealed with other bytes.
+        new SegmentDigest(second.segment(), second.end(), second.digest(), second.digest())
+                .write(seals, SegmentDigest.BYTES);
+        cluster.sites.forEach(site -> site.drive.folder().overwrite(SEALS, 0, seals.byteArray()));
+
+        cluster.bucket.heal();
+        cluster.world.runFor(10 * SECOND);
+
+        assertThat(cluster.bucket.objects().keySet()).doesNotContain(Index.name(0));
     }
 
     private static void requireUploads(Disaster cluster) {

@@ -19,6 +19,7 @@ import io.kestrel.server.audit.ClusterAudit;
 import io.kestrel.server.audit.Finding;
 import io.kestrel.server.audit.ManualExpiry;
 import io.kestrel.server.backup.Manifest;
+import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.ObjectDamage;
@@ -240,6 +241,61 @@ class UnequalDisksTest extends ColdScenario {
         peers.forEach(site -> site.hold("disk-reader", 3600 * SECOND));
 
         cluster.await("it is repaired", () -> damaged.counter(Counter.REPAIRED_STRIDES) > 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"unmounted", "down", "down since before the voters started"})
+    void sealWaitsUntilAFirstStoreHasWhatOnlyAStandbyKeeps(String standbyIs) {
+        Site standby = publishBesideAStandbyThatKeepsAll();
+        if (standbyIs.contains("before")) {
+            standby.kill();
+        }
+        Cluster file = addAStoreThatIsNotMountedOn(standby);
+        if (standbyIs.equals("down")) {
+            standby.kill();
+        }
+        Recoveries operator = new Recoveries(cluster);
+        assertThatThrownBy(operator::seal).hasMessageContaining("does not yet have the stream");
+
+        cluster.bucket.heal();
+        standby.start(file, StartMode.NORMAL);
+        cluster.world.runFor(15 * SECOND);
+        operator.seal();
+        assertThat(segmentsIn(cluster.bucket)).contains(0L);
+    }
+
+    @Test
+    void verifyAsksAFirstStoreForWhatOnlyAStandbyKeeps() {
+        Cluster file = addAStoreThatIsNotMountedOn(publishBesideAStandbyThatKeepsAll());
+        Program tool = cluster.outside.start("verify");
+        try (ClusterAudit audit =
+                new ClusterAudit(new Recoveries(cluster).toolHost(tool), file, cluster.key(Grant.Role.ADMIN, 0))) {
+            assertThatThrownBy(() -> audit.verify(cluster.bucket.connect(tool), 0, null, Audit.Progress.NONE))
+                    .isInstanceOf(Finding.class);
+        }
+    }
+
+    /** Returns the standby's cluster file. */
+    private Cluster addAStoreThatIsNotMountedOn(Site standby) {
+        Cluster file = new Cluster(
+                members.id(),
+                members.nodes(),
+                members.relays(),
+                members.settings().toBuilder()
+                        .cold(new Settings.Cold("bucket", "", 2))
+                        .build());
+        cluster.storeCommands(file).claim(true, StoreClaims.Heir.NONE);
+        cluster.bucket.unmount(standby.host::equals);
+        Cluster withStandby = file.with(members.memberList(), _ -> standby.host.address(7000));
+        if (standby.runs()) {
+            standby.start(withStandby, StartMode.NORMAL);
+        }
+        for (Site site : cluster.sites) {
+            site.start(file, StartMode.NORMAL);
+            cluster.awaitHealthy();
+        }
+        cluster.world.runFor(5 * SECOND);
+        return withStandby;
     }
 
     private Site publishBesideAStandbyThatKeepsAll() {

@@ -86,10 +86,10 @@ public final class ColdImport {
         stored.requireNoStrandedPieces(expiredEnd);
     }
 
-    /** The epoch of the batch that ends at {@link #end}, which must not be 0. */
-    public int lastEpoch() {
+    /** The epoch of the batch that ends at that offset, which is {@link #end} or the end of a segment, and not 0. */
+    public int epochBefore(long batchEnd) {
         UnsafeBuffer stride = memory.allocate(geometry.strideBytes());
-        int bytes = stored.read(geometry.strideStart(end() - 1), stride);
+        int bytes = stored.read(geometry.strideStart(batchEnd - 1), stride);
         Batch batch = new Batch();
         for (int offset = 0; offset < bytes; offset += batch.length()) {
             batch.wrap(stride, offset);

@@ -12,7 +12,6 @@ import io.kestrel.archive.cold.StoredHistories;
 import io.kestrel.archive.cold.StoredTail;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.feed.SourceDiagnosis;
 import io.kestrel.client.feed.Upstream;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
@@ -94,7 +93,6 @@ public final class ClusterAudit implements AutoCloseable {
             throw new KestrelException(
                     "The nodes have a cold tier, which this cluster file lacks; give it their cold_store, so that it is checked too.");
         }
-        nodes.forEach(this::requireSameSegments);
         List<Copy> copies = new ArrayList<>();
         if (store != null) {
             StoreIdentity identity = StoreIdentity.readFrom(store, host.memory());
@@ -121,7 +119,7 @@ public final class ClusterAudit implements AutoCloseable {
                                 geometry.segmentBytes(),
                                 onDisks,
                                 coldEnd,
-                                this::expiredEnd,
+                                this::owedByStoreFrom,
                                 this::hasExpired)
                         .withTail(
                                 new StoredTail(each, StoredTail.FOLDER, geometry, host.memory(), null).list(history),
@@ -242,6 +240,18 @@ public final class ClusterAudit implements AutoCloseable {
         return recordedExpiry(freshAccounts(-1));
     }
 
+    /** What a member keeps, and has yet to upload, has not expired, though others have let it go. */
+    private long owedByStoreFrom() {
+        List<ArchiveStatus> nodes = freshAccounts(-1);
+        long recorded = recordedExpiry(nodes);
+        return nodes.stream()
+                .filter(node -> node.commit() >= recorded)
+                .mapToLong(node -> Math.max(
+                        node.oldest(),
+                        Math.max(node.storedEnd(), node.expiryOrder().end())))
+                .reduce(recorded, Math::min);
+    }
+
     /** As among the nodes, what a standby has let go has not expired for that. */
     private long recordedExpiry(List<ArchiveStatus> nodes) {
         return nodes.stream()
@@ -288,17 +298,6 @@ public final class ClusterAudit implements AutoCloseable {
                         .allMatch(node -> node.commit() < next.imprint().end())) {
             throw new Finding(
                     commit, "the cold tier goes on beyond the end of the nodes' logs, so those are old copies");
-        }
-    }
-
-    /** The cold tier and the seals are read before any feed has stated the size. */
-    private void requireSameSegments(ArchiveStatus node) {
-        int ownBytes = cluster.settings().segmentBytes();
-        long bytes = node.imprint() == null
-                ? ownBytes
-                : node.imprint().end() - node.imprint().segment();
-        if (bytes != ownBytes) {
-            throw SourceDiagnosis.otherSegments(bytes, ownBytes);
         }
     }
 

@@ -28,7 +28,7 @@ public final class Sealing {
             if (hasColdTier && !reader.awaitColdTier()) {
                 throw new KestrelException(
                         "The cold tier does not yet have the stream up to position " + cut.position()
-                                + "; mend it if the nodes' logs say that it is failing, or wait if a new store is still being filled, and run this again.");
+                                + "; mend it if the nodes' logs say that it is failing, or wait if a new store is still being filled, which may take every member, and run this again.");
             }
             return new Result(head, hasColdTier);
         }

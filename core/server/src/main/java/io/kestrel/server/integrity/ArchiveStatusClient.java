@@ -2,6 +2,7 @@ package io.kestrel.server.integrity;
 
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.client.Cluster;
+import io.kestrel.client.feed.SourceDiagnosis;
 import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.log.MemberList;
 import io.kestrel.log.StreamId;
@@ -143,6 +144,17 @@ public final class ArchiveStatusClient {
         socket.receive(receiver);
     }
 
+    /** Throws if a tool's cluster file has another {@code segment} than the nodes, as all that it worked out would be wrong. */
+    private SegmentDigest readImprint() {
+        SegmentDigest imprint =
+                SegmentDigest.read(account.buffer(), account.offset() + AccountDecoder.imprintEncodingOffset());
+        int ownBytes = directory.cluster().settings().segmentBytes();
+        if (imprint != null && key.grant().role() != Grant.Role.NODE && imprint.end() - imprint.segment() != ownBytes) {
+            throw SourceDiagnosis.otherSegments(imprint.end() - imprint.segment(), ownBytes);
+        }
+        return imprint;
+    }
+
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         if (wire.open(buffer, offset, length) != AccountDecoder.TEMPLATE_ID
                 || !wire.read(account)
@@ -175,7 +187,7 @@ public final class ArchiveStatusClient {
                 account.damageCount(),
                 account.lastDamaged(),
                 account.asked(),
-                SegmentDigest.read(account.buffer(), account.offset() + AccountDecoder.imprintEncodingOffset()),
+                readImprint(),
                 account.storeGeneration(),
                 new ArchiveStatus.Span(account.latelyReadFrom(), account.latelyReadEnd()),
                 account.objectReadNs(),

@@ -70,12 +70,16 @@ final class ColdRestore {
         }
         ColdImport cold = compare(toRestore);
         if (cold.end() > replicatedState.commit() && !storage.mode.trustsUnsigned()) {
-            if (cold.goesOnOnlyAsABackup() && holdsTheBackup()) {
-                LOG.warn(
-                        "The cold tier is a copy of this node's backup. A later one was interrupted, and left segments up to offset {} there;"
-                                + " nothing vouches for them, so they are not restored",
-                        cold.end());
-                return new Findings(highestHistory, cold.furthestEnd(), LogEnd.EMPTY, findHoles(cold));
+            long backupEnd = cold.goesOnOnlyAsABackup()
+                    ? ManifestHeader.backupEnd(store, node.host().memory())
+                    : 0;
+            if (backupEnd > 0) {
+                LogEnd ahead = lackedOfBackup(cold, backupEnd);
+                return new Findings(
+                        highestHistory,
+                        cold.furthestEnd(),
+                        ahead,
+                        ahead.equals(LogEnd.EMPTY) ? findHoles(cold) : Set.of());
             }
             cold.requireSignatures(ColdAccess.signers(node.key(), replicatedState::streamId));
         }
@@ -84,12 +88,16 @@ final class ColdRestore {
                 .forEach(behind ->
                         behind.put(StoreClaims.UNFILLED, node.host().memory().allocate(Long.BYTES), 1));
         boolean hasIt = cold.end() == 0
-                || (cold.end() <= chain.position() && replicatedState.epochs().before(cold.end()) == cold.lastEpoch());
+                || (cold.end() <= chain.position()
+                        && replicatedState.epochs().before(cold.end()) == cold.epochBefore(cold.end()));
         if (!hasIt) {
             requireNothingOnlyOnDisk(cold);
             if (!storage.mode.imports()) {
                 return new Findings(
-                        highestHistory, cold.furthestEnd(), new LogEnd(cold.lastEpoch(), cold.end()), Set.of());
+                        highestHistory,
+                        cold.furthestEnd(),
+                        new LogEnd(cold.epochBefore(cold.end()), cold.end()),
+                        Set.of());
             }
             cold.requireNoStrandedPieces(StoredExpiry.readFrom(
                     store, node.host().memory().allocate(node.geometry().strideBytes())));
@@ -152,17 +160,26 @@ final class ColdRestore {
     }
 
     /**
-     * False if the store has no backup's manifest, and throws if that reaches beyond this log. The manifest is not proven here, as a
-     * forger gains no more by it than by deleting objects.
+     * For a store that is a copy of a backup. No node has signed that, so nothing is copied from it, and this folder or a peer's must have
+     * been restored from that backup. The manifest is not proven here, as a forger gains no more by it than by deleting objects.
      */
-    private boolean holdsTheBackup() {
-        long end = ManifestHeader.backupEnd(store, node.host().memory());
-        if (end > replicatedState.commit()) {
-            throw new KestrelException(
-                    "The cold tier is a copy of a backup that reaches further than this folder, and only `kestrel restore` can prove a backup;"
-                            + " restore this node from that backup first.");
+    private LogEnd lackedOfBackup(ColdImport cold, long backupEnd) {
+        if (cold.end() > backupEnd) {
+            LOG.warn(
+                    "The cold tier is a copy of a backup. A later one was interrupted, and left segments up to offset {} there;"
+                            + " nothing vouches for them, so they are not restored",
+                    cold.end());
         }
-        return end > 0;
+        long end = Math.min(cold.end(), node.geometry().segmentStart(backupEnd));
+        if (end <= replicatedState.commit()) {
+            return LogEnd.EMPTY;
+        }
+        if (storage.mode.imports()) {
+            throw new KestrelException(
+                    "The cold tier is a copy of a backup that reaches further than any folder, and only `kestrel restore` can prove a backup;"
+                            + " restore this node from that backup first, into an empty folder.");
+        }
+        return new LogEnd(cold.epochBefore(end), end);
     }
 
     private static void requireNothingOnlyOnDisk(ColdImport cold) {

@@ -120,7 +120,7 @@ public final class PeerArchives {
 
     public synchronized boolean allMembersAnswer() {
         for (int id = 0; id < statuses.length; id++) {
-            if (id != node.slot() && node.members().isMember(id) && !answers(id)) {
+            if (isSilentMember(id)) {
                 return false;
             }
         }
@@ -171,8 +171,8 @@ public final class PeerArchives {
         for (int id = 0; id < statuses.length; id++) {
             ArchiveStatus peer = live(id);
             long keptFrom = keptBy(id, oldest);
-            if (node.members().isMember(id) && !answers(id) && sizeLimits[id] > mostKeptBytes) {
-                doubtedFrom = Math.min(doubtedFrom, statuses[id] == null ? 0 : statuses[id].oldest());
+            if (isSilentMember(id) && sizeLimits[id] > mostKeptBytes) {
+                doubtedFrom = Math.min(doubtedFrom, lastKnownOldest(id));
             }
             if (node.nowNs() - heardNs[id] < OVERDUE_NS) {
                 end = Math.min(end, keptFrom);
@@ -213,6 +213,23 @@ public final class PeerArchives {
      */
     public synchronized void onStoreListed(long keptBefore) {
         keptAtListing = keptBefore;
+    }
+
+    /** As {@link #keptFrom}, but a silent member counts too. */
+    public synchronized long mayBeKeptFrom(long oldest) {
+        long from = keptFrom(oldest);
+        for (int id = 0; id < statuses.length; id++) {
+            from = isSilentMember(id) ? Math.min(from, lastKnownOldest(id)) : from;
+        }
+        return from;
+    }
+
+    private boolean isSilentMember(int id) {
+        return id != node.slot() && node.members().isMember(id) && !answers(id);
+    }
+
+    private long lastKnownOldest(int id) {
+        return statuses[id] == null ? 0 : statuses[id].oldest();
     }
 
     /** What a peer has from before a gap is no start of the stream. */

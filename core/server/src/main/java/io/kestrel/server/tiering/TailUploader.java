@@ -164,17 +164,26 @@ public final class TailUploader {
         long from = Math.max(survey.end(), parts.keptFrom());
         long to = Math.max(node.geometry().segmentStart(end), parts.peers().storedEnd());
         StoreIdentity surveyed = parts.guard().identity();
-        // A peer may keep older segments than this node, and have yet to upload them.
-        long oldest = parts.segments().oldest();
-        long onPeers = parts.peers().firstUnstored(oldest, oldest);
         boolean isFilled = surveyed != null
                 && survey.claim() == surveyed.claim()
                 && StoreSurvey.listsAll(store, from, to, node.geometry().segmentBytes())
-                && StoreSurvey.listsAll(store, onPeers, oldest, node.geometry().segmentBytes());
+                && hasWhatPeersMayKeep();
         if (isFilled && parts.peers().majorityAnswers()) {
             deleteIfAllowed(() -> store.delete(StoreClaims.UNFILLED));
         }
         return isFilled;
+    }
+
+    /** A voter or standby may keep older segments than this node, and have yet to upload them. */
+    private boolean hasWhatPeersMayKeep() {
+        long oldest = parts.segments().oldest();
+        long onPeers = parts.peers().mayBeKeptFrom(oldest);
+        if (onPeers >= oldest) {
+            return true;
+        }
+        long from = Math.clamp(cold.first(), onPeers, oldest);
+        return (from == onPeers || ages.mayExpireBefore(from))
+                && StoreSurvey.listsAll(store, from, oldest, node.geometry().segmentBytes());
     }
 
     /** A store that deletes nothing, such as a write-once mount, has the stream all the same. */
