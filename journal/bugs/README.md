@@ -411,6 +411,13 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-496: `umask 177` kept commands from writing their files](other-496-a-strict-umask-blocked-key-files.md)
 - [other-527: a failed write left its draft in a folder store](other-527-a-failed-write-left-its-draft.md)
 - [other-528: a backup did not put back its record of the history](other-528-a-backup-did-not-put-back-its-history.md)
+- [wrong-498: FIX fills came again after the results' cluster had accepted a loss](wrong-498-fix-fills-came-again-after-a-loss.md)
+- [loss-560: a FIX Reject was lost at a reset](loss-560-a-fix-reject-was-lost-at-a-reset.md)
+- [hang-561: an `onAlert` that blocked withheld a service's outputs](hang-561-a-slow-alert-withheld-outputs.md)
+- [hang-562: a checked exception from a handler withheld the outputs of earlier inputs](hang-562-a-checked-exception-withheld-outputs.md)
+- [wrong-563: a service's copy whose twin opened during an accepted loss carried on](wrong-563-a-copy-published-across-a-loss.md)
+- [other-564: a runner with `snapshotEvery(0)` and a store alerted falsely](other-564-a-false-alert-of-old-snapshots.md)
+- [other-565: the FIX gateway rejected an order with SecurityType=CS](other-565-fix-rejected-common-stock.md)
 - [wrong-439: a duplicate ClOrdID called a live order rejected](wrong-439-a-duplicate-called-a-live-order-rejected.md)
 - [wrong-523: `verify` took a standby's word on what had expired](wrong-523-verify-took-a-standbys-expiry.md)
 - [wrong-524: damaged copies were set aside while a standby was down](wrong-524-copies-were-set-aside-while-a-standby-was-down.md)

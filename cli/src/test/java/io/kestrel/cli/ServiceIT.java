@@ -86,6 +86,22 @@ class ServiceIT {
         public void deleteIf(Predicate<String> isObsolete) {}
     }
 
+    private static final class FailingOnTheSecond implements Service {
+        @Override
+        public void onMessage(Message message, Context context) {
+            if (message.seq() == 2) {
+                throw new IllegalStateException("poison");
+            }
+            context.emit(message.client(), message.bytes());
+        }
+
+        @Override
+        public void save(DataOutputStream out) {}
+
+        @Override
+        public void load(DataInputStream in, int version) {}
+    }
+
     @Test
     void newVersionStartsFromASnapshotComparesAndTakesOverWhileAWrongOneStops() {
         try (ProcessCluster cluster = ProcessCluster.started(3);
@@ -222,6 +238,39 @@ class ServiceIT {
             Run.until("an alert", () -> alerts.stream().anyMatch(alert -> alert.contains(" s in " + hanging)));
         } finally {
             testHasEnded.complete(null);
+        }
+    }
+
+    @Test
+    void alertThatBlocksWithholdsNoOutput() {
+        CompletableFuture<Void> pager = new CompletableFuture<>();
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                Kestrel reader = cluster.connect(Via.UDP);
+                Subscription answers = reader.subscribe(From.START, Filter.topic(1))) {
+            cluster.publish(1, "a\nb\n");
+            try (ServiceRunner _ = builder(cluster).onAlert(_ -> pager.join()).start(FailingOnTheSecond::new)) {
+                try {
+                    assertThat(next(answers)).isEqualTo("a");
+                } finally {
+                    pager.complete(null);
+                }
+            }
+        }
+    }
+
+    @Test
+    void runnerThatTakesNoSnapshotsJudgesThoseInTheStore() throws IOException {
+        List<String> alerts = new CopyOnWriteArrayList<>();
+        try (ProcessCluster cluster = ProcessCluster.started(3, "retention=8s");
+                S3Proxy server = new S3Proxy(cluster.folder);
+                BucketSnapshots bucket = new BucketSnapshots("s3://archive/snapshots", server.endpoint());
+                ServiceRunner _ = builder(cluster)
+                        .snapshotStore(bucket)
+                        .snapshotEvery(Duration.ZERO)
+                        .onAlert(alerts::add)
+                        .start(() -> new Summing(1))) {
+            Run.until("an alert", () -> !alerts.isEmpty());
+            assertThat(alerts.getFirst()).contains(" s in s3://archive/snapshots");
         }
     }
 

@@ -287,7 +287,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /** The position at which the latest history that it knows of starts; 0 unless a loss has been accepted. */
-    long historyStart() {
+    public long historyStart() {
         return cursor.history().id();
     }
 

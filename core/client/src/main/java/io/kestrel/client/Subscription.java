@@ -198,6 +198,14 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
                 : number;
     }
 
+    /** As {@link #firstNumberFrom}, for a position. */
+    public long firstPositionFrom(long position) {
+        History history = subscriber.history();
+        return history.offsetOf(position) == History.LOST
+                ? history.jumpAfter(From.position(position)).position()
+                : position;
+    }
+
     /** Any thread may close it, which ends the reader's wait. */
     @Override
     public void close() {

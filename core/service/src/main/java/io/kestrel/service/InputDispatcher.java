@@ -7,6 +7,7 @@ import io.kestrel.log.Topic;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.reflect.UndeclaredThrowableException;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -54,7 +55,7 @@ final class InputDispatcher implements Subscriber.Handler, Context {
             try {
                 beginInput(message.position(), message.timeNs());
                 service.onMessage(message, this);
-            } catch (RuntimeException | Error e) {
+            } catch (Throwable e) {
                 fail(e);
             }
             endInput();
@@ -68,7 +69,7 @@ final class InputDispatcher implements Subscriber.Handler, Context {
             if (event.kind() != Event.Kind.TIME && event.client() != client) {
                 service.onEvent(event, this);
             }
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             fail(e);
         }
         endInput();
@@ -122,11 +123,14 @@ final class InputDispatcher implements Subscriber.Handler, Context {
         return failure != null;
     }
 
+    /** The failure may be a checked exception, which handlers in other languages of the JVM throw freely. */
     void throwIfFailed() {
         if (failure instanceof Error error) {
             throw error;
         } else if (failure instanceof RuntimeException exception) {
             throw exception;
+        } else if (failure != null) {
+            throw new UndeclaredThrowableException(failure, failure.getMessage());
         }
     }
 

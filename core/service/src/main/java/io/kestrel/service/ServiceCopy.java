@@ -1,6 +1,7 @@
 package io.kestrel.service;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.client.Failure;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscriber;
 import io.kestrel.log.Filter;
@@ -57,6 +58,8 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     private final Network network;
     private final Subscriber inputs;
     private final Subscriber outputs;
+    private final LossWatch inputLosses = new LossWatch();
+    private final LossWatch outputLosses = new LossWatch();
 
     private volatile boolean isPromoted;
     private final AtomicLong matchedOutputs = new AtomicLong();
@@ -158,7 +161,8 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         int work = wantsInputs() ? pollInputs() : 0;
         long handledEnd = handledEnd();
         matcher.match(handledEnd);
-        work += isPromoted ? publish() : 0;
+        boolean precedesLoss = inputLosses.hasSeenLoss(inputs) || outputLosses.hasSeenLoss(outputs);
+        work += isPromoted ? publish(precedesLoss) : 0;
         work += wantsOutputs() ? poll(outputs, matcher) : 0;
         sourceAlert.check(wantsOutputs() && outputs.lacksSource() ? outputs : inputs);
         matcher.match(handledEnd);
@@ -233,7 +237,10 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         return inputs.isLocated() ? inputs.position() : position.getPlain();
     }
 
-    private int publish() {
+    private int publish(boolean precedesLoss) {
+        if (precedesLoss) {
+            throw Twin.cannotPublish(setup.client, Failure.LOST);
+        }
         if (publisher == null) {
             publisher = new CopyPublisher(setup, network, matcher);
         }

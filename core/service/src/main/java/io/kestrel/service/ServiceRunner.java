@@ -105,9 +105,9 @@ public final class ServiceRunner implements AutoCloseable {
             return this;
         }
 
-        /** Takes a sentence for the operator, on any thread, whenever snapshots fail or grow old, a handler throws, or the outputs' cluster is away at the start. By default it is logged as a warning, as it is if the listener throws. */
+        /** Takes a sentence for the operator, on a thread of its own, whenever snapshots fail or grow old, a handler throws, or the outputs' cluster is away at the start. By default it is logged as a warning, as it is if the listener throws. A start and a close wait up to 5 s for the listener. */
         public Builder onAlert(Consumer<String> listener) {
-            alerts = alert -> runOrLog(() -> listener.accept(alert), "onAlert has failed to pass this on: " + alert);
+            alerts = listener;
             return this;
         }
 
@@ -118,7 +118,12 @@ public final class ServiceRunner implements AutoCloseable {
          * @throws KestrelException if the inputs' cluster does not answer within 5 s, or either cluster no longer has what follows the snapshot, or rejects its key
          */
         public ServiceRunner start(Supplier<? extends Service> services) {
-            return new ServiceRunner(this, services);
+            AlertQueue queue = new AlertQueue(alerts);
+            try {
+                return new ServiceRunner(this, services, queue);
+            } finally {
+                queue.flush();
+            }
         }
 
         ServiceCopy.Setup setup() {
@@ -128,7 +133,7 @@ public final class ServiceRunner implements AutoCloseable {
 
     private final ServiceCopy.Setup setup;
     private final Supplier<? extends Service> services;
-    private final Consumer<String> alerts;
+    private final AlertQueue alerts;
     private final Duration snapshotGap;
     private final Service service;
     private final SnapshotAge snapshotAge;
@@ -141,10 +146,10 @@ public final class ServiceRunner implements AutoCloseable {
     private final CompletableFuture<Void> end = new CompletableFuture<>();
     private boolean isPromoted;
 
-    private ServiceRunner(Builder builder, Supplier<? extends Service> services) {
+    private ServiceRunner(Builder builder, Supplier<? extends Service> services, AlertQueue alerts) {
         this.setup = builder.setup();
         this.services = services;
-        this.alerts = builder.alerts;
+        this.alerts = alerts;
         this.snapshotGap = builder.snapshotGap;
         this.service = services.get();
         int version = service.version();
@@ -167,7 +172,7 @@ public final class ServiceRunner implements AutoCloseable {
                 promote();
             }
         } catch (RuntimeException e) {
-            close();
+            stop();
             throw e;
         }
     }
@@ -193,7 +198,10 @@ public final class ServiceRunner implements AutoCloseable {
             long uploadGapNs = Math.ceilDiv(TimeUnit.NANOSECONDS.convert(snapshotGap), 2);
             mirror.ifPresent(shared -> repeat("snapshot-upload", uploadGapNs, shared::upload));
         }
-        repeat("snapshot-age", snapshotAge.checkGapNs(), () -> snapshotAge.check(mirror, copy.startTimeNs()));
+        repeat(
+                "snapshot-age",
+                snapshotAge.checkGapNs(),
+                () -> snapshotAge.check(mirror, snapshotGap.isPositive(), copy.startTimeNs()));
     }
 
     /** The position of the snapshot from which this copy started, or the first position if it had none. */
@@ -234,7 +242,15 @@ public final class ServiceRunner implements AutoCloseable {
 
     /** Not from a handler. */
     @Override
-    public synchronized void close() {
+    public void close() {
+        try {
+            stop();
+        } finally {
+            alerts.flush();
+        }
+    }
+
+    private synchronized void stop() {
         end.complete(null);
         CloseHelper.closeAll(opened);
         opened.clear();

@@ -44,19 +44,28 @@ final class SnapshotAge {
         }
     }
 
-    /** @param startTimeNs as {@link ServiceCopy#startTimeNs} */
-    void check(Optional<SnapshotMirror> mirror, long startTimeNs) {
+    /**
+     * A runner that takes no snapshots fills neither its folder nor the store, so with a store it judges what the other runners have put there.
+     *
+     * @param startTimeNs as {@link ServiceCopy#startTimeNs}
+     */
+    void check(Optional<SnapshotMirror> mirror, boolean takesSnapshots, long startTimeNs) {
+        boolean reliesOnStore = mirror.isPresent() && !takesSnapshots;
+        Object place = reliesOnStore ? mirror.get().store() : folder;
         try {
-            if (!alertIfOld(folder.newestMark(version), startTimeNs, folder)) {
-                mirror.ifPresent(shared -> alertIfOld(shared.lastUploaded(), startTimeNs, shared.store()));
+            if (reliesOnStore) {
+                alertIfOld(mirror.get().newestStoredTimeNs(), startTimeNs, place);
+            } else if (!alertIfOld(folder.newestMark(version).map(SnapshotFolder.Mark::timeNs), startTimeNs, place)) {
+                mirror.ifPresent(shared -> alertIfOld(shared.lastUploadedTimeNs(), startTimeNs, shared.store()));
             }
-        } catch (IOException e) {
-            alerts.accept("Service " + setup.client() + " cannot read " + folder + " (" + e + "); check that folder.");
+        } catch (IOException | RuntimeException e) {
+            alerts.accept("Service " + setup.client() + " cannot read " + place + " (" + e + "); check that "
+                    + (reliesOnStore ? "store." : "folder."));
         }
     }
 
-    private boolean alertIfOld(Optional<SnapshotFolder.Mark> newest, long startTimeNs, Object place) {
-        long neededFromNs = newest.map(SnapshotFolder.Mark::timeNs).orElse(startTimeNs);
+    private boolean alertIfOld(Optional<Long> newestTimeNs, long startTimeNs, Object place) {
+        long neededFromNs = newestTimeNs.orElse(startTimeNs);
         boolean isOld = neededFromNs != 0 && isOld(neededFromNs);
         if (isOld) {
             alerts.accept("Service " + setup.client() + " has no snapshot of the last "

@@ -25,7 +25,7 @@ final class SnapshotMirror {
             Comparator.comparing(Upload::name).reversed();
 
     /** The name holds the position and the time, by which it sorts, and a random part, as two copies may save at one position. */
-    private record Upload(String name, long position, int version) {}
+    private record Upload(String name, long position, long timeNs, int version) {}
 
     private final SnapshotFolder folder;
     private final SnapshotStore store;
@@ -41,7 +41,7 @@ final class SnapshotMirror {
         this.client = client;
         this.version = version;
         this.alerts = alerts;
-        this.names = Pattern.compile("service-" + client + "-(\\d{19})-\\d{19}-v(-?\\d+)-[-0-9a-f]{36}");
+        this.names = Pattern.compile("service-" + client + "-(\\d{19})-(\\d{19})-v(-?\\d+)-[-0-9a-f]{36}");
     }
 
     /** As {@link #fetch()}, but a store that takes longer is an alert. If the folder's own snapshot will do, the fetch then goes on in the background. */
@@ -113,8 +113,13 @@ final class SnapshotMirror {
     }
 
     /** Of the last snapshot that this mirror has uploaded. For any thread. */
-    Optional<SnapshotFolder.Mark> lastUploaded() {
-        return Optional.ofNullable(uploaded);
+    Optional<Long> lastUploadedTimeNs() {
+        return Optional.ofNullable(uploaded).map(SnapshotFolder.Mark::timeNs);
+    }
+
+    /** Of the newest snapshot in the store that this version can read, whoever has uploaded it. For any thread. */
+    Optional<Long> newestStoredTimeNs() throws IOException {
+        return readable().stream().findFirst().map(Upload::timeNs);
     }
 
     SnapshotStore store() {
@@ -173,6 +178,10 @@ final class SnapshotMirror {
     private Optional<Upload> parse(String name) {
         return Optional.of(names.matcher(name))
                 .filter(Matcher::matches)
-                .map(parts -> new Upload(name, Long.parseLong(parts.group(1)), Integer.parseInt(parts.group(2))));
+                .map(parts -> new Upload(
+                        name,
+                        Long.parseLong(parts.group(1)),
+                        Long.parseLong(parts.group(2)),
+                        Integer.parseInt(parts.group(3))));
     }
 }

@@ -24,11 +24,11 @@ final class Twin implements Publisher.Listener, AutoCloseable {
         if (publisher.state() != Publisher.State.OPEN
                 && publisher.state() != Publisher.State.OPENING
                 && publisher.endedBy().orElse(null) != Failure.SHUT_OUT) {
-            throw cannotPublish(publisher.endedBy().orElseThrow());
+            throw cannotPublish(publisher.client(), publisher.endedBy().orElseThrow());
         }
         // A twin that sends no message would never be told, and its requests for the time would be ignored.
         if (publisher.state() == Publisher.State.OPEN && publisher.precedesLoss()) {
-            throw cannotPublish(Failure.LOST);
+            throw cannotPublish(publisher.client(), Failure.LOST);
         }
         return work;
     }
@@ -48,7 +48,7 @@ final class Twin implements Publisher.Listener, AutoCloseable {
         connection.close();
     }
 
-    private KestrelException cannotPublish(Failure why) {
-        return new KestrelException("Service " + publisher.client() + " cannot publish: " + why.reason() + ".");
+    static KestrelException cannotPublish(int client, Failure why) {
+        return new KestrelException("Service " + client + " cannot publish: " + why.reason() + ".");
     }
 }

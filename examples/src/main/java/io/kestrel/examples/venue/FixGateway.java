@@ -104,8 +104,12 @@ public final class FixGateway {
             });
             startThread("publisher-" + client, entry.pipeline::run);
             // The client has no orders yet, so this request only shows where the orders' stream ends.
-            outbox.keepToStream(outputs.streamId(), () -> entry.cancelAll().join());
-            FixSession session = new FixSession(settings, entry, messages, outbox);
+            outbox.keepToStream(
+                    outputs.streamId(),
+                    outputs::firstPositionFrom,
+                    () -> entry.cancelAll().join());
+            FixSession session = new FixSession(
+                    settings, entry, messages, outbox, new UnconfirmedRejects(messages, fileOf(client, "rejects")));
             sessions.put(id, session);
             startThread("requests-" + client, entry::followRequests);
             startThread("reports-" + client, () -> outputs.follow(session::wake));

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.MessageUtils;
@@ -67,11 +68,20 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
         store.listenForResets(this);
     }
 
-    /** Before the first report of that stream. Each stream uses the same positions again, so those of another are forgotten. */
-    void keepToStream(long streamId, LongSupplier ordersEnd) throws IOException {
+    /**
+     * Before the first report of that stream. Each stream uses the same positions again, so those of another are forgotten.
+     *
+     * @param firstPositionFrom as {@link StreamCopy#firstPositionFrom}
+     */
+    void keepToStream(long streamId, LongUnaryOperator firstPositionFrom, LongSupplier ordersEnd) throws IOException {
         if (mark.streamId() != streamId && mark.streamId() != ReportMark.NONE) {
             storedPosition = ReportMark.NONE;
             mark = mark.ofNextStream(store.getNextSenderMsgSeqNum());
+        }
+        long newestSent = Math.max(storedPosition, Math.max(mark.settled(), mark.maybeSent()));
+        long afterLoss = firstPositionFrom.applyAsLong(newestSent);
+        if (afterLoss != newestSent) {
+            mark = mark.ofHistoryFrom(afterLoss);
         }
         save(mark.at(streamId, ordersEnd), true);
         store.syncFolder();
@@ -83,7 +93,7 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
         if (position > mark.settled() && Output.of(output).inputPosition() < mark.firstInput()) {
             System.err.println("Client " + output.topic() + " is not sent "
                     + report.toString().replace('\u0001', '|')
-                    + ", as it may have had that before the results were formatted; reconcile it by hand.");
+                    + ", as it may have had that before the results were lost or formatted; reconcile it by hand.");
         } else if (position > mark.settled()) {
             // A new stream uses the same positions again, and the counterparty would take their reports for repeats.
             String suffix = mark.earlierStreams() == 0 ? "" : "-" + mark.earlierStreams();

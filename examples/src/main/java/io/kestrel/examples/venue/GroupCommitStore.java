@@ -194,7 +194,11 @@ final class GroupCommitStore implements MessageStore {
         }
     }
 
-    /** The time of the last reset, which names the present run of sequence numbers. */
+    /** The time in milliseconds of the last reset, which names the present run of sequence numbers. */
+    long run() {
+        return creationTime.toInstant().toEpochMilli();
+    }
+
     @Override
     public Date getCreationTime() {
         return creationTime;

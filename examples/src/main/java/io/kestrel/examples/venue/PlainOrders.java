@@ -21,8 +21,10 @@ import quickfix.field.OrderCapacity;
 import quickfix.field.OrderQty;
 import quickfix.field.Price;
 import quickfix.field.PriceType;
+import quickfix.field.Product;
 import quickfix.field.QtyType;
 import quickfix.field.SecondaryClOrdID;
+import quickfix.field.SecurityType;
 import quickfix.field.SettlCurrency;
 import quickfix.field.SettlType;
 import quickfix.field.SolicitedFlag;
@@ -41,6 +43,8 @@ final class PlainOrders {
             SettlCurrency.FIELD, FixGateway.CURRENCY,
             PriceType.FIELD, String.valueOf(PriceType.PER_UNIT),
             QtyType.FIELD, String.valueOf(QtyType.UNITS),
+            SecurityType.FIELD, SecurityType.COMMON_STOCK,
+            Product.FIELD, String.valueOf(Product.EQUITY),
             SettlType.FIELD, "0");
 
     /** Fields that the gateway reads itself, or that change nothing about how an order trades. */

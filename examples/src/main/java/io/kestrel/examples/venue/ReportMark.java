@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  *
  * @param streamId the results' stream, to which the positions belong, or {@link #NONE} until that is known
  * @param earlierStreams on how many streams the session has reported before this one
- * @param firstInput the results of inputs before this position of the orders' stream may have been reported from an earlier stream
+ * @param firstInput the results of inputs before this position of the orders' stream may have been reported from an earlier stream, or from a part that was lost
  * @param firstNumber the store's messages before this MsgSeqNum report on an earlier stream
  * @param settled no report up to this position is ever sent again
  * @param maybeSent the reports up to this position have been in a store that has since been emptied
@@ -58,6 +58,14 @@ record ReportMark(long streamId, int earlierStreams, long firstInput, int firstN
     /** Of a stream that has replaced this one, until {@link #at} says which it is and where the orders end. */
     ReportMark ofNextStream(int nextNumber) {
         return new ReportMark(NONE, earlierStreams + 1, Long.MAX_VALUE, nextNumber, NONE, NONE);
+    }
+
+    /**
+     * After an accepted loss of results that had been reported, which may come again at new positions; until {@link #at} says where the orders end. The new
+     * history's start counts as sent, so that the next start does not take the same loss for another.
+     */
+    ReportMark ofHistoryFrom(long position) {
+        return new ReportMark(streamId, earlierStreams, Long.MAX_VALUE, firstNumber, settled, position);
     }
 
     /** At a start. No input beyond the present end of the orders' stream can have been reported on. */

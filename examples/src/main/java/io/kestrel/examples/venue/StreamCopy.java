@@ -61,6 +61,11 @@ final class StreamCopy {
         return streamId;
     }
 
+    /** As {@link Subscription#firstPositionFrom}. */
+    long firstPositionFrom(long position) {
+        return subscription.firstPositionFrom(position);
+    }
+
     /** Reads the stream until it has passed the message with that number. */
     void readThrough(long number) {
         read(number, CATCH_UP_POLL, () -> {});

@@ -15,11 +15,12 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.agrona.LangUtil;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,7 @@ class ServiceLimitsTest {
     private static final class Answering implements Service {
         int answerBytes = 1;
         long poisonSeq;
+        Exception poison;
         int handled;
 
         @Override
@@ -47,7 +49,7 @@ class ServiceLimitsTest {
             handled++;
             context.emit(message.client(), new byte[answerBytes]);
             if (message.seq() == poisonSeq) {
-                throw new IllegalStateException("poison");
+                LangUtil.rethrowUnchecked(poison);
             }
         }
 
@@ -75,14 +77,16 @@ class ServiceLimitsTest {
         assertThat(service.handled).isEqualTo(1000);
     }
 
-    @Test
-    void inputsBeforeOneOnWhichAHandlerThrowsHaveTheirOutputsAndThatOneHasNone() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inputsBeforeOneOnWhichAHandlerThrowsHaveTheirOutputsAndThatOneHasNone(boolean isChecked) {
         rig = new Rig();
         new Sender(rig, rig.outside, 1).awaitOpen().publish(20);
 
         for (int starts = 1; starts <= 2; starts++) {
             Answering service = new Answering();
             service.poisonSeq = 15;
+            service.poison = isChecked ? new IOException("poison") : new IllegalStateException("poison");
             start(rig.outside, service, 0).copy.promote();
             rig.world.runFor(SECOND);
 
@@ -113,15 +117,20 @@ class ServiceLimitsTest {
         assertThat(deaths).singleElement().asString().contains("outputs 1 to 10, which have expired");
     }
 
-    @Test
-    void copyThatHasNothingToPublishStopsAtAnAcceptedLoss() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void copyThatHasNothingToPublishStopsAtAnAcceptedLoss(boolean opensBeforeTheLoss) {
         Disaster disaster = new Disaster(1, 3, false);
         disaster.writer(1).publish(5);
         Key key = disaster.key(Grant.Role.PUBLISH_SUBSCRIBE, SERVICE);
-        start(disaster.outside, disaster.cluster, key, new Answering(), 0).copy.promote();
+        ServiceCopy copy = start(disaster.outside, disaster.cluster, key, new Answering(), 0).copy;
+        if (opensBeforeTheLoss) {
+            copy.promote();
+        }
         disaster.world.runFor(5 * SECOND);
 
         disaster.sites.forEach(Disaster.Site::kill);
+        copy.promote();
         for (Disaster.Site site : disaster.sites.subList(1, 3)) {
             site.wipe();
             site.start();
