@@ -353,7 +353,8 @@ public final class Node implements AutoCloseable {
         workers.add(new TailCopyWorker(tail, tailNetwork));
         workers.add(new CommitRecorder(host.clock(), resources.network(), storage, writer));
         Collections.addAll(workers, feeds);
-        workers.add(new SegmentProver(node, resources.network(), storage, archiveServices.digester));
+        workers.add(
+                new SegmentProver(node, resources.network(), storage, archiveServices.digester, nodeStatus::hasLeader));
     }
 
     private Retention addHousekeeping(

@@ -112,8 +112,27 @@ class PeerComparisonTest extends LossScenario {
     }
 
     @Test
-    void forgedTailThatNoPeerDisputedInTimeIsStillFoundOutWhenThePeersStart() {
-        cluster.sites.forEach(Site::kill);
+    void nodeThatIsCutOffServesAnUnprovenSegmentOnlyOnceItsPeersAreBack() {
+        site(0).kill();
+        new FolderForger(site(0)).changeMessage(old).reseal(old).removeHashes();
+        site(0).start();
+        site(0).hold("disk-house", 2 * World.SECOND);
+        cluster.world.runFor(World.SECOND);
+        List<Site> peers = cluster.sites.subList(1, 3);
+        peers.forEach(peer -> cluster.fabric.cut(peer.host, site(0).host));
+
+        Disaster.Reader reader = readerOf(0, old);
+        cluster.world.runFor(2 * World.SECOND);
+
+        assertThat(reader.delivered).isEmpty();
+        peers.forEach(peer -> cluster.fabric.mend(peer.host, site(0).host));
+        requireTrueMessage(reader, old);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forgedTailThatNoPeerDisputedInTimeIsStillFoundOutWhenThePeersStart(boolean peersRun) {
+        killNodeZeroAndSilenceItsPeers(peersRun);
         new FolderForger(site(0)).changeMessage(last).removeHashes();
         site(0).start();
         cluster.world.runFor(2 * World.SECOND);
@@ -231,9 +250,10 @@ class PeerComparisonTest extends LossScenario {
         requireForgerToStopAndAllToServeTheTruth();
     }
 
-    @Test
-    void forgedBytesThatPassedInSilenceAreNotProvenToTheNextStart() {
-        cluster.sites.forEach(Site::kill);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forgedBytesThatPassedInSilenceAreNotProvenToTheNextStart(boolean peersRun) {
+        killNodeZeroAndSilenceItsPeers(peersRun);
         last = writer.acknowledged.ceilingKey((last & -SEGMENT_BYTES) - SEGMENT_BYTES);
         new FolderForger(site(0)).changeMessage(last).reseal(last).removeHashes();
         site(0).start();
@@ -381,6 +401,13 @@ class PeerComparisonTest extends LossScenario {
         site(2).kill();
         last = writer.publish(1).acknowledged.lastKey();
         site(0).kill();
+    }
+
+    private void killNodeZeroAndSilenceItsPeers(boolean peersRun) {
+        site(0).kill();
+        cluster.sites
+                .subList(1, 3)
+                .forEach(peersRun ? peer -> peer.hold("disk-notary", 60 * World.SECOND) : Site::kill);
     }
 
     private void forgeWhatNodeTwoLacks() {

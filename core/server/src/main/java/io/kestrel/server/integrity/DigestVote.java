@@ -13,14 +13,15 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether the digest of an unproven segment is the true one. Seals have no key, so whoever rewrote a segment may have rewritten
- * this node's seal too, and each node's seal is only one vote. A majority settles it at once. If the others are silent and a reader
- * waits, the digest is taken unless as many seals are against it as for it, since this may be the only copy.
+ * this node's seal too, and each node's seal is only one vote. A majority settles it at once. If the others are silent under a leader,
+ * and a reader waits, the digest is taken unless as many seals are against it as for it, since this may be the only copy.
  */
 final class DigestVote {
     private static final Logger LOG = LoggerFactory.getLogger(DigestVote.class);
@@ -51,6 +52,7 @@ final class DigestVote {
     private final NodeStorage storage;
     private final SegmentDigester digester;
     private final ArchiveStatusClient statusClient;
+    private final BooleanSupplier hasLeader;
     /** Whether a reader waits for a segment. */
     private final LongPredicate hasReader;
 
@@ -61,7 +63,13 @@ final class DigestVote {
     private long countedNs = Long.MIN_VALUE;
 
     DigestVote(
-            NodeContext node, Network network, NodeStorage storage, SegmentDigester digester, LongPredicate hasReader) {
+            NodeContext node,
+            Network network,
+            NodeStorage storage,
+            SegmentDigester digester,
+            LongPredicate hasReader,
+            BooleanSupplier hasLeader) {
+        this.hasLeader = hasLeader;
         this.hasReader = hasReader;
         this.node = node;
         this.storage = storage;
@@ -78,7 +86,7 @@ final class DigestVote {
                 tallies.put(hashed.segment(), new Tally(hashed, node.slot()));
             }
         }
-        if (nowNs > countedNs + SILENCE_IS_REMEMBERED_NS) {
+        if (nowNs > countedNs + SILENCE_IS_REMEMBERED_NS || !hasLeader.getAsBoolean()) {
             Arrays.fill(unanswered, 0);
         }
         statusClient.poll();

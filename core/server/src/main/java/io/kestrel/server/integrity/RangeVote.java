@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +36,7 @@ final class RangeVote {
      */
     private static final int[] WAITS_MS = {2, 4, 8, 16, 32, 64, 64, 64, 64, 64, 64, 64, 500};
 
-    /** While nothing waits for a range, the backoff stops after this many questions, so no peer comes to count as silent. */
+    /** While nothing waits for a range, or the node has no leader, the backoff stops after this many questions, so no peer comes to count as silent. */
     private static final int UNHURRIED_QUESTIONS = 5;
 
     /** A run of ranges waits for a silent peer once, and not at each range. */
@@ -201,6 +202,7 @@ final class RangeVote {
     private final NodeContext node;
     private final Network network;
     private final NodeStorage storage;
+    private final BooleanSupplier hasLeader;
     private final RangeHasher hasher;
     private final Wire wire;
     private final PacketMac mac;
@@ -217,7 +219,8 @@ final class RangeVote {
 
     private long askedNs = Long.MIN_VALUE;
 
-    RangeVote(NodeContext node, Network network, NodeStorage storage) {
+    RangeVote(NodeContext node, Network network, NodeStorage storage, BooleanSupplier hasLeader) {
+        this.hasLeader = hasLeader;
         this.node = node;
         this.network = network;
         this.storage = storage;
@@ -277,7 +280,12 @@ final class RangeVote {
 
     private void ask(Tally tally, long nowNs) {
         askedNs = nowNs;
-        tally.questions = Math.min(tally.questions + 1, tally.isUrgent ? WAITS_MS.length : UNHURRIED_QUESTIONS);
+        boolean countsSilence = hasLeader.getAsBoolean();
+        if (!countsSilence) {
+            silent.clear();
+        }
+        tally.questions =
+                Math.min(tally.questions + 1, tally.isUrgent && countsSilence ? WAITS_MS.length : UNHURRIED_QUESTIONS);
         tally.askDueNs = nowNs + TimeUnit.MILLISECONDS.toNanos(WAITS_MS[tally.questions - 1]);
         wire.begin(query)
                 .nonce(tally.nonce)

@@ -16,6 +16,7 @@ import io.kestrel.transport.Worker;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -66,7 +67,13 @@ public final class SegmentProver implements Worker {
 
     private Job current;
 
-    public SegmentProver(NodeContext node, Network network, NodeStorage storage, SegmentDigester digester) {
+    /** @param hasLeader a peer's silence counts only while this holds, as otherwise this node may be the one that is cut off */
+    public SegmentProver(
+            NodeContext node,
+            Network network,
+            NodeStorage storage,
+            SegmentDigester digester,
+            BooleanSupplier hasLeader) {
         this.node = node;
         this.network = network;
         this.segments = storage.segments;
@@ -74,8 +81,8 @@ public final class SegmentProver implements Worker {
         this.gate = storage.scheduler.gate(ReadClass.LOOKUP, network);
         this.reader = storage.ownReader(ReadGate.OPEN);
         this.digestVerifier = new DigestVerifier(segments, digester, node.host().memory(), network::giveWay);
-        this.vote = new DigestVote(node, network, storage, digester, jobs::containsKey);
-        this.rangeVote = new RangeVote(node, network, storage);
+        this.vote = new DigestVote(node, network, storage, digester, jobs::containsKey, hasLeader);
+        this.rangeVote = new RangeVote(node, network, storage, hasLeader);
         this.tailCheck = new TailCheck(node, storage, rangeVote);
         this.strideCheck = new StrideCheck(storage, rangeVote);
         this.terms = storage.terms;

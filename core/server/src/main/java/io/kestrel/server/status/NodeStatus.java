@@ -81,6 +81,11 @@ public final class NodeStatus {
         return role == NodeState.Role.LEADER;
     }
 
+    /** Whether the node leads, or hears a leader. */
+    public boolean hasLeader() {
+        return leader != Ballot.NOBODY;
+    }
+
     /** Whether the node has had a leader since its start, or has heard a majority in good standing in its own stream and history. */
     public boolean hasMetMajority() {
         return hasMetMajority;
