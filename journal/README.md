@@ -214,4 +214,5 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Trying to refute the "impossible" known issues](assumptions.md)
 - [The fixes since 9013643: what they have passed, and what they cost](checks-of-the-fixes.md)
 - [Suspects: the archive, cold stores and backups](suspects-store.md)
+- [Suspects: clients and readers](suspects-clients.md)
 - [Suspects: serving, and tests that were eased](suspects-serve.md)

@@ -421,6 +421,10 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-439: a duplicate ClOrdID called a live order rejected](wrong-439-a-duplicate-called-a-live-order-rejected.md)
 - [wrong-523: `verify` took a standby's word on what had expired](wrong-523-verify-took-a-standbys-expiry.md)
 - [wrong-524: damaged copies were set aside while a standby was down](wrong-524-copies-were-set-aside-while-a-standby-was-down.md)
+- [wrong-549: `sub --via shm` falsely said that it was reading over UDP](wrong-549-sub-falsely-warned-of-udp.md)
+- [wrong-550: `sub --to TIME` with a filter left out the last messages](wrong-550-a-filtered-sub-ended-early.md)
+- [wrong-551: a replay was told "Caught up." when it had only found a source](wrong-551-a-replay-was-told-that-it-had-caught-up.md)
+- [wrong-552: live gateways were reported as silent after the nodes had restarted](wrong-552-a-restart-silenced-live-gateways.md)
 - [other-545: a polling publisher that found no room to open gave no reason](other-545-a-refused-publisher-gave-no-reason.md)
 - [other-546: a distant client took 2 MiB more for each new session](other-546-each-wide-session-took-more-memory.md)
 - [wrong-530: `expire` took the operator's segment size for the nodes'](wrong-530-expire-took-another-segment-size.md)

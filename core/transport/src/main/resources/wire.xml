@@ -163,6 +163,7 @@
     <field name="request" id="4" type="int32"/>
     <field name="result" id="5" type="int32"/>
     <field name="expiredMessages" id="6" type="int64" sinceVersion="8" description="For an expired number, how many messages precede the position; otherwise 0"/>
+    <field name="hasPassedTime" id="7" type="int8" sinceVersion="8" description="1 if a time was found before the end of the stream"/>
   </sbe:message>
   <sbe:message name="Demand" id="22" description="Followed by the gaps">
     <field name="session" id="1" type="int64"/>

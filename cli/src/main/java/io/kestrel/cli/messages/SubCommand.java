@@ -47,6 +47,7 @@ public final class SubCommand implements Runnable {
     private static final Duration LEADER_PATIENCE = Duration.ofSeconds(5);
     private static final Duration SOURCE_PATIENCE = Duration.ofSeconds(15);
     private static final Duration LOOK_AROUND = Duration.ofMillis(200);
+    private static final int LOOKS_BEFORE_WARNING = 20;
 
     @Mixin
     ClientOptions options;
@@ -118,8 +119,8 @@ public final class SubCommand implements Runnable {
 
     /** What has been said of the present lack of a source. */
     private final Set<String> toldReasons = new HashSet<>();
-    /** Null once it has warned. */
-    private Deadline sharesMemoryBy = new Deadline(LEADER_PATIENCE);
+    /** A replay can be level over UDP for a moment before it enters shared memory, so only a run of such looks counts. */
+    private int levelLooksOverUdp;
 
     public static From parsePlace(String text) {
         try {
@@ -251,14 +252,13 @@ public final class SubCommand implements Runnable {
     }
 
     private void warnIfLiveOverUdp(Subscriber subscriber) {
-        if (via != Via.SHM || sharesMemoryBy == null) {
+        if (via != Via.SHM || levelLooksOverUdp == LOOKS_BEFORE_WARNING) {
             return;
         }
         if (subscriber.via() == Via.SHM || !subscriber.isLocated() || !subscriber.hasSource()) {
-            sharesMemoryBy = new Deadline(LEADER_PATIENCE);
-        } else if (sharesMemoryBy.hasPassed() && subscriber.lagBytes() == 0) {
+            levelLooksOverUdp = 0;
+        } else if (subscriber.lagBytes() == 0 && ++levelLooksOverUdp == LOOKS_BEFORE_WARNING) {
             Errors.say("Reading over UDP, as no node or relay on this host shares a current stream with this user.");
-            sharesMemoryBy = null;
         }
     }
 

@@ -115,6 +115,7 @@ public final class Subscriber implements AutoCloseable {
     private final StalenessTracker backlog;
     private final Cursor cursor;
 
+    private Place startPlace;
     private boolean located;
 
     private boolean polling;
@@ -460,12 +461,18 @@ public final class Subscriber implements AutoCloseable {
         return 1;
     }
 
-    private void locateAgain() {
+    /** Once it is located: as {@link Place#hasPassedTime}. */
+    boolean hasPassedTime() {
+        return startPlace.hasPassedTime();
+    }
+
+    void locateAgain() {
         located = false;
         locator.enter(cursor.history());
     }
 
     private void start(Place place) {
+        startPlace = place;
         locator.close();
         located = true;
         cursor.startAt(place.position());

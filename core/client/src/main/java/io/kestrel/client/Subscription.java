@@ -128,7 +128,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     /**
      * Whether it was live, fell behind, and has not yet caught up. It falls behind when {@link #next} returns a message
      * that has been committed for longer than {@code behind_after}, or that has left memory. It has caught up when
-     * {@code next} finds nothing more, or returns a message of less than half that age. It is also behind while it {@linkplain #whyNoSource has no source}.
+     * {@code next} finds nothing more, or returns a message of less than half that age. It is also behind while it {@linkplain #whyNoSource has no source}, and then until it is level.
      * Any thread may ask.
      */
     public boolean isBehind() {
@@ -347,6 +347,12 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         @Override
         public void onEvent(Event event) {
             ready.add(event);
+        }
+
+        /** A replay must not seem to have caught up merely because it has found a source again. */
+        @Override
+        public void onSourceLost(long position) {
+            behind = !live;
         }
 
         @Override

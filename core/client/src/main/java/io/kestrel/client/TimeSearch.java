@@ -35,11 +35,15 @@ public final class TimeSearch implements AutoCloseable {
             // A reader that has yet to get there must itself be told if it has missed anything.
             return OptionalLong.of(e.oldestPosition());
         } catch (KestrelException _) {
-            // The stream has yet to reach the time, and the next poll asks again. Any other trouble is for the reader
-            // to meet.
+            // Any other trouble is for the reader to meet.
             return OptionalLong.empty();
         }
         if (!scout.isLocated()) {
+            return OptionalLong.empty();
+        }
+        if (!scout.hasPassedTime()) {
+            // Messages with earlier stamps may still follow the source's end.
+            scout.locateAgain();
             return OptionalLong.empty();
         }
         // A source names the start of a stride if all of that is too early. What follows may be missing, so it must be

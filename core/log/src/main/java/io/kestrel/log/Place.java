@@ -6,8 +6,9 @@ package io.kestrel.log;
  * @param batch where reading must start, so that the checksum can be verified
  * @param position where delivery starts; for a failure, the oldest position kept or the end of the stream
  * @param expiredMessages for an expired message number, how many messages precede the position; 0 if the source has not said
+ * @param hasPassedTime for a time, whether the source has said that its stream goes on past it. Otherwise the place may be only its end.
  */
-public record Place(Result result, long batch, long position, long expiredMessages) {
+public record Place(Result result, long batch, long position, long expiredMessages, boolean hasPassedTime) {
     /** The order is part of the wire format. */
     public enum Result {
         FOUND,
@@ -21,16 +22,20 @@ public record Place(Result result, long batch, long position, long expiredMessag
     }
 
     public Place(Result result, long batch, long position) {
-        this(result, batch, position, 0);
+        this(result, batch, position, 0, false);
     }
 
     public static Place at(long batch) {
         return new Place(Result.FOUND, batch, batch);
     }
 
+    public static Place ofPassedTime(long batch) {
+        return new Place(Result.FOUND, batch, batch, 0, true);
+    }
+
     /** The answer to an expired message number, where so many messages precede the oldest position kept. */
     public static Place expired(long oldest, long messagesBefore) {
-        return new Place(Result.EXPIRED, 0, oldest, messagesBefore);
+        return new Place(Result.EXPIRED, 0, oldest, messagesBefore, false);
     }
 
     public static Place failure(Result result, long position) {

@@ -17,10 +17,34 @@ import io.kestrel.transport.Grant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gateway reports of itself must reach the leader: that it lives, and the time that it waits for. */
 class PresenceTest {
     private static final Settings USUAL = Rig.realisticSettings(Map.of());
+
+    @ParameterizedTest
+    @ValueSource(ints = {1500, 2000, 2800})
+    void gatewayThatPollsSlowlyIsNotReportedAfterTheNodesHaveRestarted(int gapMs) {
+        Rig rig = new Rig(USUAL);
+        List<Event> events = StreamEventsTest.listen(rig);
+        Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen();
+        Sender dead = new Sender(rig, rig.outside, 2).awaitOpen();
+        gateway.program.tasks().forEach(task -> task.hold(3600 * SECOND));
+        dead.program.kill();
+
+        rig.handOut(rig.nodeKey);
+        for (int i = 0; i < 10; i++) {
+            gateway.connection.poll();
+            rig.world.runFor(gapMs * MS);
+        }
+
+        assertThat(events)
+                .filteredOn(event -> event.kind() == Kind.SILENT)
+                .map(Event::client)
+                .containsExactly(2);
+    }
 
     @Test
     void winnerOfTwoResumptionsIsNotReportedAsClosedWhenTheLoserCloses() {

@@ -5,18 +5,23 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.client.Delivery;
 import io.kestrel.client.Message;
+import io.kestrel.client.PlainClient;
 import io.kestrel.client.Subscriber;
+import io.kestrel.client.Subscription;
 import io.kestrel.log.From;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 /** A reader that its source does not serve must find another, or be told. */
@@ -27,6 +32,26 @@ class UnservedReaderTest implements Subscriber.Handler {
     private final Program reader = host.start("reader");
     private final Key relayKey = rig.key(Grant.Role.RELAY, 0);
     private final List<String> seen = new ArrayList<>();
+
+    @Test
+    void replayThatFindsASourceAgainStaysBehindUntilItIsLevel() {
+        Rig own = new Rig();
+        new Sender(own, own.outside, 1).awaitOpen().publish(500);
+        try (Subscription replay = PlainClient.subscribe(
+                own.outside.start("reader").host(), own.cluster, own.key(Grant.Role.SUBSCRIBE, 0), From.START)) {
+            LongSupplier nextSeq =
+                    () -> replay.next(Duration.ZERO).map(Delivery::seq).orElse(0L);
+            own.await("it has begun", () -> nextSeq.getAsLong() == 10);
+            own.hosts.forEach(node -> own.fabric.cut(node, own.outside));
+            own.await("it has no source", () -> nextSeq.getAsLong() == 0 && replay.isBehind());
+            own.hosts.forEach(node -> own.fabric.mend(node, own.outside));
+
+            own.await("it is half way", () -> nextSeq.getAsLong() == 250);
+
+            assertThat(replay.isBehind()).isTrue();
+            own.await("it is level", () -> nextSeq.getAsLong() == 0 && !replay.isBehind());
+        }
+    }
 
     @Test
     void readerThatIsCutOffIsToldButNotOfAQuietStreamOrAFailOver() {

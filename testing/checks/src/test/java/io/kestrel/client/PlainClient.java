@@ -1,6 +1,9 @@
 package io.kestrel.client;
 
 import io.kestrel.client.publish.FenceRequest;
+import io.kestrel.log.Filter;
+import io.kestrel.log.From;
+import io.kestrel.log.StreamId;
 import io.kestrel.log.Topic;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Host;
@@ -118,6 +121,11 @@ public final class PlainClient {
     private Caller open(int client, boolean twin, long firstSeq, int resumeCode) {
         return new Caller(
                 gatewayWorker.open(client, twin, new FenceRequest(host.clock().nanoTime(), firstSeq, resumeCode)));
+    }
+
+    /** As {@link Kestrel#subscribe}. It must be read with no patience. */
+    public static Subscription subscribe(Host host, Cluster cluster, Key key, From from) {
+        return new Subscription(host, cluster, key, from, StreamId.UNKNOWN, Filter.ALL, Kestrel.Options.DEFAULTS);
     }
 
     /** What {@link Subscription#lastNumber} and {@link Kestrel#messageCount} rest on. */

@@ -73,7 +73,12 @@ final class SeekRequest {
                 || result == Place.Result.MISSING
                 || (result == Place.Result.EXPIRED && from.kind() == From.Kind.POSITION);
         if (isOfOwnStream && !othersMayKnow) {
-            end(new Place(result, found.batch(), found.position(), Math.max(0, found.expiredMessages())));
+            end(new Place(
+                    result,
+                    found.batch(),
+                    found.position(),
+                    Math.max(0, found.expiredMessages()),
+                    found.hasPassedTime() == 1));
         }
         return result;
     }

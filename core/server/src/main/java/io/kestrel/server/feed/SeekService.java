@@ -4,6 +4,7 @@ import io.kestrel.log.From;
 import io.kestrel.log.Place;
 import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.replay.ReadRequest;
+import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.FoundEncoder;
 import io.kestrel.transport.wire.SeekDecoder;
 import java.util.ArrayDeque;
@@ -110,6 +111,7 @@ final class SeekService {
             return false;
         }
         Place place = search.lookup.result();
+        boolean hasPassedTime = search.from.kind() == From.Kind.TIME && place.result() == Place.Result.FOUND;
         if (place.result() == Place.Result.AHEAD) {
             if (!feed.terms.isCurrent(nowNs) || feed.terms.commit() == 0) {
                 place = Place.failure(Place.Result.UNAVAILABLE, 0);
@@ -117,7 +119,7 @@ final class SeekService {
                 place = Place.at(place.position());
             }
         }
-        send(search.subscriberSession, search.request, place);
+        send(search.subscriberSession, search.request, hasPassedTime ? Place.ofPassedTime(place.batch()) : place);
         return true;
     }
 
@@ -129,7 +131,8 @@ final class SeekService {
                 .position(place.position())
                 .request(request)
                 .result(place.result().ordinal())
-                .expiredMessages(place.expiredMessages());
+                .expiredMessages(place.expiredMessages())
+                .hasPassedTime(Wire.flag(place.hasPassedTime()));
         subscriberSession.session.send(feed.wire, feed.socket);
     }
 }

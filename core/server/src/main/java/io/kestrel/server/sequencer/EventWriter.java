@@ -11,6 +11,7 @@ import io.kestrel.server.ingress.SequencerPipe;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.runtime.GatewayReports;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Address;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochNanoClock;
 
@@ -31,6 +32,11 @@ public final class EventWriter {
     /** The client table is reviewed in slices, so that no message waits behind a large one. */
     private static final int CLIENTS_PER_CYCLE = 64;
 
+    /** A handshake takes so many more polls than a report does, and a gateway need poll only once in a timeout. */
+    private static final int HANDSHAKE_POLLS = 3;
+    /** The JDK keeps a name's address for 30 s, and a client asks it again each second. */
+    private static final long NAME_CACHE_NS = TimeUnit.SECONDS.toNanos(31);
+
     private final Sequencer sequencer;
     private final SequencerPipe[] lanes;
     private final ClientTable clients;
@@ -39,6 +45,8 @@ public final class EventWriter {
     private final Quorum quorum;
     private final EpochNanoClock stamps;
     private final long timeoutNs;
+    /** A restarted node has no sessions, and may have a new address. Until then, a live gateway may be unable to report to it. */
+    private final long reachableNs;
 
     private long observedNs;
     private long listenedUntilNs;
@@ -67,6 +75,10 @@ public final class EventWriter {
         this.timeoutNs = node.settings().gatewayTimeoutNs();
         this.listenedUntilNs = node.nowNs();
         this.lookDueNs = listenedUntilNs + LOOK_NS;
+        long returnNs = HANDSHAKE_POLLS * timeoutNs
+                + (Address.isNamed(node.cluster().laneAddress(node.id(), 0)) ? NAME_CACHE_NS : 0);
+        this.reachableNs =
+                ConnectedKeys.listeningSinceNs(lanes, listenedUntilNs) + (replica.isRestarted() ? returnNs : 0);
         clients.setFenceListener(this::watch);
     }
 
@@ -122,7 +134,9 @@ public final class EventWriter {
         if (holder.isHeard || holder.lastSeq != client.lastSeq()) {
             holder.isHeard = false;
             holder.lastSeq = client.lastSeq();
-            holder.heardNs = observedNs + Math.min(nowNs - listenedUntilNs, 2 * MAX_STEP_NS);
+            holder.heardNs = observedNs
+                    + Math.min(nowNs - listenedUntilNs, 2 * MAX_STEP_NS)
+                    + (known == null ? Math.max(0, reachableNs - nowNs) : 0);
         }
         boolean isClosed = holder.isClosed();
         if ((isClosed || observedNs - holder.heardNs >= timeoutNs) && sequencer.hasRoomForEvent()) {
