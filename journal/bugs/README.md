@@ -384,6 +384,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-442: new IDs with only a cold tier waited for the lost founders](hang-442-new-ids-waited-for-the-lost-founders.md)
 - [hang-443: a lost history's list of members kept the cluster from leading](hang-443-a-lost-historys-list-stopped-the-leader.md)
 - [hang-526: an index that could not be read held up the cold scrub, untold](hang-526-an-unreadable-index-held-the-scrub.md)
+- [hang-531: a silent voter was awaited for what it did not keep](hang-531-a-silent-voter-was-awaited-in-vain.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)

@@ -10,6 +10,6 @@
 
 **Test.** `UnequalDisksTest.readerWaitsWhileTheOnlyNodeThatKeepsItsPlacePauses`. Three tests of `MissingOrExpiredTest` demanded the error for a node that is down. They now demand that readers get nothing while it is down, and every message once it is back.
 
-**Cost.** If that node is gone for good, a reader or retry of anything before the others' start waits until its own timeout, or until `member remove`.
+**Cost.** If that node is gone for good, a reader of anything before the others' start waits until its own timeout, or until `member remove`.
 
 **Tried.** The first fix waited for only 10 s, which moved the wrong answer to longer pauses.

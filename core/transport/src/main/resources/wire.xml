@@ -196,7 +196,7 @@
     <field name="timeNs" id="10" type="int64"/>
     <field name="echoNs" id="11" type="int64"/>
     <!-- Narrow, as a crowd's offers take much of a thin link. -->
-    <field name="expiredSegments" id="12" type="int32"/>
+    <field name="expiredSegments" id="12" type="int32" description="-1 if unknown; -2 - N if N have expired, and a silent member may keep what follows"/>
     <field name="currentForMs" id="13" type="int16"/>
     <field name="confirmedAgoMs" id="14" type="int16" description="The commit covers all that was committed until so long before timeNs; negative if that is not known"/>
     <field name="bootTimeNs" id="20" type="int64" description="As timeNs, by the clock that counts sleep, which committedNs goes by"/>

@@ -923,6 +923,37 @@ class MissingOrExpiredTest {
         }
     }
 
+    @Test
+    void silentNodeWhoseBudgetHoldsNoSegmentMoreIsNotAwaited() {
+        publishWithBudgets(12, 12, 12);
+        restart(cluster.sites.getLast(), 12L * SEGMENT + 4096, true);
+        cluster.sites.getLast().kill();
+        acknowledged.putAll(cluster.writer(2).publish(1000).acknowledged);
+        cluster.world.runFor(2 * SECOND);
+
+        assertThat(retryOfTheFirstNumber()).containsExactly(Failure.EXPIRED);
+        requireStartHasExpired(cluster.sites.getFirst().state().oldest());
+    }
+
+    @Test
+    void silentNodeIsNotAwaitedForAPositionThatItHadLetGo() {
+        publishWithBudgets(12, 12, 30);
+        cluster.sites.getLast().kill();
+        cluster.world.runFor(2 * SECOND);
+
+        assertThat(read(From.position(acknowledged.firstKey()), feeds(0, 1, 2)).error)
+                .contains("has expired");
+    }
+
+    @Test
+    void silentNodeThatKeepsMoreHoldsUpNoRetrysAnswer() {
+        publishWithBudgets(12, 12, 1000);
+        cluster.sites.getLast().kill();
+        cluster.world.runFor(2 * SECOND);
+
+        assertThat(retryOfTheFirstNumber()).containsExactly(Failure.MISSING);
+    }
+
     private void leadWithTheSmallestArchive() {
         publishWithBudgets(12, 1000, 1000);
         letTheFirstNodeLead();

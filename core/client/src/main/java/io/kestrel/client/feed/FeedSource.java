@@ -2,6 +2,7 @@ package io.kestrel.client.feed;
 
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.CausalClock;
+import io.kestrel.transport.ExpiredEnd;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Key;
@@ -55,6 +56,9 @@ final class FeedSource {
 
     /** Only what is before this may be called expired; negative if the source cannot tell. */
     long expiredEnd = -1;
+
+    /** Whether the source also knows that whatever else it lacks is missing. */
+    boolean knowsWhatIsMissing;
 
     /** As its session was told. */
     int segmentBytes;
@@ -212,7 +216,8 @@ final class FeedSource {
         handshake.abandon();
         oldest = offer.oldest();
         commit = offer.commit();
-        expiredEnd = (long) offer.expiredSegments() * segmentBytes;
+        expiredEnd = ExpiredEnd.certain(offer.expiredSegments()) * segmentBytes;
+        knowsWhatIsMissing = offer.expiredSegments() >= 0;
         flags = offer.flags();
         offerAskedNs = offer.echoNs();
         roundTripNs = Math.clamp(socketEmptyNs - offerAskedNs, 0, MAX_ROUND_TRIP_NS);

@@ -367,7 +367,7 @@ final class SourceSelector {
                 return false;
             }
             anyMisses |= misses
-                    || (answers && source.expiredEnd >= 0 && source.expiredEnd <= needed && needed < source.oldest);
+                    || (answers && source.knowsWhatIsMissing && source.expiredEnd <= needed && needed < source.oldest);
         }
         return anyMisses;
     }

@@ -138,7 +138,7 @@ public final class ManualExpiry implements AutoCloseable {
     private boolean silentMemberMayKeepMore(ArchiveStatus leader) {
         ToLongFunction<Integer> limit = id -> leader.sizeLimits().get(MemberList.slotOf(id));
         long mostKeptBytes = answers.keySet().stream().mapToLong(limit).max().orElseThrow();
-        return cluster.ids().stream().mapToLong(limit).anyMatch(bytes -> bytes > mostKeptBytes);
+        return cluster.ids().stream().mapToLong(limit).anyMatch(bytes -> geometry.segmentStart(bytes) > mostKeptBytes);
     }
 
     /** An account has only the history's ID. A feed sends the whole table. */

@@ -6,6 +6,7 @@ import io.kestrel.log.Memory;
 import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.replay.ReadContext;
 import io.kestrel.server.replay.ReadRequest;
+import io.kestrel.transport.ExpiredEnd;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -119,7 +120,7 @@ public final class RetryLookups {
 
     /** Of what a search lacked, only what is before this has expired. Negative while this node cannot tell. */
     public long expiredEnd() {
-        return archive.expiredEnd();
+        return ExpiredEnd.certain(archive.expiredEnd());
     }
 
     private RetryLookup keptFor(int client, long seq, long nowNs) {

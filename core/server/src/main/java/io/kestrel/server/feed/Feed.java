@@ -19,6 +19,7 @@ import io.kestrel.server.runtime.OutdatedClients;
 import io.kestrel.server.runtime.SharedStream;
 import io.kestrel.server.runtime.VersionMismatchLog;
 import io.kestrel.transport.Acceptor;
+import io.kestrel.transport.ExpiredEnd;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
@@ -436,8 +437,8 @@ public final class Feed implements Worker {
                 .currentForMs((short) Math.min(Short.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(currentForNs)))
                 .confirmedAgoMs((short) (isConfirmed ? Math.ceilDiv(timeNs - confirmedNs, MILLISECOND_NS) : -1))
                 .echoNs(echoNs)
-                .expiredSegments((int)
-                        Math.floorDiv(archive.expiredEnd(), reader.geometry().segmentBytes()));
+                .expiredSegments(ExpiredEnd.inSegments(
+                        archive.expiredEnd(), reader.geometry().segmentBytes()));
         for (int relay : relays) {
             wire.out().putInt(wire.extend(Integer.BYTES), relay);
         }

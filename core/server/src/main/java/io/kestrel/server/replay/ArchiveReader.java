@@ -79,7 +79,7 @@ public final class ArchiveReader {
 
     /**
      * For any thread: only what is before this may be called expired. From here to {@link #oldest} the stream is missing on
-     * this node. It may go back, and is negative while the node cannot tell.
+     * this node. It may go back, and is negative while the node cannot tell: see {@link io.kestrel.transport.ExpiredEnd}.
      */
     public long expiredEnd() {
         return expiredEnd.applyAsLong(oldest());

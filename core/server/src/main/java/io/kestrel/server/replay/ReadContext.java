@@ -5,6 +5,7 @@ import io.kestrel.archive.StreamReader;
 import io.kestrel.log.From;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Place;
+import io.kestrel.transport.ExpiredEnd;
 import java.util.function.LongSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -68,7 +69,7 @@ public final class ReadContext {
         // The seeker knows only where this node's copy starts, which need not be where the stream does.
         long expired = expiredEnd();
         long lackedEnd = from.kind() == From.Kind.POSITION ? from.value() + 1 : place.position();
-        if (lackedEnd == 0 || lackedEnd <= expired) {
+        if (lackedEnd == 0 || lackedEnd <= ExpiredEnd.certain(expired)) {
             return place;
         }
         return expired < 0 ? UNAVAILABLE : Place.failure(Place.Result.MISSING, place.position());

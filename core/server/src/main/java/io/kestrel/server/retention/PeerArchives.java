@@ -3,6 +3,7 @@ package io.kestrel.server.retention;
 import io.kestrel.archive.HintFile;
 import io.kestrel.consensus.Membership;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.ExpiredEnd;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
@@ -159,7 +160,7 @@ public final class PeerArchives {
 
     /**
      * Where the stream starts as clients see it: all before this is on record as expired, and no node keeps it. A silent
-     * node is taken to have let go what the others have, unless it may keep more by size than any of them. It is negative while too few peers answer for this node to tell, or one that may keep more is silent, however long: only its removal shows that it is gone.
+     * node is taken to have let go what the others have, unless it may keep more by size than any of them. It is negative while too few peers answer for this node to tell, or one that may keep more is silent, however long: only its removal shows that it is gone. See {@link ExpiredEnd}.
      *
      * @param recordedEnd as {@link io.kestrel.archive.Expiry#end}
      * @param oldest the oldest position that this node has in any tier
@@ -167,12 +168,13 @@ public final class PeerArchives {
     public synchronized long expiredEnd(long recordedEnd, long oldest) {
         long end = Math.min(recordedEnd, oldest);
         long doubtedFrom = keptAtListing;
+        long awaitedFrom = Long.MAX_VALUE;
         long mostKeptBytes = Math.max(sizeLimits[node.slot()], furthest(peer -> sizeLimits[peer.slot()]));
         for (int id = 0; id < statuses.length; id++) {
             ArchiveStatus peer = live(id);
             long keptFrom = keptBy(id, oldest);
-            if (isSilentMember(id) && sizeLimits[id] > mostKeptBytes) {
-                doubtedFrom = Math.min(doubtedFrom, lastKnownOldest(id));
+            if (isSilentMember(id) && node.geometry().segmentStart(sizeLimits[id]) > mostKeptBytes) {
+                awaitedFrom = Math.min(awaitedFrom, lastKnownOldest(id));
             }
             if (node.nowNs() - heardNs[id] < OVERDUE_NS) {
                 end = Math.min(end, keptFrom);
@@ -192,9 +194,11 @@ public final class PeerArchives {
         boolean isTooSoon = !allAnswer() && node.nowNs() - startedNs < silenceNs();
         // Age is judged by a majority's clocks and settings, but size by each node alone.
         boolean needsMajority = recordedEnd < oldest || node.settings().expireBySize();
-        return oldest > 0 && (isTooSoon || Math.max(doubtedFrom, aged) < end || (needsMajority && !majorityAnswers()))
-                ? -1
-                : end;
+        if (oldest > 0 && (isTooSoon || Math.max(doubtedFrom, aged) < end || (needsMajority && !majorityAnswers()))) {
+            return ExpiredEnd.UNKNOWN;
+        }
+        awaitedFrom = Math.max(awaitedFrom, aged);
+        return awaitedFrom < end ? ExpiredEnd.atLeast(awaitedFrom) : end;
     }
 
     /** Where the members that answer, standbys too, keep the stream from, given the oldest position that this node has in any tier. */
