@@ -90,6 +90,8 @@ A stall makes the delay grow about as fast as time passes, which no probe does. 
 
 The second rule coped with the narrowing link, and is the one to pursue. It needs a count of relapses that outlives the capacity.
 
+We later tried that: each sudden queue counted as a relapse, and only undoing the cuts cleared the count. Growth was taken between two rounds' least delays. `queueThatComesAndGoes...` and `LinkSchedulerTest` passed, but the stalls were still slow on 7 seeds of 16, so it is not kept either.
+
 ## slow-18
 
 `RestartedRelayTest` scripts the second finding. A host has one relay and 40 subscribers. The stream is 1 MB/s, each node's path to the host carries 3 MB/s, and the relay keeps eight segments of 1 MiB. We traced seed 1.

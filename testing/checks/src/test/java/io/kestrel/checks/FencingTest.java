@@ -290,6 +290,22 @@ class FencingTest {
     }
 
     @Test
+    void openingThatBeganOverARoundTripEarlierDoesNotFenceADistantTakeOver() {
+        first.awaitOpen(first.client.gateway(1));
+        rig.moveAway(rig.outside, 300 * MS);
+        Desk patient = new Desk(rig, 60 * SECOND).cutOff();
+        Caller older = patient.client.gateway(1);
+        rig.world.runFor(400 * MS);
+        PlainClient distant = new PlainClient(rig.outside.start("distant"), rig.cluster, first.key, 10 * SECOND);
+        first.awaitOpen(distant.gateway(1));
+
+        patient.mend();
+
+        assertThat(patient.publish(older, "stale"))
+                .isEqualTo(new Outcome.Refused(Outcome.NO_SEQ, Failure.FENCED.reason()));
+    }
+
+    @Test
     void gatewaysThatReplaceEachOtherNeverShareAResumeCode() {
         assertThat(resumeCodesOfManyGateways(() -> {})).doesNotHaveDuplicates();
     }

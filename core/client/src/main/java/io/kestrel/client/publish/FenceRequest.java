@@ -36,6 +36,11 @@ public final class FenceRequest {
     /** A leader has said that the holder is not the publisher which this one resumes. Any thread may read it. */
     public volatile boolean isNotResumed;
 
+    /** How long before its present ticket came it had begun. */
+    private long waitedNs;
+    /** The leader has accepted the ticket and the order, and wants only another resume code. */
+    private boolean keepsTicket;
+
     private long askedNs;
 
     /** Where the request is in the outbox, while {@link #isAsking}. */
@@ -92,6 +97,7 @@ public final class FenceRequest {
                 && wasResent
                 && ticket != Open.NO_TICKET
                 && Open.generation(value) != Open.generation(ticket);
+        keepsTicket = kind == Answer.HOLDER;
         isNotResumed = kind == Answer.LOST || (kind == Answer.FENCED && value == Open.NOT_RESUMED);
         mayFence = kind == Answer.OPENED
                 || (mayHaveWon && kind != Answer.FENCED && kind != Answer.LOST && kind != Answer.OPEN_AGAIN);
@@ -104,9 +110,9 @@ public final class FenceRequest {
         int options = (resumes() ? Open.RESUMES : Open.NEXT_CODE)
                 | (usesReserve ? Open.USES_RESERVE : 0)
                 | (onlyGeneration >= 0 ? Open.ONE_GENERATION : 0);
+        waitedNs = keepsTicket ? waitedNs : nowNs - beganNs;
         long ticketNs = TICKET_NS + (isAsking ? 2 * (nowNs - askedNs) : 0);
-        Open.putTerms(
-                ring, request, nowNs - beganNs, Math.min(nowNs + ticketNs, deadlineNs) - nowNs, firstSeq, options);
+        Open.putTerms(ring, request, waitedNs, Math.min(nowNs + ticketNs, deadlineNs) - nowNs, firstSeq, options);
         isAsking = true;
         askedNs = nowNs;
         requestAt = request;
