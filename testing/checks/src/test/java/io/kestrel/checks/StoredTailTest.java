@@ -335,6 +335,20 @@ class StoredTailTest {
         assertThat(operator.replay(2)).isEqualTo(writer.acknowledged);
     }
 
+    @Test
+    void stopDoesNotWaitForTheCommitOfWhatALeaderThatHasGoneLeftUncommitted() {
+        begin(new Disaster(6, 5, true)).publish(10);
+        List<Site> sites = new ArrayList<>(cluster.sites);
+        sites.sort(Comparator.comparing(site -> !site.is(NodeState.Role.LEADER)));
+        sites.subList(2, 5).forEach(Site::kill);
+        writer.send(1, 0);
+        cluster.world.runFor(SECOND / 50);
+        cluster.world.after(SECOND / 50, sites.getFirst()::kill);
+        long beganNs = cluster.world.nowNs();
+        sites.get(1).stop();
+        assertThat(cluster.world.nowNs() - beganNs).isLessThan(5 * SECOND);
+    }
+
     private Writer begin(long seed) {
         return begin(new Disaster(seed, 3, true));
     }

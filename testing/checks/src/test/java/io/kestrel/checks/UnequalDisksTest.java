@@ -275,6 +275,26 @@ class UnequalDisksTest extends ColdScenario {
         }
     }
 
+    @Test
+    void voterWhoseBudgetHasJustGrownDoesNotSpeakForASilentStandby() {
+        requireReaderToWaitAfterEnlarging(1);
+    }
+
+    @Test
+    @KnownIssue("wrong-532")
+    void votersWhoseBudgetsHaveAllGrownDoNotSpeakForASilentStandby() {
+        requireReaderToWaitAfterEnlarging(3);
+    }
+
+    private void requireReaderToWaitAfterEnlarging(int voters) {
+        Site standby = publishBesideAStandbyThatKeepsAll();
+        cluster.sites.subList(0, voters).forEach(Site::start);
+        cluster.awaitHealthy();
+        standby.pause();
+        cluster.world.runFor(2 * SECOND);
+        requireReaderToWaitFor(5, standby::resume);
+    }
+
     /** Returns the standby's cluster file. */
     private Cluster addAStoreThatIsNotMountedOn(Site standby) {
         Cluster file = new Cluster(

@@ -176,7 +176,7 @@ public final class Backup {
                 cut.end(),
                 true,
                 segment -> segment < start || written.segments().stored(segment) != null);
-        return new Result(manifest, cut.end() - earlierEnd);
+        return new Result(manifest, cut.end() - earlierEnd + earlier.start() - start);
     }
 
     /** Returns the hash at the cut's end. */

@@ -103,7 +103,7 @@ public final class ConsensusWorker implements Worker {
         network.wake();
     }
 
-    /** For any thread. Returns how far this node acknowledges its leader's log at most, or -1 if it follows nobody. */
+    /** For any thread. Returns how far this node acknowledges its leader's log at most, or -1 if it follows no live leader. */
     public long stopAcknowledging() {
         if (!stopsAcknowledging) {
             stopsAcknowledging = true;
@@ -161,7 +161,9 @@ public final class ConsensusWorker implements Worker {
         roles.lossAcceptance.poll(nowNs);
         int work = roles.doWork();
         if (stopsAcknowledging) {
-            acknowledgedEnd = roles.follower() == null ? -1 : roles.follower().stopAcknowledging();
+            acknowledgedEnd = roles.follower() == null || !election.hasLiveLeader(nowNs)
+                    ? -1
+                    : roles.follower().stopAcknowledging();
         }
         roles.followMembers();
         election.tick(nowNs);

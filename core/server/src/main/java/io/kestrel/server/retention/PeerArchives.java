@@ -169,7 +169,7 @@ public final class PeerArchives {
         long end = Math.min(recordedEnd, oldest);
         long doubtedFrom = keptAtListing;
         long awaitedFrom = Long.MAX_VALUE;
-        long mostKeptBytes = Math.max(sizeLimits[node.slot()], furthest(peer -> sizeLimits[peer.slot()]));
+        long mostKeptBytes = mostKeptBytes(oldest);
         for (int id = 0; id < statuses.length; id++) {
             ArchiveStatus peer = live(id);
             long keptFrom = keptBy(id, oldest);
@@ -226,6 +226,26 @@ public final class PeerArchives {
             from = isSilentMember(id) ? Math.min(from, lastKnownOldest(id)) : from;
         }
         return from;
+    }
+
+    /** The greatest limit of a voter that answers. One above the least counts only as far as it is filled, as it may just have been raised. */
+    private long mostKeptBytes(long oldest) {
+        long least = sizeLimits[node.slot()];
+        long most = filledBytes(node.slot(), oldest, furthest(ArchiveStatus::commit));
+        for (int id = 0; id < statuses.length; id++) {
+            ArchiveStatus peer = live(id);
+            if (peer != null) {
+                least = Math.min(least, sizeLimits[id]);
+                most = Math.max(most, filledBytes(id, peer.oldest(), peer.commit()));
+            }
+        }
+        return Math.max(least, most);
+    }
+
+    private long filledBytes(int id, long oldest, long commit) {
+        long filesEnd = node.geometry().segmentStart(commit)
+                + node.geometry().bytesOf(1 + node.settings().spareSegments());
+        return Math.min(sizeLimits[id], filesEnd - oldest);
     }
 
     private boolean isSilentMember(int id) {
