@@ -41,6 +41,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Beyond a minority: stop, say so, and start a new history](accepting-a-loss.md)
 - [Members in the log, and standbys](members.md)
 - [Telling a cluster from a restored copy of it](one-identity.md)
+- [Suspected bugs in members and accepted losses](suspects-identity.md)
 - [Catching up across a long link](long-paths.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Caps and the nodes' key, changed without a stop](changing-keys.md)

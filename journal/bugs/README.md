@@ -383,6 +383,10 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-433: the last founder found no added voter once it was formatted again](hang-433-a-formatted-founder-found-no-added-voter.md)
 - [hang-442: new IDs with only a cold tier waited for the lost founders](hang-442-new-ids-waited-for-the-lost-founders.md)
 - [hang-443: a lost history's list of members kept the cluster from leading](hang-443-a-lost-historys-list-stopped-the-leader.md)
+- [hang-500: a client with nothing open learned no members](hang-500-an-idle-client-learned-no-members.md)
+- [hang-501: a relay kept the members that restored snapshots never had](hang-501-a-relay-kept-members-after-a-restore.md)
+- [hang-502: a gateway that only asked for the time was not told of an accepted loss](hang-502-a-time-request-outlived-a-loss.md)
+- [hang-503: after a loss of every byte, gateways were not told of a `format`](hang-503-a-stream-without-an-id-hid-a-format.md)
 - [hang-526: an index that could not be read held up the cold scrub, untold](hang-526-an-unreadable-index-held-the-scrub.md)
 - [hang-531: a silent voter was awaited for what it did not keep](hang-531-a-silent-voter-was-awaited-in-vain.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)

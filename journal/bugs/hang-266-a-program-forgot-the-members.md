@@ -10,6 +10,6 @@
 
 **Test.** `ProgramMembersTest`. At first it passed without the fix, as its client was given the simulator's cluster file, which follows each change.
 
-**Cost.** One volatile read in a subscriber's look at its sources. A program that has learned of a move no longer turns to the founders for what it opens, so restart it if the cluster is then formatted on the founders' hosts. A client with nothing open still learns nothing.
+**Cost.** One volatile read in a subscriber's look at its sources. A program that has learned of a move no longer turns to the founders for what it opens, so restart it if the cluster is then formatted on the founders' hosts. For a client with nothing open, see [hang-500](hang-500-an-idle-client-learned-no-members.md).
 
 **Not taken.** Passing one directory to every constructor would change the polling API, and leave programs that use the released one with the bug.

@@ -10,4 +10,4 @@
 
 **Test.** `ServiceLimitsTest.copyThatHasNothingToPublishStopsAtAnAcceptedLoss`.
 
-**Cost.** `Publisher.precedesLoss` is public. Any other program that only asks for the time must check it too.
+**Cost.** `Publisher.precedesLoss` is public. For other programs, see [hang-502](hang-502-a-time-request-outlived-a-loss.md).

@@ -6,8 +6,8 @@
 
 **Cause.** It had messages and the present generation, so `claim-store --empty` did not mark it as unfilled.
 
-**Fix.** `claim-store --empty` marks every store of a list.
+**Fix.** `claim-store --empty` marks every store of a list. In case no claim is made, a voter that starts also marks a store that lacks the last segment which it has recycled.
 
-**Test.** `IndependentStoresTest.sealWaitsForAStoreThatIsPutBackOnTheListUntilItHasWhatItMissed`.
+**Test.** `IndependentStoresTest.sealWaitsForAStoreThatIsPutBackOnTheListUntilItHasWhatItMissed`, and `...WithoutAClaim`.
 
-**Cost.** None, as an empty store made `seal` wait for the same survey. A store that is put back without that command is still not marked.
+**Cost.** None for the claim, as an empty store made `seal` wait for the same survey. Each start lists one page of each store.

@@ -147,6 +147,14 @@ class DisasterIT {
 
             cluster.kill(List.of(0, 2));
             cluster.run("claim-store").failsWith(1, "was not handed to their history");
+            Path next = Files.writeString(
+                    cluster.file.resolveSibling("next.toml"),
+                    Files.readString(cluster.file)
+                            .replace(
+                                    cold.toString(),
+                                    Files.createDirectory(cluster.folder.resolve("next"))
+                                            .toString()));
+            cluster.run("claim-store", "--empty", "--cluster", next).succeeds();
         }
     }
 

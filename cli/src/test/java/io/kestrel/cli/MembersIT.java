@@ -55,7 +55,8 @@ class MembersIT {
     @Test
     void clusterGrowsToSixVotersAndLosesEveryFounderWhileItsClientsRunOn() {
         try (ProcessCluster cluster = ProcessCluster.started(3);
-                Kestrel kestrel = cluster.connect(Via.UDP)) {
+                Kestrel kestrel = cluster.connect(Via.UDP);
+                Kestrel idle = cluster.connect(Via.UDP)) {
             Subscription live = kestrel.subscribe(From.LIVE);
             Traffic traffic = Traffic.steady(kestrel);
             List<Integer> added = startStandbys(cluster, 3);
@@ -78,6 +79,7 @@ class MembersIT {
             traffic.assertAllSequenced();
             delivered.addAll(Entry.take(live, traffic.finish() - delivered.size()));
             traffic.assertHonouredBy(delivered);
+            assertThat(idle.messageCount()).isEqualTo(delivered.size());
 
             cluster.kill(added);
             added.forEach(cluster::forgetWitness);

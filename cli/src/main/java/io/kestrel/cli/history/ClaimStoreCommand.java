@@ -1,6 +1,7 @@
 package io.kestrel.cli.history;
 
 import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.ColdStores;
 import io.kestrel.cli.cluster.Operator;
@@ -93,7 +94,7 @@ public final class ClaimStoreCommand implements Runnable {
                 .mapToLong(NodeState::history)
                 .max()
                 .orElse(0);
-        if (answers.leader().isEmpty() && latest > Math.max(owner, 0)) {
+        if (answers.leader().isEmpty() && owner != StoreIdentity.CLAIMANT && latest > Math.max(owner, 0)) {
             throw new KestrelException("These nodes may use the cold store, but it was not handed to their history, "
                     + latest + ", which has no confirmed leader; run this again once `kestrel status` shows one.");
         }

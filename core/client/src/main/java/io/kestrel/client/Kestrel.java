@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.client.os.MemberWatch;
 import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
@@ -56,6 +57,7 @@ public final class Kestrel implements AutoCloseable {
     private final Key key;
     private final Options options;
     private final Host host;
+    private final MemberWatch memberWatch;
     private final List<Subscription> subscriptions = new ArrayList<>();
     /** Twins have their own: one that lags has its messages looked up in the archive, which holds up all behind them. */
     private final Map<Boolean, Running> byTwinship = new HashMap<>();
@@ -70,6 +72,7 @@ public final class Kestrel implements AutoCloseable {
         this.key = key;
         this.options = options;
         this.host = Hosts.of(cluster);
+        this.memberWatch = new MemberWatch(host, cluster, key, this::hasNothingOpen);
     }
 
     /** Connects with the operator's key, which lies beside the cluster file. */
@@ -86,7 +89,9 @@ public final class Kestrel implements AutoCloseable {
         if (key.clusterId() != cluster.id()) {
             throw new KestrelException("This key is another cluster's; use one that was made for this cluster.");
         }
-        return new Kestrel(cluster, key, options);
+        Kestrel kestrel = new Kestrel(cluster, key, options);
+        kestrel.memberWatch.start();
+        return kestrel;
     }
 
     /**
@@ -242,6 +247,7 @@ public final class Kestrel implements AutoCloseable {
         }
         byTwinship.values().forEach(running -> running.gatewayWorker.requireMayBlock());
         closed = true;
+        memberWatch.stop();
         return true;
     }
 
@@ -290,6 +296,10 @@ public final class Kestrel implements AutoCloseable {
             onFailure.accept(noThread);
             throw noThread;
         }
+    }
+
+    private synchronized boolean hasNothingOpen() {
+        return byTwinship.isEmpty() && subscriptions.stream().allMatch(Subscription::isClosed);
     }
 
     private void requireOpen() {

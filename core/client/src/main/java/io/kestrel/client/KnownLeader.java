@@ -38,9 +38,10 @@ final class KnownLeader {
     /** Never back to an earlier history or epoch: that leader may not know of this connection's fences. */
     Change onLeading(NodeSession from, int leaderEpoch) {
         int order = from.history != history ? Long.compare(from.history, history) : Integer.compare(leaderEpoch, epoch);
+        // A leader's stream has no ID only after the loss of every byte, and is then none that has one.
+        boolean isOtherThanLeaders = from.streamId != leadersStreamId && from.streamId != StreamId.UNKNOWN;
         // Only a successor may replace a founding that was never committed.
-        if (StreamId.differ(from.streamId, streamId)
-                || (order < 0 && StreamId.differ(from.streamId, leadersStreamId))) {
+        if (StreamId.differ(from.streamId, streamId) || (order < 0 && isOtherThanLeaders)) {
             hasMetOtherStream = hasMetOtherStream || from.confirmStream();
             return Change.NONE;
         }

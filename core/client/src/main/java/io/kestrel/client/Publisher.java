@@ -203,6 +203,14 @@ public final class Publisher {
             connection.onTimeRequested();
         }
         wantedTimeNs = timeNs;
+        endIfTimeRequestIsLost();
+    }
+
+    /** A later history's leader ignores the request, and only a message would get an answer that says so. */
+    void endIfTimeRequestIsLost() {
+        if (state == State.OPEN && wantedTimeNs != NO_TIME && precedesLoss()) {
+            end(Failure.LOST);
+        }
     }
 
     /**
@@ -319,7 +327,7 @@ public final class Publisher {
         }
     }
 
-    /** Once open: whether the cluster is known to have accepted a loss since. The {@link #state} shows that only once a message is answered. */
+    /** Once open: whether the cluster is known to have accepted a loss since. The {@link #state} shows that only once a message is answered, or the time is asked for. */
     public boolean precedesLoss() {
         return connection.history() != openedInHistory;
     }

@@ -143,6 +143,7 @@ final class RequestTracker {
 
     void onNewLeader() {
         publishers.forEach(publisher -> publisher.opening.onNewLeader(ring));
+        publishers.forEach(Publisher::endIfTimeRequestIsLost);
     }
 
     void endAll(Failure why) {

@@ -286,6 +286,27 @@ class IndependentStoresTest extends ColdScenario {
         cluster.mirror.shareObjectsOf(cluster.bucket);
     }
 
+    @Test
+    void sealWaitsForAStoreThatIsPutBackOnTheListWithoutAClaim() {
+        begin(Disaster.withMirror(10, Long.MAX_VALUE));
+        publish(100);
+        cluster.mirror.refuseWrites(name -> Index.segmentOf(name) == 4 * SEGMENT_BYTES);
+        for (Cluster file : List.of(cluster.fileWithStores("bucket"), cluster.cluster)) {
+            for (Site site : cluster.sites) {
+                site.start(file, StartMode.NORMAL);
+                cluster.awaitHealthy();
+            }
+            publish(1200);
+        }
+        Recoveries operator = new Recoveries(cluster);
+
+        assertThatThrownBy(operator::seal).hasMessageContaining("does not yet have the stream");
+
+        cluster.mirror.refuseWrites(_ -> false);
+        cluster.world.runFor(60 * SECOND);
+        operator.seal();
+    }
+
     private Cluster moveTo(String... stores) {
         Settings.Cold cold = new Settings.Cold(
                 cluster.fileWithStores(stores).settings().cold().stores(), 2, 0);

@@ -74,6 +74,20 @@ class StreamIdTest extends LossScenario {
     }
 
     @Test
+    void publisherOfAStreamWithoutAnIdIsEndedByAFormat() {
+        begin(1, false);
+        writer.program.kill();
+        cluster.sites.forEach(Site::wipe);
+        cluster.sites.forEach(site -> flag(site.id));
+        cluster.awaitHealthy();
+        Writer later = cluster.writer(2).publish(5);
+
+        formatAgain();
+
+        cluster.await("it is ended", () -> later.publisher.state() == Publisher.State.LOST);
+    }
+
+    @Test
     void publisherOutlivesAFoundingThatWasNeverCommitted() {
         begin(1, false);
         writer.program.kill();
@@ -435,6 +449,24 @@ class StreamIdTest extends LossScenario {
         subscribeAsOperator(2);
         cluster.world.runFor(SECOND);
         assertThat(delivered).containsExactlyElementsOf(writer.acknowledged.keySet());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void publisherThatOnlyAsksForTheTimeIsEndedByAnAcceptedLoss(boolean asksFirst) {
+        begin(1, false);
+        writer.publisher.requestTime(asksFirst ? Long.MAX_VALUE / 2 : Publisher.NO_TIME);
+        List.of(site(1), site(2)).forEach(Site::wipe);
+        site(2).start();
+        flag(1);
+        cluster.writer(2).publish(1);
+        cluster.world.runFor(5 * SECOND);
+
+        if (!asksFirst) {
+            writer.publisher.requestTime(1);
+        }
+
+        cluster.await("it is ended", () -> writer.publisher.state() == Publisher.State.LOST);
     }
 
     /** A node that has no leader lets in no lesser key. */

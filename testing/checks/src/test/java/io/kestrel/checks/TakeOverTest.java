@@ -9,9 +9,12 @@ import io.kestrel.client.Failure;
 import io.kestrel.client.status.NodeState.Role;
 import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
+import io.kestrel.server.relay.Relay;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
+import io.kestrel.transport.Grant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -321,6 +324,34 @@ class TakeOverTest extends StandbyScenario {
 
         cluster.awaitHealthy();
         assertThat(membersToldTo(cluster.cluster).ids()).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void relayForgetsTheMembersThatRestoredSnapshotsNeverHad() {
+        beginWithoutStandby(false);
+        cluster.world.runFor(World.SECOND);
+        List<Folder> snapshots = cluster.sites.stream().map(Site::backUp).toList();
+        Program program = cluster.outside.start("relay");
+        Relay relay = new Relay(
+                program.host(),
+                cluster.cluster,
+                cluster.key(Grant.Role.RELAY, 0),
+                cluster.outside.address(8000),
+                List.of());
+        relay.workers().forEach(program::run);
+        addStandby(secondSite.getFirst());
+        make(MemberChange.promote(3));
+        cluster.sites.getFirst().kill();
+        make(MemberChange.remove(0));
+        writer.program.kill();
+        cluster.await(
+                "the relay has learned of that", () -> !relay.cluster().ids().contains(0));
+
+        secondSite.getFirst().kill();
+        cluster.sites.forEach(site -> site.comeBackWith(snapshots.get(site.id)));
+        cluster.sites.forEach(Site::start);
+
+        cluster.await("it knows the founders again", () -> relay.cluster().ids().equals(List.of(0, 1, 2)));
     }
 
     private void requireRefusal(Site flagged, Site standby) {

@@ -10,6 +10,7 @@ import io.kestrel.archive.Segments;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
+import io.kestrel.client.Subscriber;
 import io.kestrel.client.status.MemberChangeClient;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
@@ -45,6 +46,27 @@ class UnequalDisksTest extends ColdScenario {
         publish(900);
         cluster.sites.getLast().pause();
         requireReaderToWaitFor(seconds, cluster.sites.getLast()::resume);
+    }
+
+    @Test
+    void operatorStartsOnTheOnlyNodeThatKeepsTheStartThoughItHasMetNoPeer() {
+        begin(new Disaster(1, 3, false));
+        limitBySize(cluster.sites.subList(0, 2));
+        publish(900);
+        Site keeper = cluster.sites.getLast();
+        cluster.sites.subList(0, 2).forEach(site -> cluster.fabric.cut(site.host, keeper.host));
+        cluster.world.runFor(SECOND / 10);
+        keeper.start();
+
+        Subscriber subscriber = Rig.subscribe(
+                cluster.outside.start("subscriber"),
+                cluster.cluster,
+                cluster.key(Grant.Role.ADMIN, 0),
+                From.START,
+                Subscriber.Options.DEFAULTS,
+                _ -> {});
+
+        cluster.await("it has found the start", subscriber::isLocated);
     }
 
     @Test

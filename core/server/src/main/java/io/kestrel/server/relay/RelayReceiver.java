@@ -241,6 +241,7 @@ final class RelayReceiver implements Worker {
                 chain.position());
         terms.restartAt(Long.MAX_VALUE);
         terms.commitTimes().clear();
+        upstream.forgetMembers();
         upstream.commitTimes().clear();
         locateAgain();
     }

@@ -48,6 +48,10 @@ public final class TailUploader {
     /** The names of the pieces that this node has found equal to its own log. */
     private final Set<String> checked = new HashSet<>();
 
+    /** Where this node's disk began at its start. No upload goes back further. */
+    private final long oldestAtStart;
+
+    private boolean owesCheckForGap;
     private StoredTail tail;
     private StoreIdentity identity;
     private long sweepDueNs;
@@ -69,6 +73,8 @@ public final class TailUploader {
         this.store = parts.store().copies().get(schedule.number);
         this.cold = parts.access().newReader(store);
         this.ages = parts.newAges(node, cold, log);
+        this.oldestAtStart = parts.segments().oldest();
+        this.owesCheckForGap = parts.store().copies().size() > 1;
         this.job = new ColdJob(node, parts.tier(), this::uploadIfDue);
         this.ours = node.host().memory().allocate(node.geometry().strideBytes());
         this.theirs = node.host().memory().allocate(node.geometry().strideBytes());
@@ -97,6 +103,9 @@ public final class TailUploader {
                 && history.isBegunBy(commit)
                 && parts.guard().mayWrite()
                 && !owesComparison.getAsBoolean();
+        if (mayWrite && owesCheckForGap) {
+            markIfBehind();
+        }
         // A tail is of use only behind the segment before it, so a backlog of whole segments goes first.
         long segmentsEnd = Math.max(parts.tier().storedEnd(), schedule.aheadEnd());
         boolean mayUpload = mayWrite && segmentsEnd == segment;
@@ -127,6 +136,17 @@ public final class TailUploader {
             schedule.onConfirmed(history.id(), end, beganNs);
         }
         return true;
+    }
+
+    /** A store that was off the list for a while has missed segments, and may have been put back without a claim. */
+    private void markIfBehind() {
+        int segmentBytes = node.geometry().segmentBytes();
+        long lastRecycled = oldestAtStart - segmentBytes;
+        if (lastRecycled >= Math.max(0, parts.keptFrom())
+                && !StoreSurvey.listsAll(store, lastRecycled, oldestAtStart, segmentBytes)) {
+            store.put(StoreClaims.UNFILLED, node.host().memory().allocate(Long.BYTES), 1);
+        }
+        owesCheckForGap = false;
     }
 
     /** A restore goes by the store's listing, which may lack an object that can be read. */
