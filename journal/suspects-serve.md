@@ -2,7 +2,7 @@
 
 | suspicion | what was done | outcome |
 |---|---|---|
-| A crowd that no follower can serve starves one of its readers. | Run, on 16 seeds, watching all 40 readers. The links carry a twentieth of what they want. | Nobody starves. In 20 s the slowest got to 0.4 MB, and the fastest to 1.5. One stood still for 5 s. The test now has a floor for every reader on every seed. |
+| A crowd that no follower can serve starves one of its readers. | Run, on 16 seeds, watching all 40 readers. The links carry a twentieth of what they want. | [It did](bugs/slow-601-lost-repairs-hid-a-full-link.md). The test now has a floor for every reader on every seed. |
 | A new standby gets less than a replay beside it. | Run, with a trace of the turns. | [It gets as much](bugs/slow-402-replays-get-unequal-turns.md). |
 | The commit window shrinks without end when commits stall. | Run in the simulator. | [Only rarely](peak-audit.md#a-guess-that-the-simulator-hardly-supports). |
 | Random runs miss three planted bugs: a double vote, a commit without the epoch's marker, and a resent message called refused. | Only read. | Later runs [caught the second](independent-check.md), and scripted tests hold [the first](simulator-faults.md#with-each-fix-taken-out) and [the third](simulator.md). |

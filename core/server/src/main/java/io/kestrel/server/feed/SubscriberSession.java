@@ -280,7 +280,8 @@ final class SubscriberSession {
             timedPosition = -1;
             int lostBytes = Math.min(bytes, freshBytes);
             freshBytes -= lostBytes;
-            feed.link.onReaderLoss(path, lostBytes, nowNs);
+            // Repairs that are lost in turn are no outage's, and would otherwise pass for bytes that got through.
+            feed.link.onReaderLoss(path, sendWindow.resistsRepair() ? bytes : lostBytes, nowNs);
         }
         feed.counters.add(Counter.REPAIR_BYTES_SENT, bytes);
         return bytes;
