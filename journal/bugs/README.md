@@ -424,6 +424,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-564: a runner with `snapshotEvery(0)` and a store alerted falsely](other-564-a-false-alert-of-old-snapshots.md)
 - [other-565: the FIX gateway rejected an order with SecurityType=CS](other-565-fix-rejected-common-stock.md)
 - [wrong-439: a duplicate ClOrdID called a live order rejected](wrong-439-a-duplicate-called-a-live-order-rejected.md)
+- [wrong-504: a peer's folder got past `last-loss`](wrong-504-a-peers-folder-got-past-last-loss.md)
+- [wrong-505: `sub --stream` read a history that was given up](wrong-505-a-named-stream-read-a-lost-history.md)
 - [wrong-523: `verify` took a standby's word on what had expired](wrong-523-verify-took-a-standbys-expiry.md)
 - [wrong-524: damaged copies were set aside while a standby was down](wrong-524-copies-were-set-aside-while-a-standby-was-down.md)
 - [wrong-549: `sub --via shm` falsely said that it was reading over UDP](wrong-549-sub-falsely-warned-of-udp.md)

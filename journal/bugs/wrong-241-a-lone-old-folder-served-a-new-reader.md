@@ -12,4 +12,4 @@ Asking for a majority at the time of reading would be simpler, but an operator [
 
 **Test.** `StreamIdTest.newSubscriberTakesNothingFromAnOldFolderThatHasMetNoPeerUnlessItNamesOnlyThatNode`, and `UnequalDisksTest.operatorStartsOnTheOnlyNode...`.
 
-**Cost.** Reading from a node that was restarted alone takes `--node N` or `--stream ID`. A node that is left running, and cut off, while the others are formatted looks just like that last node, and still serves an admin. Readers of 0.2.0 ignore the mark.
+**Cost.** Reading from a node that was restarted alone takes `--node N`. A node that is left running, and cut off, while the others are formatted looks just like that last node, and still serves an admin. Readers of 0.2.0 ignore the mark.

@@ -31,6 +31,31 @@ class LastLossTest extends LossScenario {
         assertThat(cluster.hasLeader()).isFalse();
     }
 
+    /** The delays vary which node hears its nonce echoed first. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7, 14, 21, 28, 35, 42, 49})
+    void suchAFolderFoundsNoHistoryOnAnOfferThatWasMadeBeforeItCame(int delayMs) {
+        begin(1, false);
+        Folder shorter = site(0).backUp();
+        writer.publish(50).program.kill();
+        cluster.world.runFor(SECOND);
+        Folder withGivenUp = site(2).backUp();
+        restore(shorter, 0, History.ORIGINAL);
+        cluster.writer(2).publish(10).program.kill();
+        restore(shorter, 0, site(0).begunHistory());
+        site(2).comeBackWith(withGivenUp);
+        cluster.fabric.cut(site(2).host, site(0).host);
+        cluster.world.runFor(delayMs * SECOND / 1000);
+        site(2).start(cluster.cluster, StartMode.NORMAL.fromBackup());
+        cluster.world.runFor(2 * SECOND);
+
+        cluster.fabric.mend(site(2).host, site(0).host);
+        cluster.world.runFor(15 * SECOND);
+
+        assertThat(site(0).lastWords).contains("node 2 holds messages that were given up");
+        assertThat(cluster.historyId()).isZero();
+    }
+
     @Test
     void pendingNoteStopsSuchAFolderTooButAsksWhetherItsHistoryBegan() {
         begin(1, false);

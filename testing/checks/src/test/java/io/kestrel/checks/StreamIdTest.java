@@ -469,6 +469,34 @@ class StreamIdTest extends LossScenario {
         cluster.await("it is ended", () -> writer.publisher.state() == Publisher.State.LOST);
     }
 
+    @Test
+    void newSubscriberThatNamesItsStreamTakesNoHistoryThatWasGivenUp() {
+        begin(1, false);
+        cluster.world.runFor(SECOND);
+        Folder backup = site(0).backUp();
+        List<Long> expected = new ArrayList<>(writer.acknowledged.keySet());
+        writer.publish(10).program.kill();
+        cluster.world.runFor(SECOND);
+        site(2).kill();
+        site(1).wipe();
+        site(0).comeBackWith(backup);
+        site(1).start();
+        site(0).start(cluster.cluster, StartMode.ACCEPT_LOSS.fromBackup());
+        cluster.awaitHealthy();
+        expected.addAll(cluster.writer(2).publish(2).acknowledged.keySet());
+        cluster.world.runFor(SECOND);
+        site(1).kill();
+        cluster.world.runFor(2 * SECOND);
+        site(2).start();
+        cluster.world.runFor(3 * SECOND);
+
+        subscribeAsOperator(2, 0, 1);
+        subscriber.keepToStream(site(0).state().streamId());
+        cluster.world.runFor(5 * SECOND);
+
+        assertThat(delivered).isEqualTo(expected);
+    }
+
     /** A node that has no leader lets in no lesser key. */
     private void subscribeAsOperator(Integer... nodes) {
         subscriber = Rig.subscribe(

@@ -18,6 +18,8 @@ final class StreamFilter {
     private long otherStream = StreamId.UNKNOWN;
     private long firstDoubtNs = Long.MAX_VALUE;
     private boolean hasMetCurrentSource;
+    /** The owner has read nothing yet. */
+    boolean isNewReader;
 
     StreamFilter(SourceSelector selector, boolean isOperator) {
         this.isOperator = isOperator;
@@ -48,8 +50,12 @@ final class StreamFilter {
      * majority since its start counts only for a reader that has named no other source.
      */
     boolean mayTakePlaceFrom(FeedSource source, long nowNs) {
-        return (streamId != StreamId.UNKNOWN || source.has(Feeds.CURRENT) || isBestOnOffer(source, nowNs))
-                && isOfOwnStream(source);
+        return (!isUndecided() || source.has(Feeds.CURRENT) || isBestOnOffer(source, nowNs)) && isOfOwnStream(source);
+    }
+
+    /** A loss keeps the stream's ID, so that alone does not decide the history. A node with no leader lets in no other new reader than an operator. */
+    private boolean isUndecided() {
+        return streamId == StreamId.UNKNOWN || (isOperator && isNewReader);
     }
 
     private boolean isBestOnOffer(FeedSource source, long nowNs) {
@@ -101,7 +107,7 @@ final class StreamFilter {
             hasMetCurrentSource = true;
             otherStream = isOfOtherStream ? source.streamId : StreamId.UNKNOWN;
         }
-        boolean isFirstChoice = isOperator && streamId == StreamId.UNKNOWN && !hasMetCurrentSource;
+        boolean isFirstChoice = isOperator && isUndecided() && !hasMetCurrentSource;
         if (!isOfOtherStream
                 && history.id() > latestHistory.id()
                 && history.isBegunBy(offer.commit())

@@ -197,12 +197,19 @@ public final class Upstream implements AutoCloseable {
         seekRequest.start(from);
     }
 
+    /** As {@link #seek}, for a reader that has read nothing, and so has no history yet, even if it knows its stream. */
+    public void seekFirstPlace(From from, long atNs) {
+        filter.isNewReader = true;
+        seek(from, atNs);
+    }
+
     public Place place() {
         return seekRequest.place();
     }
 
     /** Starts to fill the ring from that position, as far as each {@link #poll} allows. */
     public void follow(Ring into, long position, long atNs) {
+        filter.isNewReader = false;
         flow.start(into, position);
         monitor.restart(atNs);
     }

@@ -44,7 +44,7 @@ public final class StartLocator implements AutoCloseable {
     public Place poll(Upstream upstream, long nowNs) {
         if (nowNs >= seekDueNs) {
             seekDueNs = ASKED;
-            upstream.seek(inLog(), nowNs);
+            upstream.seekFirstPlace(inLog(), nowNs);
         }
         upstream.poll(0, nowNs);
         if (statusClient != null) {

@@ -17,6 +17,7 @@ import io.kestrel.transport.wire.RevocationsEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -59,7 +60,11 @@ final class Announcer {
         sentNs = Long.MIN_VALUE;
     }
 
-    void announce(Announcement own, long nowNs) {
+    /**
+     * A peer counts an announcement only if that echoes its nonce, under which its log cannot grow. So an offer to accept a loss
+     * holds only for the log that {@code mayFound} has passed.
+     */
+    void announce(Announcement own, Predicate<Announcement> mayFound, long nowNs) {
         sentNs = nowNs;
         Wire wire = peers.wire;
         wire.begin(out)
@@ -80,7 +85,6 @@ final class Announcer {
                 .disk((byte) own.disk().ordinal())
                 .standing(Wire.flag(own.standing()))
                 .hasLeader(Wire.flag(own.hasLeader()))
-                .acceptsLoss(Wire.flag(own.acceptsLoss()))
                 .owesForkCheck(Wire.flag(own.owesForkCheck()))
                 .highestHistory(own.highestHistory())
                 .namedVoters((short) own.namedVoters())
@@ -91,6 +95,8 @@ final class Announcer {
         own.history().write(wire.out(), wire.extend(own.history().bytes()));
         for (int peer = 0; peer < heard.length; peer++) {
             out.heard(heard[peer] == null ? 0 : heard[peer].announcement.nonce());
+            out.acceptsLoss(
+                    Wire.flag(own.acceptsLoss() && (heard[peer] == null || mayFound.test(heard[peer].announcement))));
             sendTo(peer);
         }
     }

@@ -166,7 +166,7 @@ public final class LossAcceptance {
             hasKeptLeader = announcedLeader && own.hasLeader();
             announcedLeader = own.hasLeader();
             announceRevoked(own, nowNs);
-            announcer.announce(own, nowNs);
+            announcer.announce(own, peer -> !refusals.holdsWhatWasGivenUp(peer), nowNs);
             refusals.requireUsableCopy(nowNs);
             List<Announcement> answering = announcer.present(own, nowNs);
             Survivors survivors =

@@ -39,12 +39,17 @@ final class LossRefusals {
         this.holes = storage.holes();
     }
 
+    boolean holdsWhatWasGivenUp(Announcement one) {
+        return lastLoss.id() > one.history().id()
+                && one.log().epoch() != 0
+                && one.log().position()
+                        > lastLoss.sharedEnd(one.history(), one.log().epoch());
+    }
+
     /** With a cold tier, the store's record of the earlier loss does this at the start. */
     void requireNothingGivenUp(Announcement one) {
         long keptEnd = lastLoss.sharedEnd(one.history(), one.log().epoch());
-        if (lastLoss.id() > one.history().id()
-                && one.log().epoch() != 0
-                && one.log().position() > keptEnd) {
+        if (holdsWhatWasGivenUp(one)) {
             if (lastLossIsPending) {
                 throw new KestrelException(
                         "The folder of node " + one.node() + " holds messages that were given up at the loss"
