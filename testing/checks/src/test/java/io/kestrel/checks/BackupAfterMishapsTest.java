@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.Hash;
@@ -193,6 +194,33 @@ class BackupAfterMishapsTest extends ColdScenario {
             assertThatThrownBy(() -> expiry.plan(From.position(2 * SEGMENT_BYTES)))
                     .hasMessageContaining("The nodes have segments of " + SEGMENT_BYTES);
         }
+    }
+
+    @Test
+    void storeThatWasMadeFromABackupIsBelievedAtTheNextLoss() {
+        goOnWithTheBackupAsTheStore();
+        cluster.handStoreOver();
+        cluster.world.runFor(11 * SECOND);
+        operator.seal();
+        prove(cluster.nodeKey());
+    }
+
+    @Test
+    @KnownIssue("wrong-534")
+    void storeThatWasMadeFromABackupIsBelievedBeforeItIsHandedOver() {
+        goOnWithTheBackupAsTheStore();
+        cluster.sites.forEach(Site::kill);
+        cluster.storeCommands().claim(false, new StoreClaims.Heir(cluster.historyId(), true));
+        assertThatCode(() -> prove(cluster.nodeKey())).doesNotThrowAnyException();
+    }
+
+    private void goOnWithTheBackupAsTheStore() {
+        publish(300);
+        Head head = backUp(cluster.cluster, OptionalLong.empty());
+        makeTheBackupTheStore();
+        restoreFirstNode(vault, head);
+        operator.acceptLoss();
+        operator.seal();
     }
 
     private void makeTheBackupTheStore() {

@@ -75,6 +75,7 @@ final class ColdRestore {
                     : 0;
             if (backupEnd > 0) {
                 LogEnd ahead = lackedOfBackup(cold, backupEnd);
+                markStoresThatAreBehind(cold);
                 return new Findings(
                         highestHistory,
                         cold.furthestEnd(),
@@ -83,10 +84,7 @@ final class ColdRestore {
             }
             cold.requireSignatures(ColdAccess.signers(node.key(), replicatedState::streamId));
         }
-        // The nodes take all before their disks to be in every store, so a seal must wait for the survey.
-        cold.storesThatAreBehind()
-                .forEach(behind ->
-                        behind.put(StoreClaims.UNFILLED, node.host().memory().allocate(Long.BYTES), 1));
+        markStoresThatAreBehind(cold);
         boolean hasIt = cold.end() == 0
                 || (cold.end() <= chain.position()
                         && replicatedState.epochs().before(cold.end()) == cold.epochBefore(cold.end()));
@@ -180,6 +178,13 @@ final class ColdRestore {
                             + " restore this node from that backup first, into an empty folder.");
         }
         return new LogEnd(cold.epochBefore(end), end);
+    }
+
+    /** The nodes take all before their disks to be in every store, so a seal must wait for the survey. */
+    private void markStoresThatAreBehind(ColdImport cold) {
+        cold.storesThatAreBehind()
+                .forEach(behind ->
+                        behind.put(StoreClaims.UNFILLED, node.host().memory().allocate(Long.BYTES), 1));
     }
 
     private static void requireNothingOnlyOnDisk(ColdImport cold) {

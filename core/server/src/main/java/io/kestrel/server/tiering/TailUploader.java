@@ -1,9 +1,12 @@
 package io.kestrel.server.tiering;
 
 import io.kestrel.archive.SegmentAges;
+import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoredEnd;
@@ -53,6 +56,7 @@ public final class TailUploader {
 
     private boolean owesCheckForGap;
     private StoredTail tail;
+    private Packer packer;
     private StoreIdentity identity;
     private long sweepDueNs;
     private long keyId;
@@ -162,7 +166,7 @@ public final class TailUploader {
     }
 
     private void deleteReplaced(History history, long segment, long end) {
-        deleteIfAllowed(() -> tail.deleteReplaced(segment, end, identity.owner() == history.id(), this::needsNoPieces));
+        changeIfAllowed(() -> tail.deleteReplaced(segment, end, identity.owner() == history.id(), this::needsNoPieces));
     }
 
     /** How far this node takes the stores to reach is no proof, as a restore may have left a hole before that. */
@@ -189,7 +193,7 @@ public final class TailUploader {
                 && StoreSurvey.listsAll(store, from, to, node.geometry().segmentBytes())
                 && hasWhatPeersMayKeep();
         if (isFilled && parts.peers().majorityAnswers()) {
-            deleteIfAllowed(() -> store.delete(StoreClaims.UNFILLED));
+            changeIfAllowed(() -> store.delete(StoreClaims.UNFILLED));
         }
         return isFilled;
     }
@@ -206,10 +210,10 @@ public final class TailUploader {
                 && StoreSurvey.listsAll(store, from, oldest, node.geometry().segmentBytes());
     }
 
-    /** A store that deletes nothing, such as a write-once mount, has the stream all the same. */
-    private void deleteIfAllowed(Runnable deletion) {
+    /** A store that deletes or replaces nothing, such as a write-once mount, has the stream all the same. */
+    private void changeIfAllowed(Runnable change) {
         try {
-            deletion.run();
+            change.run();
         } catch (UncheckedIOException e) {
             parts.tier().onFailure(e.getMessage());
         }
@@ -239,6 +243,22 @@ public final class TailUploader {
             uploadStride(history, stride, Math.min(commit, stride + ours.capacity()));
         }
         deleteReplaced(history, segment, commit);
+        if (segment > 0 && segment <= history.start() && identity.owner() == history.id()) {
+            changeIfAllowed(() -> signIfOfBackup(segment - node.geometry().segmentBytes()));
+        }
+    }
+
+    /** A restore wants the nodes' signature on the last whole segment, which a store that was made from a backup lacks. */
+    private void signIfOfBackup(long segment) {
+        Index index = cold.index(segment);
+        SegmentDigest seal = index != null && Packer.isOfBackup(index)
+                ? parts.segments().catalog(node.host().memory()).get(segment)
+                : null;
+        if (seal != null) {
+            packer = packer != null ? packer : parts.access().newPacker(() -> {});
+            packer.pack(seal, log);
+            int _ = packer.store(store, index, () -> {});
+        }
     }
 
     /** An earlier history's piece is not relied on, as hosts that were given up may still delete it. */
