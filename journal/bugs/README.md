@@ -435,6 +435,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-545: a polling publisher that found no room to open gave no reason](other-545-a-refused-publisher-gave-no-reason.md)
 - [other-546: a distant client took 2 MiB more for each new session](other-546-each-wide-session-took-more-memory.md)
 - [other-533: a stop of five nodes warned falsely](other-533-a-whole-stop-warned-falsely.md)
+- [other-553: `Via.UDP` goes through a relay's shared memory](other-553-udp-goes-through-the-relay.md)
 - [wrong-530: `expire` took the operator's segment size for the nodes'](wrong-530-expire-took-another-segment-size.md)
 - [wrong-600: a node that was cut off served its altered disk](wrong-600-a-cut-off-node-served-its-altered-disk.md)
 - [wrong-532: a raised budget hid what a silent standby kept](wrong-532-a-raised-budget-hid-a-silent-standby.md)

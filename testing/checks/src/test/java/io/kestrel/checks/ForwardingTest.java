@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.client.Connection;
 import io.kestrel.client.Event;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Message;
@@ -24,6 +25,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.MemoryPipe;
+import io.kestrel.transport.Network;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.TunnelRegion;
 import java.util.ArrayList;
@@ -68,6 +70,24 @@ class ForwardingTest {
 
         // Nine fit a datagram, and each of the two lanes gets one that is not full.
         assertThat(datagrams.get()).isBetween(5L, 6L);
+    }
+
+    @KnownIssue("other-553")
+    @Test
+    void gatewayThatInsistsOnUdpUsesNoRelaysMemory() {
+        Program program = rig.outside.start("gateway");
+        Network network = program.host().networks().get();
+        Connection connection = new Connection(
+                program.host(),
+                network,
+                cluster,
+                rig.key(Grant.Role.PUBLISH, 1),
+                new Connection.Options(Via.UDP, 5000 * MS, 128 << 10));
+        connection.publisher(1, sender(2, false));
+        Rig.run(program, network, connection::poll);
+        rig.world.runFor(400 * MS);
+
+        assertThat(connection.via()).isEqualTo(Via.UDP);
     }
 
     @Test
