@@ -16,7 +16,7 @@
 
 Two more causes were mended later. A gateway accepted 768 KiB before it was open. And only sessions that had sent something to the present leader had their credit cut, so after a fail-over even one idle gateway accepted a megabyte.
 
-**Fix.** Until a leader has answered, a connection accepts 8 KiB. After a second, or a quarter of its timeout, it takes that for an outage and accepts as much as before.
+**Fix.** Until a leader has answered, a connection holds its callers. An allowance of 8 KiB was tried, and overran the cap when 16 gateways started together. After a second, or a quarter of its timeout, it takes that for an outage and accepts as much as before.
 Each lane limits every session of a capped key, so that all together get half a second of the cap as credit (`CapShare`).
 
 **Test.** `FairShareTest.gatewayThatBurstsBeforeItIsOpenLosesNothingUnderASmallCap` and `idleGatewaysThatBurstAtOnceLoseNothingUnderASmallCap`.
@@ -24,3 +24,6 @@ Each lane limits every session of a capped key, so that all together get half a 
 **Cost.** `publishAsync` may hold its caller at the start, for up to a second. One busy connection among 400 idle ones of its key gets 1.25 ms of the cap in each commit, and so may stay below the cap.
 
 What a gateway accepted before its cap was set, or in an outage at its start, must still drain, and may time out.
+
+An independent check of that fix found that a connection divided its room only among the gateways whose backlog its thread had seen, so many that burst in one instant each took all of it.
+Under 16 KiB of credit it is now divided among all that the connection has ever opened, which holds a lone busy caller sooner (`gatewaysThatStartTogether...` and `openGatewaysOfOneConnection...` in `FairShareTest`).

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -29,10 +30,11 @@ final class GatewayWorker implements Worker {
     private static final int CREDITS_PER_ROOM = 3;
 
     private static final int ROOM_BYTES = 768 << 10;
-    /** Until a leader has answered, the key may have a small cap. This is half of the burst that every cap allows. */
-    private static final int FIRST_ROOM_BYTES = 8 << 10;
-    /** If no leader has answered by then, there is an outage to ride out. */
+    /** Callers are held until a leader has answered, as the key may have a small cap. After this long, there is an outage to ride out. */
     private static final long FIRST_ANSWER_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Below this, idle gateways count in dividing the room too, as all could fill their parts before this thread has seen any. */
+    private static final int SMALL_CREDIT_BYTES = 16 << 10;
 
     private static final int OFFERS_PER_CYCLE = 1024;
 
@@ -48,6 +50,7 @@ final class GatewayWorker implements Worker {
     private final ConnectionDiagnosis diagnosis;
     private final GatewayOpener opener;
 
+    private final AtomicInteger gateways = new AtomicInteger();
     private final Queue<PendingMessage> arriving = new ConcurrentLinkedQueue<>();
     /** The gateways that have a backlog, and some whose backlog has just gone. */
     private final Set<GatewayState> backlogged = new LinkedHashSet<>();
@@ -74,7 +77,7 @@ final class GatewayWorker implements Worker {
      * How much of one gateway's may wait before its callers are held. It follows the leader's credit, as a long queue
      * in front of a slow cluster would use up its messages' time.
      */
-    private volatile int roomBytes = FIRST_ROOM_BYTES;
+    private volatile int roomBytes;
 
     private int sharedRoomBytes = ROOM_BYTES;
     private boolean hasOwner;
@@ -108,6 +111,7 @@ final class GatewayWorker implements Worker {
     /** Any thread. */
     GatewayState open(int client, boolean twin, FenceRequest terms) {
         GatewayState gatewayState = new GatewayState(client, twin, terms, overdue);
+        gateways.incrementAndGet();
         var _ = opener.wishOpen(gatewayState);
         return gatewayState;
     }
@@ -250,9 +254,8 @@ final class GatewayWorker implements Worker {
         boolean isSlow = timeLeftNs(delayed, nowNs) < timeoutNs - timeoutNs / 8;
         sharedRoomBytes = Math.clamp(wantedBytes, 0, isSlow ? sharedRoomBytes : ROOM_BYTES);
         boolean awaitsCredit = answeredTo == 0 && nowNs - startedNs < Math.min(FIRST_ANSWER_NS, timeoutNs / 4);
-        roomBytes = jammed
-                ? ROOM_BYTES
-                : (awaitsCredit ? FIRST_ROOM_BYTES : sharedRoomBytes) / Math.max(1, backlogged.size());
+        int sharers = connection.creditBytes() < SMALL_CREDIT_BYTES ? gateways.get() : backlogged.size();
+        roomBytes = jammed ? ROOM_BYTES : (awaitsCredit ? 0 : sharedRoomBytes) / Math.max(1, sharers);
     }
 
     private void abandon(PendingMessage pendingMessage) {

@@ -276,6 +276,34 @@ class FairShareTest {
     }
 
     @Test
+    void gatewaysThatStartTogetherLoseNothingUnderASmallCap() {
+        requireNoLossInABurstOfManyGateways(0);
+    }
+
+    @Test
+    void openGatewaysOfOneConnectionThatBurstInOneInstantLoseNothingUnderASmallCap() {
+        requireNoLossInABurstOfManyGateways(SECOND);
+    }
+
+    private void requireNoLossInABurstOfManyGateways(long afterNs) {
+        Key key = key();
+        rig.administer(rig.nodeKey, AdminChange.cap(key.grant().keyId(), 10_000));
+        PlainClient client = new PlainClient(rig.outside.start("gateway"), rig.cluster, key, 5 * SECOND);
+        List<PlainClient.Caller> callers =
+                IntStream.range(0, 40).mapToObj(client::gateway).toList();
+        rig.world.runFor(afterNs);
+
+        for (PlainClient.Caller caller : callers) {
+            while (!caller.isHeld()) {
+                caller.publish(new byte[120]);
+            }
+        }
+        rig.world.runFor(6 * SECOND);
+
+        assertThat(callers).allMatch(caller -> caller.count(Outcome.Sequenced.class) == caller.outcomes.size());
+    }
+
+    @Test
     void theNextTenantOfACappedKeysSlotIsNotHeldToItsCap() {
         rig.drives.forEach(drive -> drive.slowBy(5 * MS));
         Key capped = rig.nodeKey.issue(new Grant(CAPPED_KEY, Grant.Role.PUBLISH, 0, 99));
