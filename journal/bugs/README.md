@@ -423,6 +423,12 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-563: a service's copy whose twin opened during an accepted loss carried on](wrong-563-a-copy-published-across-a-loss.md)
 - [other-564: a runner with `snapshotEvery(0)` and a store alerted falsely](other-564-a-false-alert-of-old-snapshots.md)
 - [other-565: the FIX gateway rejected an order with SecurityType=CS](other-565-fix-rejected-common-stock.md)
+- [hang-566: a copy that only compares waited silently for expired outputs](hang-566-a-comparing-copy-waited-for-expired-outputs.md)
+- [hang-567: a service with a slow handler published nothing after a burst](hang-567-a-slow-service-published-nothing.md)
+- [hang-568: a service that could read but not publish said nothing](hang-568-a-service-that-could-not-publish-was-silent.md)
+- [hang-569: a folder of snapshots that hung raised no alert, and held up `join`](hang-569-a-hung-snapshot-folder-was-silent.md)
+- [other-570: a copy that was promoted after a long trial took no snapshots](other-570-a-promoted-copy-took-no-snapshots.md)
+- [crash-571: an idle service's start ignored a newer upload](crash-571-a-start-ignored-a-newer-upload.md)
 - [wrong-439: a duplicate ClOrdID called a live order rejected](wrong-439-a-duplicate-called-a-live-order-rejected.md)
 - [wrong-504: a peer's folder got past `last-loss`](wrong-504-a-peers-folder-got-past-last-loss.md)
 - [wrong-505: `sub --stream` read a history that was given up](wrong-505-a-named-stream-read-a-lost-history.md)

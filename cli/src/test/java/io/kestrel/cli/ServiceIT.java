@@ -31,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -86,17 +88,18 @@ class ServiceIT {
         public void deleteIf(Predicate<String> isObsolete) {}
     }
 
-    private static final class FailingOnTheSecond implements Service {
+    /** Repeats each message, after whatever the test does first. */
+    private record Echoing(Consumer<Message> beforeEcho, Runnable onSave) implements Service {
         @Override
         public void onMessage(Message message, Context context) {
-            if (message.seq() == 2) {
-                throw new IllegalStateException("poison");
-            }
+            beforeEcho.accept(message);
             context.emit(message.client(), message.bytes());
         }
 
         @Override
-        public void save(DataOutputStream out) {}
+        public void save(DataOutputStream out) {
+            onSave.run();
+        }
 
         @Override
         public void load(DataInputStream in, int version) {}
@@ -248,7 +251,9 @@ class ServiceIT {
                 Kestrel reader = cluster.connect(Via.UDP);
                 Subscription answers = reader.subscribe(From.START, Filter.topic(1))) {
             cluster.publish(1, "a\nb\n");
-            try (ServiceRunner _ = builder(cluster).onAlert(_ -> pager.join()).start(FailingOnTheSecond::new)) {
+            try (ServiceRunner _ = builder(cluster)
+                    .onAlert(_ -> pager.join())
+                    .start(() -> new Echoing(ServiceIT::failOnTheSecond, () -> {}))) {
                 try {
                     assertThat(next(answers)).isEqualTo("a");
                 } finally {
@@ -271,6 +276,83 @@ class ServiceIT {
                         .start(() -> new Summing(1))) {
             Run.until("an alert", () -> !alerts.isEmpty());
             assertThat(alerts.getFirst()).contains(" s in s3://archive/snapshots");
+        }
+    }
+
+    @Test
+    void slowServicePublishesWhileItWorksThroughABatch() {
+        AtomicInteger handled = new AtomicInteger();
+        Consumer<Message> work = _ -> {
+            handled.incrementAndGet();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+        };
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                Kestrel reader = cluster.connect(Via.UDP);
+                Subscription answers = reader.subscribe(From.START, Filter.topic(1))) {
+            cluster.publish(1, "a\n".repeat(5000));
+            try (ServiceRunner _ =
+                    builder(cluster).snapshotEvery(Duration.ZERO).start(() -> new Echoing(work, () -> {}))) {
+                assertThat(next(answers)).isEqualTo("a");
+                assertThat(handled).hasValueLessThan(300);
+            }
+        }
+    }
+
+    @Test
+    void joinThrowsThoughASnapshotHangs() {
+        CompletableFuture<Void> saving = new CompletableFuture<>();
+        CompletableFuture<Void> mount = new CompletableFuture<>();
+        Runnable hang = () -> {
+            saving.complete(null);
+            mount.join();
+        };
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                ServiceRunner runner = builder(cluster)
+                        .snapshotEvery(Duration.ofMillis(100))
+                        .start(() -> new Echoing(ServiceIT::failOnTheSecond, hang))) {
+            Run.until("a snapshot has begun", saving::isDone);
+            cluster.publish(1, "a\nb\n");
+            var _ = mount.completeOnTimeout(null, Run.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+
+            assertThatThrownBy(runner::join).hasMessage("poison");
+
+            assertThat(mount.complete(null)).as("the snapshot still hung").isTrue();
+        }
+    }
+
+    @Test
+    void lookAtTheSnapshotsThatHangsIsAnAlert() {
+        List<String> alerts = new CopyOnWriteArrayList<>();
+        AtomicInteger listings = new AtomicInteger();
+        CompletableFuture<Void> testHasEnded = new CompletableFuture<>();
+        Runnable hangAfterTheStart = () -> {
+            if (listings.incrementAndGet() > 1) {
+                testHasEnded.join();
+            }
+        };
+        try (ProcessCluster cluster = ProcessCluster.started(3, "retention=8s");
+                ServiceRunner _ = builder(cluster)
+                        .snapshotStore(new EmptyStore(hangAfterTheStart, () -> {}))
+                        .snapshotEvery(Duration.ZERO)
+                        .onAlert(alerts::add)
+                        .start(() -> new Summing(1))) {
+            Run.until("an alert", () -> alerts.stream().anyMatch(alert -> alert.contains("cannot tell how old")));
+        } finally {
+            testHasEnded.complete(null);
+        }
+    }
+
+    @Test
+    void promotedCopyFetchesFromTheStoreAgain() {
+        AtomicInteger listings = new AtomicInteger();
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                ServiceRunner runner = builder(cluster)
+                        .snapshotStore(new EmptyStore(listings::incrementAndGet, () -> {}))
+                        .compareOnly()
+                        .start(() -> new Summing(1))) {
+            runner.promote();
+
+            assertThat(listings).hasValue(2);
         }
     }
 
@@ -371,6 +453,12 @@ class ServiceIT {
     private static ServiceRunner.Builder builder(ProcessCluster cluster, String snapshots) {
         return ServiceRunner.builder(
                 cluster.file, cluster.folder.resolve(KeyFile.OPERATOR), SERVICE, cluster.folder.resolve(snapshots));
+    }
+
+    private static void failOnTheSecond(Message message) {
+        if (message.seq() == 2) {
+            throw new IllegalStateException("poison");
+        }
     }
 
     private static String next(Subscription answers) {

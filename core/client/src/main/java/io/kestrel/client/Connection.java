@@ -7,6 +7,7 @@ import io.kestrel.client.publish.Outbox;
 import io.kestrel.client.publish.UplinkLimit;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.CloseGuard;
+import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -297,6 +298,11 @@ public final class Connection implements AutoCloseable {
         if (rejection().orElse(null) == Rejection.REVOKED) {
             requests.endAll(Failure.REVOKED);
         }
+    }
+
+    /** Asks the leader for that client's last number in the stream, and changes nothing. The key must allow publishing as that client. It has no timeout. */
+    public CompletableFuture<Long> askLastSequenced(int client) {
+        return askHolder(client, HolderQuery.LAST_SEQ);
     }
 
     /** Returns the value of the leader's answer to that {@link io.kestrel.transport.HolderQuery}. */

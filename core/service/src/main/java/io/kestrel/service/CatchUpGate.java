@@ -8,7 +8,7 @@ package io.kestrel.service;
  */
 final class CatchUpGate {
     /** A reader with less than this unread counts as level, so a copy that keeps up never waits. */
-    private static final long LEVEL_BYTES = 1 << 20;
+    static final long LEVEL_BYTES = 1 << 20;
 
     private long admitted;
     /** Equal to {@link #admitted} if nothing waits. */

@@ -8,8 +8,10 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.reflect.UndeclaredThrowableException;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Calls a service's handlers for each input, fires its timers, and queues its outputs. All of this depends on the stream alone. */
@@ -23,9 +25,13 @@ final class InputDispatcher implements Subscriber.Handler, Context {
         }
     }
 
+    /** A poll takes no further input after this long, so that a slow service's outputs leave, and its twin keeps its session. */
+    private static final long POLL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
     final Timers timers = new Timers();
 
     private final Service service;
+    private final NanoClock clock;
     private final int client;
     private final OutputQueue outputs;
     private final int maxPayloadBytes;
@@ -41,9 +47,11 @@ final class InputDispatcher implements Subscriber.Handler, Context {
     private long position;
     private long timeNs;
     private long firstOutput;
+    private long pollStartNs;
 
-    InputDispatcher(Service service, int client, OutputQueue outputs, int maxPayloadBytes) {
+    InputDispatcher(Service service, NanoClock clock, int client, OutputQueue outputs, int maxPayloadBytes) {
         this.service = service;
+        this.clock = clock;
         this.client = client;
         this.outputs = outputs;
         this.maxPayloadBytes = maxPayloadBytes;
@@ -114,6 +122,10 @@ final class InputDispatcher implements Subscriber.Handler, Context {
         timers.cancel(id);
     }
 
+    void beginPoll() {
+        pollStartNs = clock.nanoTime();
+    }
+
     boolean wantsInputs() {
         return !hasFailed() && !outputs.isFull();
     }
@@ -160,7 +172,7 @@ final class InputDispatcher implements Subscriber.Handler, Context {
 
     private void endInput() {
         markOutputs();
-        if (!wantsInputs()) {
+        if (!wantsInputs() || clock.nanoTime() - pollStartNs >= POLL_NS) {
             throw pause;
         }
     }

@@ -1,6 +1,7 @@
 package io.kestrel.service;
 
 import io.kestrel.client.Cluster;
+import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscriber;
@@ -35,6 +36,10 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         Subscriber subscribe(Network network, From from, Filter filter) {
             return new Subscriber(host, network, cluster, key, from, Subscriber.Options.DEFAULTS.with(filter));
         }
+
+        Connection connect(Network network) {
+            return new Connection(host, network, cluster, key, Connection.Options.DEFAULTS);
+        }
     }
 
     /**
@@ -50,7 +55,8 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     private final Setup setup;
     private final int version;
     private final Consumer<String> alerts;
-    private final SourceAlert sourceAlert;
+    private final LastingTrouble cannotRead;
+    private final LastingTrouble cannotPublish;
     private final SnapshotFolder snapshots;
     private final SnapshotFolder.Mark start;
     private final OutputMatcher matcher;
@@ -58,6 +64,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     private final Network network;
     private final Subscriber inputs;
     private final Subscriber outputs;
+    private final EarlierOutputs earlierOutputs;
     private final LossWatch inputLosses = new LossWatch();
     private final LossWatch outputLosses = new LossWatch();
 
@@ -84,12 +91,13 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         this.setup = setup;
         this.version = service.version();
         this.alerts = alerts;
-        this.sourceAlert = new SourceAlert(
-                setup.inputs.host.clock(), why -> alerts.accept("Service " + setup.client + " cannot read. " + why));
+        this.cannotRead = new LastingTrouble(setup.inputs.host.clock());
+        this.cannotPublish = new LastingTrouble(setup.inputs.host.clock());
         this.snapshots = new SnapshotFolder(setup.snapshots, setup.client);
         this.matcher = new OutputMatcher(setup.client);
         this.dispatcher = new InputDispatcher(
                 service,
+                setup.inputs.host.ticks().get(),
                 setup.client,
                 matcher.computed,
                 setup.outputs.cluster.settings().geometry().maxPayloadBytes());
@@ -107,6 +115,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
             this.inputs =
                     subscribe(setup.inputs, start.input(), service.inputs().withEvents());
             this.outputs = subscribe(setup.outputs, start.output(), Filter.client(setup.client));
+            this.earlierOutputs = new EarlierOutputs(setup, network, matcher);
         } catch (RuntimeException e) {
             network.close();
             throw e;
@@ -164,7 +173,11 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         boolean precedesLoss = inputLosses.hasSeenLoss(inputs) || outputLosses.hasSeenLoss(outputs);
         work += isPromoted ? publish(precedesLoss) : 0;
         work += wantsOutputs() ? poll(outputs, matcher) : 0;
-        sourceAlert.check(wantsOutputs() && outputs.lacksSource() ? outputs : inputs);
+        work += earlierOutputs.poll(outputs);
+        Subscriber reader = wantsOutputs() && outputs.lacksSource() ? outputs : inputs;
+        if (cannotRead.needsAlert(reader.lacksSource())) {
+            alerts.accept("Service " + setup.client + " cannot read. " + reader.whyNoSource());
+        }
         matcher.match(handledEnd);
         if (startTimeNs == 0 && dispatcher.timeNs() != 0) {
             startTimeNs = dispatcher.timeNs();
@@ -194,7 +207,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
 
     @Override
     public void close() {
-        CloseHelper.closeAll(publisher, inputs, outputs, network);
+        CloseHelper.closeAll(publisher, earlierOutputs, inputs, outputs, network);
         if (draft != null) {
             IoUtil.delete(draft.toFile(), true);
         }
@@ -218,6 +231,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     }
 
     private int pollInputs() {
+        dispatcher.beginPoll();
         try {
             return poll(inputs, dispatcher);
         } catch (InputDispatcher.Pause _) {
@@ -243,6 +257,9 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         }
         if (publisher == null) {
             publisher = new CopyPublisher(setup, network, matcher);
+        }
+        if (cannotPublish.needsAlert(publisher.isStuck(outputs))) {
+            alerts.accept("Service " + setup.client + " cannot publish: " + publisher.whyStuck() + ".");
         }
         return publisher.poll(inputs, outputs, dispatcher.timers.firstNs());
     }

@@ -144,7 +144,7 @@ public final class ServiceRunner implements AutoCloseable {
     private final Deque<AutoCloseable> opened = new ArrayDeque<>();
 
     private final CompletableFuture<Void> end = new CompletableFuture<>();
-    private boolean isPromoted;
+    private volatile boolean isPromoted;
 
     private ServiceRunner(Builder builder, Supplier<? extends Service> services, AlertQueue alerts) {
         this.setup = builder.setup();
@@ -157,7 +157,7 @@ public final class ServiceRunner implements AutoCloseable {
         this.snapshotAge = new SnapshotAge(setup, folder, version, alerts);
         this.mirror = Optional.ofNullable(builder.store)
                 .map(store -> new SnapshotMirror(folder, store, setup.client(), version, alerts));
-        mirror.ifPresent(shared -> shared.fetch(FETCH_PATIENCE, snapshotAge::folderIsRecent));
+        fetchSnapshot();
         this.copy = new ServiceCopy(setup, service, alerts);
         this.startPosition = copy.position();
         opened.push(copy);
@@ -167,9 +167,10 @@ public final class ServiceRunner implements AutoCloseable {
                 // Before its first input, on which a handler may throw.
                 copy.promote();
             }
-            run(copy, setup.inputs().cluster().settings().spinNs(), end::completeExceptionally);
+            opened.push(
+                    WorkerThread.start(copy, setup.inputs().cluster().settings().spinNs(), end::completeExceptionally));
             if (!builder.onlyCompares) {
-                promote();
+                lookAfterSnapshots();
             }
         } catch (RuntimeException e) {
             stop();
@@ -186,13 +187,25 @@ public final class ServiceRunner implements AutoCloseable {
         return new Builder(access(clusterFile, keyFile), client, snapshots);
     }
 
-    /** Makes a copy that only compares publish, and take snapshots. */
-    public synchronized void promote() {
+    /** Makes a copy that only compares publish, and take snapshots. It publishes at once, but this call waits for the snapshot store as a start does. */
+    public void promote() {
+        copy.promote();
+        if (!isPromoted && !end.isDone() && snapshotGap.isPositive()) {
+            // The second instance starts from the folder, whose snapshot is as old as this runner.
+            fetchSnapshot();
+        }
+        lookAfterSnapshots();
+    }
+
+    private void fetchSnapshot() {
+        mirror.ifPresent(shared -> shared.fetch(FETCH_PATIENCE, snapshotAge::folderIsRecent));
+    }
+
+    private synchronized void lookAfterSnapshots() {
         if (isPromoted || end.isDone()) {
             return;
         }
         isPromoted = true;
-        copy.promote();
         if (snapshotGap.isPositive()) {
             startSnapshots();
             long uploadGapNs = Math.ceilDiv(TimeUnit.NANOSECONDS.convert(snapshotGap), 2);
@@ -202,6 +215,7 @@ public final class ServiceRunner implements AutoCloseable {
                 "snapshot-age",
                 snapshotAge.checkGapNs(),
                 () -> snapshotAge.check(mirror, snapshotGap.isPositive(), copy.startTimeNs()));
+        repeat("snapshot-watch", snapshotAge.checkGapNs(), snapshotAge::alertIfCheckHangs);
     }
 
     /** The position of the snapshot from which this copy started, or the first position if it had none. */
@@ -262,17 +276,11 @@ public final class ServiceRunner implements AutoCloseable {
             throw new IllegalArgumentException("The supplier must return a new service each time.");
         }
         ServiceCopy saver = new ServiceCopy(setup, second, alerts);
-        opened.push(saver);
         saver.snapshotEvery(snapshotGap);
-        run(
+        opened.push(new SnapshotThread(
                 saver,
-                0,
                 failure -> alerts.accept("Service " + setup.client() + " takes no more snapshots here (" + failure
-                        + "); mend that, and restart this copy."));
-    }
-
-    private void run(ServiceCopy worker, long spinNs, Consumer<Throwable> onFailure) {
-        opened.push(WorkerThread.start(worker, spinNs, onFailure));
+                        + "); mend that, and restart this copy.")));
     }
 
     /** Each task has a thread of its own, so that a slow upload delays no alert. */

@@ -12,12 +12,17 @@ final class SnapshotAge {
     private static final int ALERT_DIVISOR = 4;
 
     private static final long MAX_CHECK_GAP_NS = TimeUnit.MINUTES.toNanos(10);
+    private static final long CHECK_PATIENCE_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private record Check(Object place, long beganNs) {}
 
     private final ServiceCopy.Setup setup;
     private final SnapshotFolder folder;
     private final int version;
     private final Consumer<String> alerts;
     private final long retentionNs;
+    /** Null between checks. */
+    private volatile Check underWay;
 
     SnapshotAge(ServiceCopy.Setup setup, SnapshotFolder folder, int version, Consumer<String> alerts) {
         this.setup = setup;
@@ -52,6 +57,7 @@ final class SnapshotAge {
     void check(Optional<SnapshotMirror> mirror, boolean takesSnapshots, long startTimeNs) {
         boolean reliesOnStore = mirror.isPresent() && !takesSnapshots;
         Object place = reliesOnStore ? mirror.get().store() : folder;
+        underWay = new Check(place, setup.inputs().host().clock().nanoTime());
         try {
             if (reliesOnStore) {
                 alertIfOld(mirror.get().newestStoredTimeNs(), startTimeNs, place);
@@ -61,6 +67,17 @@ final class SnapshotAge {
         } catch (IOException | RuntimeException e) {
             alerts.accept("Service " + setup.client() + " cannot read " + place + " (" + e + "); check that "
                     + (reliesOnStore ? "store." : "folder."));
+        } finally {
+            underWay = null;
+        }
+    }
+
+    /** For another thread than that of {@link #check}, which a dead mount holds for good. */
+    void alertIfCheckHangs() {
+        Check check = underWay;
+        if (check != null && setup.inputs().host().clock().nanoTime() - check.beganNs > CHECK_PATIENCE_NS) {
+            alerts.accept("Service " + setup.client() + " cannot tell how old its snapshots are, as " + check.place
+                    + " does not answer; check that storage.");
         }
     }
 

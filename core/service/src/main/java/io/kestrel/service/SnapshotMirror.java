@@ -25,7 +25,14 @@ final class SnapshotMirror {
             Comparator.comparing(Upload::name).reversed();
 
     /** The name holds the position and the time, by which it sorts, and a random part, as two copies may save at one position. */
-    private record Upload(String name, long position, long timeNs, int version) {}
+    private record Upload(String name, long position, long timeNs, int version) {
+        /** A later snapshot of the same inputs has a later place in the outputs' stream. */
+        boolean isNewerThan(SnapshotFolder.Mark mark) {
+            return position == mark.input().position()
+                    ? timeNs > mark.timeNs()
+                    : position > mark.input().position();
+        }
+    }
 
     private final SnapshotFolder folder;
     private final SnapshotStore store;
@@ -66,14 +73,12 @@ final class SnapshotMirror {
     /** Fetches the newest sound snapshot that this version can read, unless the folder has one as new. A failure is only an alert. */
     void fetch() {
         try {
-            long localPosition = folder.newestSound(version)
-                    .map(local -> local.mark().input().position())
-                    .orElse(-1L);
+            Optional<SnapshotFolder.Mark> local = folder.newestSound(version).map(SnapshotFolder.Snapshot::mark);
             Set<Upload> tried = new HashSet<>();
             // Other copies prune the store meanwhile, so each attempt lists it again.
             for (int overtaken = 0; overtaken < MAX_OVERTAKEN_DOWNLOADS; ) {
                 Optional<Upload> next = readable().stream()
-                        .filter(upload -> upload.position > localPosition && !tried.contains(upload))
+                        .filter(upload -> local.map(upload::isNewerThan).orElse(true) && !tried.contains(upload))
                         .findFirst();
                 if (next.isEmpty() || download(next.get())) {
                     return;

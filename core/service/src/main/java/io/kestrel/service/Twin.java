@@ -13,8 +13,7 @@ final class Twin implements Publisher.Listener, AutoCloseable {
     private final Connection connection;
 
     Twin(ServiceCopy.Access access, Network network, int client) {
-        this.connection =
-                new Connection(access.host(), network, access.cluster(), access.key(), Connection.Options.DEFAULTS);
+        this.connection = access.connect(network);
         this.publisher = connection.twin(client, this);
     }
 
@@ -31,6 +30,15 @@ final class Twin implements Publisher.Listener, AutoCloseable {
             throw cannotPublish(publisher.client(), Failure.LOST);
         }
         return work;
+    }
+
+    /** A clause for an alert. */
+    String whyUnanswered() {
+        return connection
+                .rejection()
+                .map(why -> "a node turned it away, as " + why.advice())
+                .or(connection::versionMismatch)
+                .orElse("the leader is out of its reach, or has no room; check `kestrel status`");
     }
 
     long patienceNs() {

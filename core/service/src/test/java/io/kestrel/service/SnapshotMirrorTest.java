@@ -84,6 +84,22 @@ class SnapshotMirrorTest {
         assertThat(alerts).singleElement().asString().contains("take snapshots less often");
     }
 
+    @Test
+    void fetchTakesALaterSnapshotOfTheSameInputs() throws IOException {
+        SnapshotFolder.Place input = new SnapshotFolder.Place(1, 5);
+        SnapshotFolder.Mark later = new SnapshotFolder.Mark(VERSION, input, new SnapshotFolder.Place(2, 900), 0, 20);
+        folder("stopped")
+                .complete(
+                        folder("stopped").newDraft(),
+                        new SnapshotFolder.Mark(VERSION, input, new SnapshotFolder.Place(2, 100), 0, 10));
+        folder("running").complete(folder("running").newDraft(), later);
+        mirror("running").upload();
+
+        mirror("stopped").fetch();
+
+        assertThat(folder("stopped").newestMark(VERSION)).contains(later);
+    }
+
     private void replaceEverySnapshot() throws IOException {
         for (int i = 0; i < SnapshotFolder.KEPT_OF_EACH_VERSION; i++) {
             SnapshotFolder.Place place = new SnapshotFolder.Place(1, ++position);

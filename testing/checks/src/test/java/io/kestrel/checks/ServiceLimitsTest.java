@@ -21,8 +21,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.agrona.LangUtil;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a copy of a service must pause, or stop and say why. */
@@ -33,6 +35,7 @@ class ServiceLimitsTest {
     Path folder;
 
     private Rig rig;
+    private final List<String> alerts = new ArrayList<>();
     private final List<Throwable> deaths = new ArrayList<>();
 
     private record Copy(Program program, ServiceCopy copy) {}
@@ -99,8 +102,8 @@ class ServiceLimitsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void copyThatCannotReadItsEarlierOutputsStopsAndSaysSo(int readableOutputs) {
+    @CsvSource({"0, true", "1, true", "0, false"})
+    void copyThatCannotReadItsEarlierOutputsStopsAndSaysSo(int readableOutputs, boolean publishes) {
         rig = new Rig();
         Copy first = start(rig.outside, new Answering(), 0);
         first.copy.promote();
@@ -111,7 +114,10 @@ class ServiceLimitsTest {
         rig.world.runFor(SECOND);
         first.program.kill();
 
-        start(rig.outside, new Answering(), later).copy.promote();
+        ServiceCopy copy = start(rig.outside, new Answering(), later).copy;
+        if (publishes) {
+            copy.promote();
+        }
         rig.world.runFor(SECOND);
 
         assertThat(deaths).singleElement().asString().contains("outputs 1 to 10, which have expired");
@@ -142,6 +148,24 @@ class ServiceLimitsTest {
         assertThat(deaths).singleElement().asString().contains("cannot publish: the cluster has lost");
     }
 
+    @Test
+    void copyThatReadsButCannotPublishAlertsOnce() {
+        rig = new Rig();
+        Machine far = rig.fabric.addMachine();
+        start(far, new Answering(), 0).copy.promote();
+        Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+        rig.world.runFor(12 * SECOND);
+        assertThat(alerts).isEmpty();
+
+        for (int id = 0; id < Rig.NODES; id++) {
+            rig.fabric.setBlocked(far, rig.cluster.laneAddress(id, 0), true);
+        }
+        gateway.publish(1);
+        rig.world.runFor(25 * SECOND);
+
+        assertThat(alerts).singleElement().asString().contains("cannot publish");
+    }
+
     private Copy start(Machine machine, Service service, long firstPosition) {
         return start(machine, rig.cluster, rig.key(Grant.Role.PUBLISH_SUBSCRIBE, SERVICE), service, firstPosition);
     }
@@ -150,7 +174,7 @@ class ServiceLimitsTest {
         Program program = machine.start("service");
         ServiceCopy.Access access = new ServiceCopy.Access(program.host(), cluster, key);
         ServiceCopy copy = new ServiceCopy(
-                new ServiceCopy.Setup(access, access, SERVICE, firstPosition, folder), service, _ -> {});
+                new ServiceCopy.Setup(access, access, SERVICE, firstPosition, folder), service, alerts::add);
         program.mayDieOf(deaths::add);
         program.run(copy);
         return new Copy(program, copy);

@@ -63,6 +63,14 @@ public final class WorkerThread implements AutoCloseable {
         return started;
     }
 
+    /** As {@link #start}, but the thread neither spins nor keeps the JVM from exiting. */
+    public static WorkerThread startDaemon(Worker worker, Consumer<Throwable> onFailure) {
+        WorkerThread started = new WorkerThread(worker, 0, StarvationDetector.Shared.OF_PROCESS, onFailure, List.of());
+        started.thread.setDaemon(true);
+        started.thread.start();
+        return started;
+    }
+
     /** As {@link #start}, but a worker that {@linkplain Worker#mayShareThread may share a thread} does so with its kind among {@code earlier}. */
     public static WorkerThread startBeside(
             List<WorkerThread> earlier, Worker worker, long spinNs, Consumer<Throwable> onFailure) {

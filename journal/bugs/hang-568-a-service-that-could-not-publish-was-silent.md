@@ -1,0 +1,13 @@
+# hang-568: a service that could read but not publish said nothing
+
+**Found by** an independent check.
+
+**How it showed.** Its key had been left out of a change of the nodes' key. It read shared memory, which needs no key.
+
+**Cause.** Only the lack of a source raised an alert.
+
+**Fix.** So do outputs that have waited for 10 s while the copy reads the stream's end. The alert gives a node's rejection, if there is one. The copy goes on trying, since a rejection is only one node's claim.
+
+**Test.** `ServiceLimitsTest.copyThatReadsButCannotPublishAlertsOnce`.
+
+**Cost.** None.
