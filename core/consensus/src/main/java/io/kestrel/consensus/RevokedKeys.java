@@ -1,6 +1,7 @@
 package io.kestrel.consensus;
 
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The keys that this process knows to be revoked, for any thread. Most are in its log. The rest are <em>remembered</em>: they were
@@ -13,13 +14,25 @@ public final class RevokedKeys {
     private volatile long[] forGood = {};
     private volatile long[] unlogged = {};
 
+    private volatile LongUnaryOperator renewalOf = LongUnaryOperator.identity();
+
+    /** From now on an ID counts as revoked if its renewal does. The lists still hold only the IDs that were named. */
+    public void followRenewals(LongUnaryOperator renewals) {
+        renewalOf = renewals;
+    }
+
     public boolean contains(long keyId) {
-        return has(all, keyId);
+        return hasEitherId(all, keyId);
     }
 
     /** Whether no new leader can undo the key's revocation, so that its holder may be told. */
     public boolean containsForGood(long keyId) {
-        return has(forGood, keyId);
+        return hasEitherId(forGood, keyId);
+    }
+
+    /** Whether the log has a revocation of that very ID. */
+    public boolean isLogged(long keyId) {
+        return has(all, keyId) && !isUnlogged(keyId);
     }
 
     public boolean isUnlogged(long keyId) {
@@ -43,7 +56,7 @@ public final class RevokedKeys {
     /** The caller has proof that those were revoked. The nodes' own key, whose ID is 0, never is. */
     public synchronized void remember(long... keyIds) {
         long[] news = Arrays.stream(keyIds)
-                .filter(key -> key != 0 && !containsForGood(key))
+                .filter(key -> key != 0 && !has(forGood, key))
                 .toArray();
         if (news.length > 0) {
             long[] lacking = without(news, all);
@@ -89,6 +102,11 @@ public final class RevokedKeys {
 
     private static long[] without(long[] keys, long[] sorted) {
         return Arrays.stream(keys).filter(key -> !has(sorted, key)).toArray();
+    }
+
+    private boolean hasEitherId(long[] sorted, long keyId) {
+        long renewal = sorted.length == 0 ? keyId : renewalOf.applyAsLong(keyId);
+        return has(sorted, keyId) || (renewal != keyId && has(sorted, renewal));
     }
 
     private static boolean has(long[] sorted, long keyId) {

@@ -86,6 +86,16 @@ class RenewedKeyTest {
 
     @KnownIssue("access-251")
     @Test
+    void revokingAnIdFromBeforeTwoChangesRevokesThePresentOne() {
+        Key again = finished.with(new Roots(Secret.random(rig.world.random()), null, finished.root()));
+        List.of(switched, finished, again).forEach(rig::handOut);
+
+        rig.await("it is committed", operator().revoke(oldId)::isDone);
+
+        assertThat(rig.nodes[rig.leader()].isRevoked(again.successorOf(newId))).isTrue();
+    }
+
+    @Test
     void revokingARenewalRevokesItsOldId() {
         rig.handOut(switched);
 

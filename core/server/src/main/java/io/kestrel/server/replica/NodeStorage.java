@@ -83,6 +83,7 @@ public final class NodeStorage implements AutoCloseable {
         this.witness = new DurabilityMark(memory, node.cluster().id(), node.id());
         this.chain = new Chain(node.geometry());
         this.replicatedState = new ReplicatedState(node.cluster().id(), node.geometry());
+        replicatedState.revokedKeys().followRenewals(new RenewalCache(node.key())::renewalOf);
         this.markerMac = new AesMarkerMac(node);
         this.guard = coldStore == null
                 ? null

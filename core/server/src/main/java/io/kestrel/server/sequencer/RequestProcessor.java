@@ -439,8 +439,7 @@ public final class RequestProcessor {
         }
         // A key's renewal goes with it, even if the asker knows of none.
         for (long revoked : new long[] {argument, nodeKey.newestIdOf(argument)}) {
-            if (!replicatedState.isRevoked(revoked)
-                    || replicatedState.revokedKeys().isUnlogged(revoked)) {
+            if (!replicatedState.revokedKeys().isLogged(revoked)) {
                 if (!replicatedState.hasRoomForRevocation(client == Request.FROM_RESERVE)) {
                     return Answer.FULL;
                 }
