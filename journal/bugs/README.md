@@ -447,3 +447,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-532: a raised budget hid what a silent standby kept](wrong-532-a-raised-budget-hid-a-silent-standby.md)
 - [slow-601: lost repairs hid a full link](slow-601-lost-repairs-hid-a-full-link.md)
 - [wrong-534: a store that was made from a backup was called forged at the next loss](wrong-534-a-backups-store-was-forged-at-the-next-loss.md)
+- [other-602: the last alert died with its service](other-602-the-last-alert-died-with-its-service.md)

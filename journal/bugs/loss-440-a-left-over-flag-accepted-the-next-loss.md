@@ -11,3 +11,5 @@
 **Test.** `TakeOverTest.flagThatIsLeftOverAcceptsNoLossThoughEveryMemberIsUp`, and `LeftOverFlagIT`.
 
 **Cost.** A second loss in a row on one node takes another value of the flag, or one start without it. The flag cannot be given in the shipped service's file.
+
+**A regression of this fix.** A second restore by the documents' steps waited for ever, as its flag passed for left over. `RecoveryAfterRaiseIT` showed it. A restore is a new decision, so it now removes that node's mark.

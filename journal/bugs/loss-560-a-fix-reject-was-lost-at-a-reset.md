@@ -6,8 +6,9 @@
 
 **Cause.** QuickFIX/J writes a Reject straight into its store, which a reset empties. Only reports were kept until they were confirmed.
 
-**Fix.** `UnconfirmedRejects` keeps each in a file until the answer to a TestRequest confirms it. After a reset it comes again as a BusinessMessageReject with the ClOrdID, as its RefSeqNum would name another message. A new request with that ClOrdID withdraws it.
+**Tried, and undone.** The gateway kept each Reject in a file until a TestRequest confirmed it. After a reset it came again under the ClOrdID, as its RefSeqNum would name another message.
+An independent check then sent the mended order under the same ClOrdID as it logged on. The old reject crossed it, so the broker was told that an order was rejected which was live, and traded. That is worse than no answer to an order that never entered.
 
-**Test.** `FixSessionIT.rejectThatIsUnconfirmedAtAResetComesAgainUnderItsClOrdIdUntilItIsConfirmed`.
+**To try next.** Put the malformed order into the stream as a rejected one, so that it has an ordinary report and its ClOrdID is used up.
 
-**Cost.** In such a session, three syncs for each group of rejects, and three for its confirmation.
+**Test.** The case `fix-reject-is-lost-at-a-reset`, which is expected to fail.

@@ -80,28 +80,6 @@ class FixSessionIT extends FixVenue {
     }
 
     @Test
-    void rejectThatIsUnconfirmedAtAResetComesAgainUnderItsClOrdIdUntilItIsConfirmed() throws IOException {
-        restartWith("NonStopSession=Y\nResetOnLogon=Y");
-        connect()
-                .send(RESET, malformed(2, "a1"), malformed(3, "mended"), order(4, "mended"))
-                .await("11=mended 150=0");
-        restartGateway();
-
-        RawFixConnection second = connect().send(RESET, order(2, "a2"));
-        second.await("11=a2 150=0");
-
-        assertThat(second.received("35=j")).hasSize(1).isEqualTo(second.received("379=a1 372=D 97=Y"));
-        int number = 3;
-        for (String question : second.received("35=1")) {
-            second.send("35=0 34=" + number++ + " 49=ALICE 112=" + MessageUtils.getStringField(question, 112));
-        }
-        second.send(logout(number)).awaitEnd();
-        RawFixConnection third = connect().send(RESET, order(2, "a3"));
-        third.await("11=a3 150=0");
-        assertThat(third.received("35=j")).isEmpty();
-    }
-
-    @Test
     void connectionThatIsResetDuringItsLogonLeavesNoOrderInTheBook() throws IOException {
         for (int i = 0; i < 12; i++) {
             RawFixConnection crashing = connect().send(RESET, order(2, "a" + i));
@@ -387,10 +365,6 @@ class FixSessionIT extends FixVenue {
 
     private static String order(int number, String clOrdId) {
         return "35=D 34=" + number + " 49=ALICE 11=" + clOrdId + " 55=KES 54=2 38=1 40=2 44=100 60=20270101-00:00:00";
-    }
-
-    private static String malformed(int number, String clOrdId) {
-        return order(number, clOrdId).replace("44=100", "44=cheap");
     }
 
     private static String resent(String message) {

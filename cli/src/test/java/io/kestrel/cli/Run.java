@@ -134,6 +134,11 @@ public final class Run implements AutoCloseable {
     void signal(String name) throws IOException, InterruptedException {
         String command = "kill -" + name + " " + process.pid();
         assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+        if (name.equals("STOP")) {
+            // On a crowded host, the other threads run on until the one that takes the signal gets a core.
+            Path status = Path.of("/proc/" + process.pid() + "/status");
+            until("it has stopped", () -> Files.readString(status).contains("(stopped)"));
+        }
     }
 
     /** SIGKILL. */

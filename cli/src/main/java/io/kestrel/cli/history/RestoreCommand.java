@@ -6,6 +6,7 @@ import io.kestrel.archive.os.FolderDisk;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.ColdStores;
 import io.kestrel.cli.cluster.RevokedKeysFile;
+import io.kestrel.cli.cluster.UsedFlagMark;
 import io.kestrel.cli.process.Errors;
 import io.kestrel.cli.process.Output;
 import io.kestrel.cli.process.ProgressLine;
@@ -111,6 +112,7 @@ public final class RestoreCommand implements Runnable {
                             + "; put back a sound copy of that part, leave it out with --start, or restore from another backup.",
                     finding);
         }
+        new UsedFlagMark(options.file(), data, id).clear();
         if (!result.holes().isEmpty()) {
             Errors.say(
                     "The source lacks the segments at positions " + result.holes()

@@ -2,6 +2,7 @@ package io.kestrel.cli.serve;
 
 import io.kestrel.cli.cluster.LastLossFile;
 import io.kestrel.cli.cluster.RevokedKeysFile;
+import io.kestrel.cli.cluster.UsedFlagMark;
 import io.kestrel.cli.process.Errors;
 import io.kestrel.client.KestrelException;
 import io.kestrel.log.History;

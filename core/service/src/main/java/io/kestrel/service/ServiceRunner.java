@@ -168,7 +168,7 @@ public final class ServiceRunner implements AutoCloseable {
                 copy.promote();
             }
             opened.push(
-                    WorkerThread.start(copy, setup.inputs().cluster().settings().spinNs(), end::completeExceptionally));
+                    WorkerThread.start(copy, setup.inputs().cluster().settings().spinNs(), this::onCopyStopped));
             if (!builder.onlyCompares) {
                 lookAfterSnapshots();
             }
@@ -195,6 +195,12 @@ public final class ServiceRunner implements AutoCloseable {
             fetchSnapshot();
         }
         lookAfterSnapshots();
+    }
+
+    /** The copy's thread may be the last that keeps the program alive. */
+    private void onCopyStopped(Throwable failure) {
+        end.completeExceptionally(failure);
+        alerts.flush();
     }
 
     private void fetchSnapshot() {

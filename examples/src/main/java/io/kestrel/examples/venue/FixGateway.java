@@ -109,7 +109,7 @@ public final class FixGateway {
                     outputs::firstPositionFrom,
                     () -> entry.cancelAll().join());
             FixSession session = new FixSession(
-                    settings, entry, messages, outbox, new UnconfirmedRejects(messages, fileOf(client, "rejects")));
+                    settings, entry, messages, outbox);
             sessions.put(id, session);
             startThread("requests-" + client, entry::followRequests);
             startThread("reports-" + client, () -> outputs.follow(session::wake));

@@ -47,7 +47,6 @@ final class FixSession extends ApplicationAdapter implements Responder {
     private final FixOrderEntry entry;
     private final GroupCommitStore store;
     private final FixOutbox outbox;
-    private final UnconfirmedRejects rejects;
     private final Session session;
     private final Queue<FixConnection> newConnections = new ConcurrentLinkedQueue<>();
     private final Semaphore wakeUps = new Semaphore(0);
@@ -58,18 +57,11 @@ final class FixSession extends ApplicationAdapter implements Responder {
 
     private Duration heartbeat = Duration.ZERO;
 
-    FixSession(
-            FixSettings settings,
-            FixOrderEntry entry,
-            GroupCommitStore store,
-            FixOutbox outbox,
-            UnconfirmedRejects rejects)
-            throws ConfigError {
+    FixSession(FixSettings settings, FixOrderEntry entry, GroupCommitStore store, FixOutbox outbox) throws ConfigError {
         this.settings = settings;
         this.entry = entry;
         this.store = store;
         this.outbox = outbox;
-        this.rejects = rejects;
         session = settings.newSession(this, store);
     }
 
@@ -98,9 +90,7 @@ final class FixSession extends ApplicationAdapter implements Responder {
     /** For the socket's thread. A Heartbeat is looked at at once, as a Logout ahead of it may be waiting for it. */
     void onText(FixConnection from, String text) {
         if (MessageUtils.isHeartbeat(text)) {
-            String testReqId = MessageUtils.getStringField(text, TestReqID.FIELD);
-            outbox.onHeartbeat(testReqId);
-            rejects.onHeartbeat(testReqId);
+            outbox.onHeartbeat(MessageUtils.getStringField(text, TestReqID.FIELD));
         }
         from.add(text);
         wake();
@@ -128,14 +118,10 @@ final class FixSession extends ApplicationAdapter implements Responder {
             session.next();
             dropConnectionIfOver();
             takeNewConnection();
-            if (mayReport()) {
-                rejects.handOver(session);
-            }
             if (outbox.handOver(session, mayReport())) {
                 wake();
             }
             store.commit();
-            rejects.save();
         }
         entry.pipeline.latest().join();
     }
@@ -154,8 +140,8 @@ final class FixSession extends ApplicationAdapter implements Responder {
 
     @Override
     public void fromApp(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
-        rejects.supersede(message);
-        CompletableFuture<?> sequenced = entry.onMessage(message, store.run());
+        CompletableFuture<?> sequenced =
+                entry.onMessage(message, store.getCreationTime().toInstant().toEpochMilli());
         store.countOnlyAfter(sequenced);
         var _ = sequenced.thenRun(this::wake);
     }
@@ -166,12 +152,6 @@ final class FixSession extends ApplicationAdapter implements Responder {
         if (message.isAdmin() && !typeOf(message).equals(MsgType.REJECT)) {
             throw new DoNotSend();
         }
-        rejects.onSent(message);
-    }
-
-    @Override
-    public void toAdmin(Message message, SessionID id) {
-        rejects.onSent(message);
     }
 
     @Override
@@ -213,7 +193,7 @@ final class FixSession extends ApplicationAdapter implements Responder {
             case MsgType.TEST_REQUEST -> isLevel || settings.resetsItself;
             case MsgType.LOGOUT ->
                 isLevel
-                        && ((outbox.isConfirmed() && rejects.isConfirmed())
+                        && (outbox.isConfirmed()
                                 || System.nanoTime() - message.timeNs() > CONFIRMATION_PATIENCE.toNanos());
             default -> store.hasRoomForAnOrder() || settings.resetsItself;
         };
@@ -226,14 +206,10 @@ final class FixSession extends ApplicationAdapter implements Responder {
             if (header.isSetField(MsgSeqNum.FIELD)
                     && settings.id.getBeginString().equals(MessageUtils.getStringField(text, BeginString.FIELD))) {
                 store.noteArrival(header.getInt(MsgSeqNum.FIELD));
-                if (settings.resetsItself) {
-                    rejects.onArrival(header.getInt(MsgSeqNum.FIELD), message);
-                }
             }
             session.next(message);
             if (typeOf(message).equals(MsgType.LOGON) || typeOf(message).equals(MsgType.RESEND_REQUEST)) {
                 outbox.askAgain();
-                rejects.askAgain();
             }
         } catch (InvalidMessage e) {
             // The next message shows the gap, and this one is then asked for again.

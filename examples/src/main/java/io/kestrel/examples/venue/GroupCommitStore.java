@@ -194,11 +194,7 @@ final class GroupCommitStore implements MessageStore {
         }
     }
 
-    /** The time in milliseconds of the last reset, which names the present run of sequence numbers. */
-    long run() {
-        return creationTime.toInstant().toEpochMilli();
-    }
-
+    /** The time of the last reset, which names the present run of sequence numbers. */
     @Override
     public Date getCreationTime() {
         return creationTime;

@@ -1,4 +1,4 @@
-package io.kestrel.cli.serve;
+package io.kestrel.cli.cluster;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.OperatorFile;
@@ -12,26 +12,26 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Records that a node's {@code --accept-loss} has served, so that a flag which was left in a service's file is not taken for a new
- * decision. A start without the flag removes the mark. It is kept in the data folder, and also beside the cluster file, as the flag may
+ * decision. A start without the flag removes the mark, and so does a restore. It is kept in the data folder, and also beside the cluster file, as the flag may
  * outlive the disk.
  */
-final class UsedFlagMark {
+public final class UsedFlagMark {
     private static final Logger LOG = LoggerFactory.getLogger(UsedFlagMark.class);
 
     private final List<Path> copies;
 
-    UsedFlagMark(Path clusterFile, Path data, int node) {
+    public UsedFlagMark(Path clusterFile, Path data, int node) {
         String name = "accept-loss-used-" + node;
         this.copies = List.of(data.resolve(name), clusterFile.resolveSibling(name));
     }
 
     /** Whether the flag has served with that history as its value. */
-    boolean isSetFor(long history) {
+    public boolean isSetFor(long history) {
         return copies.stream().anyMatch(copy -> holds(copy, history));
     }
 
     /** Without the copy beside the cluster file, the flag would pass for new as soon as the disk is lost, or not mounted. */
-    void requireWritable() {
+    public void requireWritable() {
         try {
             OperatorFile.requireReplaceable(copies.getLast(), new byte[1], OperatorFile.Access.PUBLIC);
         } catch (IOException e) {
@@ -43,7 +43,7 @@ final class UsedFlagMark {
         }
     }
 
-    void set(long history) {
+    public void set(long history) {
         for (Path copy : copies) {
             try {
                 if (!holds(copy, history)) {
@@ -59,7 +59,7 @@ final class UsedFlagMark {
         }
     }
 
-    void clear() {
+    public void clear() {
         for (Path copy : copies) {
             try {
                 if (Files.exists(copy)) {
