@@ -220,6 +220,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-497: revoking the operator's first key was said to have failed](wrong-497-revoking-the-operators-key-failed.md)
 - [wrong-498: FIX fills repeat after an accepted loss](wrong-498-fills-repeat-after-an-accepted-loss.md)
 - [wrong-499: `key cap` misses a cap that a key inherits from the cluster file](wrong-499-key-cap-misses-an-inherited-cap.md)
+- [other-590: a cap ended when the key's old ID was retired](other-590-a-cap-ended-with-the-old-id.md)
 - [wrong-520: `backup` ignored an earlier `--start`](wrong-520-backup-ignored-an-earlier-start.md)
 - [wrong-521: `expire` overlooked what a standby kept](wrong-521-expire-overlooked-standbys.md)
 - [wrong-522: an end time that had expired stopped a reader short](wrong-522-an-expired-end-time-stopped-a-reader.md)

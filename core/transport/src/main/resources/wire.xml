@@ -555,5 +555,7 @@
     <field name="subjectCap" id="11" type="int32"/>
     <field name="isSubjectRevoked" id="12" type="int8"/>
     <field name="verdict" id="13" type="uint8"/>
+    <field name="sharedCap" id="14" type="int32" sinceVersion="8" description="With a verdict: the log's cap that holds for the subject, whichever of its IDs has it"/>
+    <field name="fileCap" id="15" type="int64" sinceVersion="8" description="Likewise, that of the leader's key_rates"/>
   </sbe:message>
 </sbe:messageSchema>

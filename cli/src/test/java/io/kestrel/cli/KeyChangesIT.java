@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -147,10 +148,7 @@ class KeyChangesIT {
             Path unconfirmed = add(cluster, "unconfirmed", "publish");
             Path oldFirst = Files.copy(first, cluster.folder.resolve("old-first.key"));
             Path oldSecond = Files.copy(second, cluster.folder.resolve("old-second.key"));
-            for (String step : List.of("start", "switch")) {
-                cluster.run("key", "rotate", step).succeeds();
-                restart(cluster, 0, 1, 2);
-            }
+            startAndSwitch(cluster);
             cluster.run("key", "renew", first, second, cluster.folder.resolve(KeyFile.OPERATOR))
                     .succeeds();
 
@@ -193,10 +191,7 @@ class KeyChangesIT {
                 KeyFile.write(files.getLast(), nodeKey.issue(new Grant(id, Grant.Role.PUBLISH, id, id)));
                 assertThat(capAfter(operator, AdminChange.cap(id, 1000 * id))).isPositive();
             }
-            for (String step : List.of("start", "switch")) {
-                cluster.run("key", "rotate", step).succeeds();
-                restart(cluster, 0, 1, 2);
-            }
+            startAndSwitch(cluster);
 
             cluster.run("key", "renew", files.toArray()).succeeds();
             for (Path file : files) {
@@ -206,6 +201,71 @@ class KeyChangesIT {
                         .isEqualTo(1000 * renewed.firstClient())
                         .isEqualTo(capAfter(operator, AdminChange.nothing(renewed.firstClient())));
             }
+        }
+    }
+
+    /** A cap of the cluster file has no place in the log that its renewal could take over. */
+    @Test
+    void renewalWithoutAPlaceForItsCapSaysWhatIsLeftAndTheClusterFilesCapIsShownAfterwards() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path admin = cluster.folder.resolve(KeyFile.OPERATOR);
+            Path key = add(cluster, "gateway", "publish");
+            long oldId = KeyFile.read(key).grant().keyId();
+            Files.writeString(cluster.file, "key_rates = \"%016x=20KB\"\n".formatted(oldId), StandardOpenOption.APPEND);
+            Operator operator = new Operator(cluster.cluster, cluster.key());
+            for (int id = 1; id <= 128; id++) {
+                assertThat(capAfter(operator, AdminChange.cap(id, 1000))).isPositive();
+            }
+            startAndSwitch(cluster);
+
+            cluster.run("key", "renew", admin, key).failsWith(1, key + ", so 1 of the 2 files are left");
+            assertThat(KeyFile.read(key).grant().keyId()).isEqualTo(oldId);
+            cluster.run("key", "cap", "0000000000000001", "--remove").succeeds();
+            cluster.run("key", "renew", admin, key).succeeds();
+            assertThat(cluster.run("key", "cap", key).succeeds().stdout()).contains("20000 bytes a second.");
+
+            cluster.run("key", "rotate", "finish", "--shut-out").succeeds();
+            restart(cluster, 0, 1, 2);
+            assertThat(cluster.run("key", "cap", key, "--remove").succeeds().stdout())
+                    .contains("20000 bytes a second, by key_rates");
+        }
+    }
+
+    @Test
+    void capThatOnlyTheOldIdHasOutlivesItsRetirement() {
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                AutoCloseableSoftAssertions softly = new AutoCloseableSoftAssertions()) {
+            Path key = add(cluster, "gateway", "publish");
+            long oldId = KeyFile.read(key).grant().keyId();
+            cluster.run("key", "cap", key, "1MB").succeeds();
+            startAndSwitch(cluster);
+            cluster.run("key", "renew", key, cluster.folder.resolve(KeyFile.OPERATOR))
+                    .succeeds();
+            cluster.run("key", "cap", key, "--remove").succeeds();
+            // As at a desk whose register lacks the renewal.
+            Operator operator = new Operator(cluster.cluster, cluster.key());
+            assertThat(capAfter(operator, AdminChange.cap(oldId, 100_000))).isPositive();
+            softly.assertThat(cluster.run("key", "cap", key).succeeds().stdout())
+                    .contains("100000 bytes a second.");
+
+            cluster.run("key", "rotate", "finish", "--shut-out").succeeds();
+            restart(cluster, 0, 1, 2);
+            assertThat(cluster.run("key", "rotate").succeeds().stdout()).contains("accept only this");
+
+            softly.assertThat(secondsFor300Kb(cluster, key, 1)).isGreaterThan(2.0);
+            softly.assertThat(capAfter(operator, AdminChange.nothing(oldId))).isZero();
+        }
+    }
+
+    @Test
+    void operatorsFirstKeyIsRevokedWithANodesKeyFromElsewhere() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path elsewhere = Files.move(cluster.folder.resolve(KeyFile.NODE), cluster.folder.resolve("elsewhere.key"));
+
+            cluster.run("key", "revoke", cluster.folder.resolve(KeyFile.OPERATOR), "--key", elsewhere)
+                    .succeeds();
+
+            cluster.run("status").failsWith(1, "has been revoked");
         }
     }
 
@@ -226,10 +286,7 @@ class KeyChangesIT {
                 renewed.add(add(cluster, name, "publish"));
                 old.add(Files.copy(renewed.getLast(), cluster.folder.resolve(name + ".old")));
             }
-            for (String step : List.of("start", "switch")) {
-                cluster.run("key", "rotate", step).succeeds();
-                restart(cluster, 0, 1, 2);
-            }
+            startAndSwitch(cluster);
             renewed.forEach(key -> cluster.run("key", "renew", key).succeeds());
 
             Path register = cluster.folder.resolve("issued-keys");
@@ -264,10 +321,7 @@ class KeyChangesIT {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             Path key = add(cluster, "gateway", "publish");
             Path old = Files.copy(key, cluster.folder.resolve("old.key"));
-            for (String step : List.of("start", "switch")) {
-                cluster.run("key", "rotate", step).succeeds();
-                restart(cluster, 0, 1, 2);
-            }
+            startAndSwitch(cluster);
             cluster.run("key", "cap", key, "1MB").succeeds();
             cluster.run("key", "renew", key).succeeds();
 
@@ -304,10 +358,7 @@ class KeyChangesIT {
     void changeOfTheNodesKeyDoesNotFinishWhileAnOldKeyReadsSharedMemory() {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             Path key = add(cluster, "auditor", "subscribe");
-            for (String step : List.of("start", "switch")) {
-                cluster.run("key", "rotate", step).succeeds();
-                restart(cluster, 0, 1, 2);
-            }
+            startAndSwitch(cluster);
             Run _ = cluster.run("sub", "--via=shm", "--key", key);
             Operator operator = new Operator(ClusterFile.read(cluster.file), cluster.key());
             for (boolean hasSession : List.of(true, false)) {
@@ -412,6 +463,13 @@ class KeyChangesIT {
         Run.until(
                 "the relay serves a reader of each root",
                 () -> ProcessCluster.get("http://" + relay + "/metrics").contains("kestrel_subscribers 2"));
+    }
+
+    private static void startAndSwitch(ProcessCluster cluster) {
+        for (String step : List.of("start", "switch")) {
+            cluster.run("key", "rotate", step).succeeds();
+            restart(cluster, 0, 1, 2);
+        }
     }
 
     private static void restart(ProcessCluster cluster, int... ids) {

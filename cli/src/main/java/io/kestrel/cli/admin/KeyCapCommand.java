@@ -67,9 +67,9 @@ final class KeyCapCommand implements Runnable {
         if (bytesPerSecond != null || removes) {
             applyToOtherIds(keyId, change.amount());
         }
-        int cap = commit(client.operator(), change, timeout).cap();
-        long inForce =
-                cap != 0 ? cap : client.cluster().settings().keyBytesPerSecond().getOrDefault(keyId, 0L);
+        AdminClient.Report ruling = commit(client.operator(), change, timeout);
+        int cap = ruling.sharedCap();
+        long inForce = cap != 0 ? cap : capOfFile(ruling, keyId);
         String id = HexFormat.of().toHexDigits(keyId);
         String source = cap == 0 ? ", by key_rates in the cluster file." : ".";
         output.print(
@@ -77,15 +77,18 @@ final class KeyCapCommand implements Runnable {
                 Output.object().put("id", id).put("bytes_per_s", inForce == 0 ? null : inForce));
     }
 
+    /** A leader of 0.2.0 does not say, and goes by the ID's own line. */
+    private long capOfFile(AdminClient.Report ruling, long keyId) {
+        return ruling.fileCap() >= 0
+                ? ruling.fileCap()
+                : client.cluster().settings().keyBytesPerSecond().getOrDefault(keyId, 0L);
+    }
+
     /** A leader of 0.2.0 needs an entry for each ID of a renewed key. An old ID's can be removed alone, as that release's `key renew` advises. */
     private void applyToOtherIds(long keyId, int cap) {
-        KeyRegister register = new KeyRegister(client.file());
-        List<Long> ids = register.liveIdsOfSameKey(keyId);
+        List<Long> ids = new KeyRegister(client.file()).liveIdsOfSameKey(keyId);
         for (long id : ids) {
             boolean isOldIdFreed = removes && keyId != ids.getLast() && target.matches(NamedKey.ID_PATTERN);
-            if (cap != 0 && id != ids.getLast()) {
-                register.noteCapCopied(id);
-            }
             if (id != keyId && !isOldIdFreed) {
                 AdminClient.Report _ = commit(client.operator(), AdminChange.cap(id, cap), timeout);
             }

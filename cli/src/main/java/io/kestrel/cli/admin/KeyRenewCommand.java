@@ -97,9 +97,6 @@ final class KeyRenewCommand implements Runnable {
         }
         KeyRegister register = new KeyRegister(cluster.file());
         register.noteRenewed(register.names().getOrDefault(old.keyId(), KeyCommand.nameOf(file)), old.keyId(), fresh);
-        if (state.cap() != 0) {
-            register.noteCapCopied(old.keyId());
-        }
         KeyFile.write(file, nodeKey.issue(fresh));
         return fresh;
     }

@@ -127,10 +127,17 @@ final class KeyRotateCommand implements Runnable {
     private void retireOldKeys(Key key, Operator operator, Stragglers left) {
         if (key.roots().accepted().size() == 1 && left.behind().isEmpty() && absent.containsAll(left.silent())) {
             new KeyRegister(cluster.file())
-                    .retire(
-                            key::givesSuccessorTo,
-                            id -> KeyCapCommand.commit(operator, AdminChange.cap(id, 0), timeout));
+                    .retire(key::givesSuccessorTo, (oldId, freshId) -> handOverCap(operator, oldId, freshId));
         }
+    }
+
+    /** Frees the old ID's place in the log, once its renewal no longer depends on that entry. */
+    private void handOverCap(Operator operator, long oldId, long freshId) {
+        AdminClient.Report fresh = KeyCapCommand.commit(operator, AdminChange.nothing(freshId), timeout);
+        if (fresh.cap() != fresh.sharedCap()) {
+            AdminClient.Report _ = KeyCapCommand.commit(operator, AdminChange.cap(freshId, fresh.sharedCap()), timeout);
+        }
+        AdminClient.Report _ = KeyCapCommand.commit(operator, AdminChange.cap(oldId, 0), timeout);
     }
 
     /** A step that has been taken already changes nothing. */

@@ -21,7 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.LongConsumer;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -98,18 +98,14 @@ public record KeyRegister(Path clusterFile) {
         return ids;
     }
 
-    /** The key has been renewed, and its cap takes a place in the log until the key is retired. */
-    public void noteCapCopied(long keyId) {
-        append(entry(keyId).put("cap_copied", true));
-    }
-
-    /** Notes that the keys which pass that test open nothing any more. {@code removeCap} is first given each whose cap was copied. */
-    public void retire(LongPredicate isOutdated, LongConsumer removeCap) {
+    /** Notes that the keys which pass that test open nothing any more. {@code handOver} is first given each that was renewed, and its latest ID. */
+    public void retire(LongPredicate isOutdated, BiConsumer<Long, Long> handOver) {
         for (ObjectNode key : keys()) {
             long keyId = HexFormat.fromHexDigitsToLong(key.path("id").asText());
             if (isOutdated.test(keyId) && !key.has("retired")) {
-                if (key.has("cap_copied")) {
-                    removeCap.accept(keyId);
+                long latest = idsOfSameKey(keyId).getLast();
+                if (latest != keyId) {
+                    handOver.accept(keyId, latest);
                 }
                 append(entry(keyId).put("retired", now()).put("state", "retired"));
             }

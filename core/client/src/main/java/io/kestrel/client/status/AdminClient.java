@@ -35,6 +35,8 @@ public final class AdminClient implements AutoCloseable {
      * What one node has last said. Roots are given by their {@linkplain io.kestrel.transport.Roots#label labels}.
      *
      * @param cap that of the change's key, or 0 if the log has none
+     * @param sharedCap in a ruling: as {@code cap}, but also one that only the key's old ID has
+     * @param fileCap in a ruling: what the leader's {@code key_rates} gives either ID, or 0; negative from a leader of 0.2.0
      * @param isRevoked whether the change's key has been revoked
      */
     public record Report(
@@ -44,6 +46,8 @@ public final class AdminClient implements AutoCloseable {
             long oldestRoot,
             long newestRoot,
             int cap,
+            int sharedCap,
+            long fileCap,
             boolean isRevoked,
             Verdict verdict) {}
 
@@ -161,6 +165,8 @@ public final class AdminClient implements AutoCloseable {
                 in.oldestRoot(),
                 in.newestRoot(),
                 in.subjectCap(),
+                in.sharedCap() == AdminStateDecoder.sharedCapNullValue() ? in.subjectCap() : in.sharedCap(),
+                in.fileCap(),
                 in.isSubjectRevoked() != 0,
                 in.verdict() < Verdict.values().length ? Verdict.values()[in.verdict()] : Verdict.NONE);
         reports.put(in.node(), report);

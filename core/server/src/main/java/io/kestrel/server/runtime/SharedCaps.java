@@ -27,6 +27,21 @@ public record SharedCaps(Key nodeKey, KeyCaps.Table logged) {
         return ofNewest != 0 ? ofNewest : logged.of(keyId);
     }
 
+    /** The log's cap that holds for that key, whichever of its IDs has the entry; or 0. */
+    public int inLog(long keyId) {
+        return (int) among(logged.bytesPerSecondByKey(), keyId);
+    }
+
+    /** Of those caps, the one that holds for that key, or 0. A retired ID shares nothing. */
+    public long among(Map<Long, ? extends Number> source, long keyId) {
+        if (nodeKey.givesSuccessorTo(keyId) && !nodeKey.roots().isOutdated(keyId)) {
+            return source.containsKey(keyId) ? source.get(keyId).longValue() : 0;
+        }
+        Map<Long, Long> caps = new TreeMap<>();
+        addTo(caps, source);
+        return caps.getOrDefault(nodeKey.newestIdOf(keyId), 0L);
+    }
+
     /** Whether that change can be made in a table that is full. */
     public boolean findsPlaceFor(AdminChange change) {
         return change.amount() == 0

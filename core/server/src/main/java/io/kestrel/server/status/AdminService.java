@@ -68,6 +68,8 @@ public final class AdminService {
                         change, in.capsRevision(), in.keyId(), peers.challenges.issuedByNs(in.challenge()), nowNs)
                 : Verdict.NONE;
         KeyCaps.Table caps = state.keyCaps().inForce();
+        SharedCaps shared = new SharedCaps(node.key(), caps);
+        boolean rules = verdict != Verdict.NONE;
         Roots roots = node.key().roots();
         wire.begin(new AdminStateEncoder())
                 .nonce(in.nonce())
@@ -80,7 +82,9 @@ public final class AdminService {
                 .clusterVersion(state.version().inForce())
                 .nodeVersion(ClusterVersion.NEWEST)
                 .skippedClients(in.skippedClients())
-                .subjectCap(new SharedCaps(node.key(), caps).of(change.keyId()))
+                .subjectCap(shared.of(change.keyId()))
+                .sharedCap(rules ? shared.inLog(change.keyId()) : 0)
+                .fileCap(rules ? shared.among(node.settings().keyBytesPerSecond(), change.keyId()) : 0)
                 .isSubjectRevoked(Wire.flag(state.isRevoked(change.keyId())))
                 .verdict((short) verdict.ordinal());
         if (in.skippedClients() >= 0) {
