@@ -137,7 +137,7 @@ public final class Run implements AutoCloseable {
         if (name.equals("STOP")) {
             // On a crowded host, the other threads run on until the one that takes the signal gets a core.
             Path status = Path.of("/proc/" + process.pid() + "/status");
-            until("it has stopped", () -> Files.readString(status).contains("(stopped)"));
+            until("it has stopped", () -> read(status).contains("(stopped)"));
         }
     }
 

@@ -32,6 +32,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -260,6 +261,27 @@ class ServiceIT {
                     pager.complete(null);
                 }
             }
+        }
+    }
+
+    /** That thread keeps a program alive whose {@code main} has returned. */
+    @Test
+    void threadOfACopyThatStopsOutlastsItsLastAlert() {
+        CompletableFuture<Thread> copy = new CompletableFuture<>();
+        CompletableFuture<Boolean> wasAlive = new CompletableFuture<>();
+        Consumer<Message> poison = _ -> {
+            copy.complete(Thread.currentThread());
+            throw new IllegalStateException("poison");
+        };
+        Consumer<String> slowPager = _ -> {
+            LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+            wasAlive.complete(copy.join().isAlive());
+        };
+        try (ProcessCluster cluster = ProcessCluster.started(3);
+                ServiceRunner _ = builder(cluster).snapshotEvery(Duration.ZERO).onAlert(slowPager).start(() -> new Echoing(poison, () -> {}))) {
+            cluster.publish(1, "a\n");
+            Run.until("an alert", wasAlive::isDone);
+            assertThat(wasAlive.join()).isTrue();
         }
     }
 
