@@ -99,8 +99,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-421: an upgrade of the FIX gateway dropped the reports that waited](loss-421-an-upgrade-dropped-waiting-fix-reports.md)
 - [loss-426: after a restore, `seal` passed a store that had missed segments](loss-426-seal-passed-a-store-that-was-behind.md)
 - [loss-431: a left-over `--accept-loss --voters` gave up an absent standby](loss-431-left-over-voters-gave-up-a-standby.md)
-- [loss-434: nodes that were stopped in turn left the tail out of the store](loss-434-stops-in-turn-leave-the-tail.md)
-- [loss-435: a remounted folder passed for a second store](loss-435-a-remount-passes-for-a-second-store.md)
 - [loss-434: nodes that are stopped in turn leave the tail out of the store](loss-434-stops-in-turn-leave-the-tail.md)
 - [loss-435: a remounted folder passes for a second store](loss-435-a-remount-passes-for-a-second-store.md)
 - [loss-440: a left-over `--accept-loss` accepted the next loss](loss-440-a-left-over-flag-accepted-the-next-loss.md)
@@ -108,6 +106,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-490: a segment that only a standby had was never stored again](loss-490-a-standbys-only-copy-was-not-stored.md)
 - [loss-493: `seal` passed a store that had been put back on the list](loss-493-seal-passed-a-store-that-came-back.md)
 - [loss-529: `seal` passed a first store that lacked what only a standby had](loss-529-seal-passed-what-only-a-standby-had.md)
+- [loss-560: a FIX Reject was lost at a reset](loss-560-a-fix-reject-was-lost-at-a-reset.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -214,22 +213,36 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-429: `verify` passed while the unfinished stride was damaged](wrong-429-verify-passed-a-damaged-last-stride.md)
 - [wrong-437: a FIX session that had reset itself entered a forgotten order again](wrong-437-a-reset-session-passed-for-new.md)
 - [wrong-438: a FIX order for an option traded the stock](wrong-438-a-fix-option-order-traded-the-stock.md)
+- [wrong-439: a duplicate ClOrdID called a live order rejected](wrong-439-a-duplicate-called-a-live-order-rejected.md)
 - [wrong-491: what only a stopped standby kept was silently left out](wrong-491-a-stopped-standbys-part-is-left-out.md)
 - [wrong-494: `verify` took the auditor's segment size for the nodes'](wrong-494-verify-took-another-segment-size.md)
 - [wrong-495: a replay from one node was told that the node had left](wrong-495-a-tied-replay-was-told-its-node-had-left.md)
 - [wrong-497: revoking the operator's first key was said to have failed](wrong-497-revoking-the-operators-key-failed.md)
 - [wrong-498: FIX fills repeat after an accepted loss](wrong-498-fills-repeat-after-an-accepted-loss.md)
+- [wrong-498: FIX fills came again after the results' cluster had accepted a loss](wrong-498-fix-fills-came-again-after-a-loss.md)
 - [wrong-499: `key cap` misses a cap that a key inherits from the cluster file](wrong-499-key-cap-misses-an-inherited-cap.md)
-- [other-590: a cap ended when the key's old ID was retired](other-590-a-cap-ended-with-the-old-id.md)
+- [wrong-504: a peer's folder got past `last-loss`](wrong-504-a-peers-folder-got-past-last-loss.md)
+- [wrong-505: `sub --stream` read a history that was given up](wrong-505-a-named-stream-read-a-lost-history.md)
 - [wrong-520: `backup` ignored an earlier `--start`](wrong-520-backup-ignored-an-earlier-start.md)
 - [wrong-521: `expire` overlooked what a standby kept](wrong-521-expire-overlooked-standbys.md)
 - [wrong-522: an end time that had expired stopped a reader short](wrong-522-an-expired-end-time-stopped-a-reader.md)
+- [wrong-523: `verify` took a standby's word on what had expired](wrong-523-verify-took-a-standbys-expiry.md)
+- [wrong-524: damaged copies were set aside while a standby was down](wrong-524-copies-were-set-aside-while-a-standby-was-down.md)
+- [wrong-530: `expire` took the operator's segment size for the nodes'](wrong-530-expire-took-another-segment-size.md)
+- [wrong-532: a raised budget hid what a silent standby kept](wrong-532-a-raised-budget-hid-a-silent-standby.md)
+- [wrong-534: a store that was made from a backup was called forged at the next loss](wrong-534-a-backups-store-was-forged-at-the-next-loss.md)
 - [wrong-540: a gateway's messages followed its `closed` event](wrong-540-messages-followed-closed.md)
 - [wrong-541: a live gateway was reported as closed when a rival resumption closed](wrong-541-a-live-gateway-was-reported-closed.md)
 - [wrong-542: a `Subscriber` got stale events with no notice](wrong-542-stale-events-came-untold.md)
 - [wrong-543: after nine quiet minutes, an old commit could pass for new](wrong-543-an-old-commit-passed-for-new.md)
 - [wrong-544: a retry that could not be looked up was told "no majority"](wrong-544-a-slow-look-up-blamed-the-majority.md)
 - [wrong-548: in `sub`'s text, a payload could pass for a topic](wrong-548-a-payload-passed-for-a-topic.md)
+- [wrong-549: `sub --via shm` falsely said that it was reading over UDP](wrong-549-sub-falsely-warned-of-udp.md)
+- [wrong-550: `sub --to TIME` with a filter left out the last messages](wrong-550-a-filtered-sub-ended-early.md)
+- [wrong-551: a replay was told "Caught up." when it had only found a source](wrong-551-a-replay-was-told-that-it-had-caught-up.md)
+- [wrong-552: live gateways were reported as silent after the nodes had restarted](wrong-552-a-restart-silenced-live-gateways.md)
+- [wrong-563: a service's copy whose twin opened during an accepted loss carried on](wrong-563-a-copy-published-across-a-loss.md)
+- [wrong-600: a node that was cut off served its altered disk](wrong-600-a-cut-off-node-served-its-altered-disk.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -262,6 +275,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [crash-405: a copy under another account could not read shared snapshots](crash-405-snapshots-were-private.md)
 - [crash-406: a service could not start while its outputs' cluster had one node up](crash-406-one-node-of-the-outputs-stopped-a-start.md)
 - [crash-525: a file `*.aside` that could not be opened stopped its node](crash-525-an-aside-file-could-not-be-opened.md)
+- [crash-571: an idle service's start ignored a newer upload](crash-571-a-start-ignored-a-newer-upload.md)
 - [access-1: replayed datagrams between nodes were believed](access-1-replayed-datagrams.md)
 - [access-2: one publish key ran leader after leader out of heap](access-2-client-ids-filled-the-heap.md)
 - [access-3: a publisher over shared memory could stop a node, or rewrite its stream](access-3-publishers-could-write-shared-memory.md)
@@ -390,11 +404,18 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-503: after a loss of every byte, gateways were not told of a `format`](hang-503-a-stream-without-an-id-hid-a-format.md)
 - [hang-526: an index that could not be read held up the cold scrub, untold](hang-526-an-unreadable-index-held-the-scrub.md)
 - [hang-531: a silent voter was awaited for what it did not keep](hang-531-a-silent-voter-was-awaited-in-vain.md)
+- [hang-561: an `onAlert` that blocked withheld a service's outputs](hang-561-a-slow-alert-withheld-outputs.md)
+- [hang-562: a checked exception from a handler withheld the outputs of earlier inputs](hang-562-a-checked-exception-withheld-outputs.md)
+- [hang-566: a copy that only compares waited silently for expired outputs](hang-566-a-comparing-copy-waited-for-expired-outputs.md)
+- [hang-567: a service with a slow handler published nothing after a burst](hang-567-a-slow-service-published-nothing.md)
+- [hang-568: a service that could read but not publish said nothing](hang-568-a-service-that-could-not-publish-was-silent.md)
+- [hang-569: a folder of snapshots that hung raised no alert, and held up `join`](hang-569-a-hung-snapshot-folder-was-silent.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)
 - [slow-13: syncs that stall for another cause starve replays](slow-13-stalled-syncs-starve-replays.md)
 - [slow-402: replays get unequal turns](slow-402-replays-get-unequal-turns.md)
+- [slow-601: lost repairs hid a full link](slow-601-lost-repairs-hid-a-full-link.md)
 - [other-284: a leader whose clock had gained wrote markers without end](other-284-a-drifting-leader-wrote-markers.md)
 - [other-285: an idle forwarding relay had a healthy leader voted out](other-285-an-idle-relay-unseated-a-leader.md)
 - [other-286: a fenced gateway forgot the bytes of its unknown messages](other-286-a-fenced-gateway-forgot-its-bytes.md)
@@ -417,35 +438,12 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-496: `umask 177` kept commands from writing their files](other-496-a-strict-umask-blocked-key-files.md)
 - [other-527: a failed write left its draft in a folder store](other-527-a-failed-write-left-its-draft.md)
 - [other-528: a backup did not put back its record of the history](other-528-a-backup-did-not-put-back-its-history.md)
-- [wrong-498: FIX fills came again after the results' cluster had accepted a loss](wrong-498-fix-fills-came-again-after-a-loss.md)
-- [loss-560: a FIX Reject was lost at a reset](loss-560-a-fix-reject-was-lost-at-a-reset.md)
-- [hang-561: an `onAlert` that blocked withheld a service's outputs](hang-561-a-slow-alert-withheld-outputs.md)
-- [hang-562: a checked exception from a handler withheld the outputs of earlier inputs](hang-562-a-checked-exception-withheld-outputs.md)
-- [wrong-563: a service's copy whose twin opened during an accepted loss carried on](wrong-563-a-copy-published-across-a-loss.md)
-- [other-564: a runner with `snapshotEvery(0)` and a store alerted falsely](other-564-a-false-alert-of-old-snapshots.md)
-- [other-565: the FIX gateway rejected an order with SecurityType=CS](other-565-fix-rejected-common-stock.md)
-- [hang-566: a copy that only compares waited silently for expired outputs](hang-566-a-comparing-copy-waited-for-expired-outputs.md)
-- [hang-567: a service with a slow handler published nothing after a burst](hang-567-a-slow-service-published-nothing.md)
-- [hang-568: a service that could read but not publish said nothing](hang-568-a-service-that-could-not-publish-was-silent.md)
-- [hang-569: a folder of snapshots that hung raised no alert, and held up `join`](hang-569-a-hung-snapshot-folder-was-silent.md)
-- [other-570: a copy that was promoted after a long trial took no snapshots](other-570-a-promoted-copy-took-no-snapshots.md)
-- [crash-571: an idle service's start ignored a newer upload](crash-571-a-start-ignored-a-newer-upload.md)
-- [wrong-439: a duplicate ClOrdID called a live order rejected](wrong-439-a-duplicate-called-a-live-order-rejected.md)
-- [wrong-504: a peer's folder got past `last-loss`](wrong-504-a-peers-folder-got-past-last-loss.md)
-- [wrong-505: `sub --stream` read a history that was given up](wrong-505-a-named-stream-read-a-lost-history.md)
-- [wrong-523: `verify` took a standby's word on what had expired](wrong-523-verify-took-a-standbys-expiry.md)
-- [wrong-524: damaged copies were set aside while a standby was down](wrong-524-copies-were-set-aside-while-a-standby-was-down.md)
-- [wrong-549: `sub --via shm` falsely said that it was reading over UDP](wrong-549-sub-falsely-warned-of-udp.md)
-- [wrong-550: `sub --to TIME` with a filter left out the last messages](wrong-550-a-filtered-sub-ended-early.md)
-- [wrong-551: a replay was told "Caught up." when it had only found a source](wrong-551-a-replay-was-told-that-it-had-caught-up.md)
-- [wrong-552: live gateways were reported as silent after the nodes had restarted](wrong-552-a-restart-silenced-live-gateways.md)
+- [other-533: a stop of five nodes warned falsely](other-533-a-whole-stop-warned-falsely.md)
 - [other-545: a polling publisher that found no room to open gave no reason](other-545-a-refused-publisher-gave-no-reason.md)
 - [other-546: a distant client took 2 MiB more for each new session](other-546-each-wide-session-took-more-memory.md)
-- [other-533: a stop of five nodes warned falsely](other-533-a-whole-stop-warned-falsely.md)
 - [other-553: `Via.UDP` goes through a relay's shared memory](other-553-udp-goes-through-the-relay.md)
-- [wrong-530: `expire` took the operator's segment size for the nodes'](wrong-530-expire-took-another-segment-size.md)
-- [wrong-600: a node that was cut off served its altered disk](wrong-600-a-cut-off-node-served-its-altered-disk.md)
-- [wrong-532: a raised budget hid what a silent standby kept](wrong-532-a-raised-budget-hid-a-silent-standby.md)
-- [slow-601: lost repairs hid a full link](slow-601-lost-repairs-hid-a-full-link.md)
-- [wrong-534: a store that was made from a backup was called forged at the next loss](wrong-534-a-backups-store-was-forged-at-the-next-loss.md)
+- [other-564: a runner with `snapshotEvery(0)` and a store alerted falsely](other-564-a-false-alert-of-old-snapshots.md)
+- [other-565: the FIX gateway rejected an order with SecurityType=CS](other-565-fix-rejected-common-stock.md)
+- [other-570: a copy that was promoted after a long trial took no snapshots](other-570-a-promoted-copy-took-no-snapshots.md)
+- [other-590: a cap ended when the key's old ID was retired](other-590-a-cap-ended-with-the-old-id.md)
 - [other-602: the last alert died with its service](other-602-the-last-alert-died-with-its-service.md)

@@ -32,7 +32,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -278,7 +277,10 @@ class ServiceIT {
             wasAlive.complete(copy.join().isAlive());
         };
         try (ProcessCluster cluster = ProcessCluster.started(3);
-                ServiceRunner _ = builder(cluster).snapshotEvery(Duration.ZERO).onAlert(slowPager).start(() -> new Echoing(poison, () -> {}))) {
+                ServiceRunner _ = builder(cluster)
+                        .snapshotEvery(Duration.ZERO)
+                        .onAlert(slowPager)
+                        .start(() -> new Echoing(poison, () -> {}))) {
             cluster.publish(1, "a\n");
             Run.until("an alert", wasAlive::isDone);
             assertThat(wasAlive.join()).isTrue();

@@ -108,8 +108,7 @@ public final class FixGateway {
                     outputs.streamId(),
                     outputs::firstPositionFrom,
                     () -> entry.cancelAll().join());
-            FixSession session = new FixSession(
-                    settings, entry, messages, outbox);
+            FixSession session = new FixSession(settings, entry, messages, outbox);
             sessions.put(id, session);
             startThread("requests-" + client, entry::followRequests);
             startThread("reports-" + client, () -> outputs.follow(session::wake));
