@@ -15,3 +15,20 @@
 
 Each of these fixes was taken out by hand at ced06605, and its test then failed: loss-409; wrong-247, 413, 415 and 416; access-254, 255 and 424; crash-257 and 263; hang-273 and 282; other-288 and 299.
 Most were taken out together, and the failures were not traced one by one.
+
+## An independent reading of the assumptions
+
+It refuted two in the simulator: [loss-603](bugs/loss-603-voters-ignore-a-standby-that-knows-more.md) and [wrong-604](bugs/wrong-604-slow-peers-pass-for-absent-ones.md). These are by reading, and nothing has been done about them yet:
+
+- Wall clocks could show that a majority's boot clocks run fast. But then a slow wall clock would delay expiry.
+- A node could see that NFS caches names, which hides a roll call's answer. And a node with no leader gives none.
+- Running relays and clients know of an earlier loss, a hypervisor's generation ID shows a resumed snapshot, and parity would show a flipped word at rest.
+- A removed node on its old folder cannot be told from a power loss, but that assumption lacks its section and test.
+
+## Changed tests
+
+The same reader found three changes looser, and each was mended as it advised.
+`StoreHandOverTest` had gained a wait, as a true expiry overtakes its replay on 13 seeds of 40; it now also replays before that wait. The simulated stop waited for a successor on every node, and now only on a leader.
+No test called `Subscription.firstPositionFrom`, and `DisasterIT` now does.
+
+`BehindByAgeIT` failed on a crowded host. We guess that the reader took its message between SIGSTOP and its stop, so the fixture now waits for the stop.

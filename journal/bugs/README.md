@@ -107,6 +107,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-493: `seal` passed a store that had been put back on the list](loss-493-seal-passed-a-store-that-came-back.md)
 - [loss-529: `seal` passed a first store that lacked what only a standby had](loss-529-seal-passed-what-only-a-standby-had.md)
 - [loss-560: a FIX Reject was lost at a reset](loss-560-a-fix-reject-was-lost-at-a-reset.md)
+- [loss-603: rolled-back voters ignore a standby that knows more](loss-603-voters-ignore-a-standby-that-knows-more.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -218,7 +219,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-494: `verify` took the auditor's segment size for the nodes'](wrong-494-verify-took-another-segment-size.md)
 - [wrong-495: a replay from one node was told that the node had left](wrong-495-a-tied-replay-was-told-its-node-had-left.md)
 - [wrong-497: revoking the operator's first key was said to have failed](wrong-497-revoking-the-operators-key-failed.md)
-- [wrong-498: FIX fills repeat after an accepted loss](wrong-498-fills-repeat-after-an-accepted-loss.md)
 - [wrong-498: FIX fills came again after the results' cluster had accepted a loss](wrong-498-fix-fills-came-again-after-a-loss.md)
 - [wrong-499: `key cap` misses a cap that a key inherits from the cluster file](wrong-499-key-cap-misses-an-inherited-cap.md)
 - [wrong-504: a peer's folder got past `last-loss`](wrong-504-a-peers-folder-got-past-last-loss.md)
@@ -243,6 +243,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-552: live gateways were reported as silent after the nodes had restarted](wrong-552-a-restart-silenced-live-gateways.md)
 - [wrong-563: a service's copy whose twin opened during an accepted loss carried on](wrong-563-a-copy-published-across-a-loss.md)
 - [wrong-600: a node that was cut off served its altered disk](wrong-600-a-cut-off-node-served-its-altered-disk.md)
+- [wrong-604: slow peers pass for absent ones](wrong-604-slow-peers-pass-for-absent-ones.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)

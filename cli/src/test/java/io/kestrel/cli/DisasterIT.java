@@ -12,6 +12,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.Subscription;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.log.From;
@@ -144,6 +145,14 @@ class DisasterIT {
                     .toList();
             assertThat(cluster.replay()).extracting(Entry::position).isEqualTo(expected);
             assertThat(verify(cluster).get("start").asLong()).isZero();
+            try (Kestrel kestrel = cluster.connect(Via.UDP);
+                    Subscription reader = kestrel.subscribe(From.LIVE)) {
+                long kept = expected.get(acks.size() - 1);
+                long firstNew = expected.get(acks.size());
+                long lost = (kept + firstNew) / 2;
+                assertThat(reader.firstPositionFrom(kept)).isEqualTo(kept);
+                assertThat(reader.firstPositionFrom(lost)).isBetween(firstNew - Tampering.SEGMENT, firstNew);
+            }
 
             cluster.kill(List.of(0, 2));
             cluster.run("claim-store").failsWith(1, "was not handed to their history");

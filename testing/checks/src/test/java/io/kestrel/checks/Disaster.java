@@ -238,8 +238,9 @@ final class Disaster {
 
         /** As on SIGTERM. */
         void stop() {
+            boolean led = is(NodeState.Role.LEADER);
             node.retire();
-            world.runUntil(() -> state().leader() >= 0 && state().leader() != id, World.SECOND);
+            world.runUntil(() -> !led || (state().leader() >= 0 && state().leader() != id), World.SECOND);
             world.runUntil(node::flushToColdTier, 10 * World.SECOND);
             // Its threads run on while the process ends.
             world.runFor(50 * World.MS);

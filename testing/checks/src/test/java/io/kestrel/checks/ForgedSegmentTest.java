@@ -139,7 +139,7 @@ class ForgedSegmentTest extends LossScenario {
     }
 
     @Test
-    @Assumption("No forgery of the only copy")
+    @KnownIssue("wrong-604")
     void resealedSegmentWithoutHashesIsNotServedWhileNoPeerAnswers() {
         cluster.world.runFor(World.SECOND);
         site(0).kill();

@@ -137,6 +137,11 @@ class StoreHandOverTest extends LossScenario {
         assertThat(awaitsClaim(cluster)).isTrue();
         assertThat(cluster.trace).anyMatch(line -> line.contains("has not been handed to history"));
         // A replay that starts in the very moment of an expiry may rightly be overtaken by it.
+        Disaster.Writer latest = cluster.writer(8).publish(1);
+        latest.program.kill();
+        Disaster.Reader early = cluster.reader(From.START).awaitOrError(latest.acknowledged.lastKey());
+        assertThat(early.error)
+                .matches(error -> error == null || (error.contains("has expired") && !early.delivered.isEmpty()));
         cluster.await(
                 "every node has heard of the expiry",
                 () -> cluster.sites.stream().allMatch(site -> site.counter(Counter.COLD_START) > 0));
