@@ -448,3 +448,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-570: a copy that was promoted after a long trial took no snapshots](other-570-a-promoted-copy-took-no-snapshots.md)
 - [other-590: a cap ended when the key's old ID was retired](other-590-a-cap-ended-with-the-old-id.md)
 - [other-602: the last alert died with its service](other-602-the-last-alert-died-with-its-service.md)
+- [wrong-605: a reader that had been cut off was called level](wrong-605-a-cut-off-reader-was-called-level.md)
+- [wrong-606: a long outage silenced gateways that poll slowly](wrong-606-a-long-outage-silenced-slow-pollers.md)

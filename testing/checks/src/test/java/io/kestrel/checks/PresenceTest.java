@@ -13,6 +13,7 @@ import io.kestrel.client.Publisher;
 import io.kestrel.client.Settings;
 import io.kestrel.server.forwarding.Forwarder;
 import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.Weather;
 import io.kestrel.transport.Grant;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a gateway reports of itself must reach the leader: that it lives, and the time that it waits for. */
 class PresenceTest {
     private static final Settings USUAL = Rig.realisticSettings(Map.of());
+
+    @Test
+    @KnownIssue("wrong-606")
+    void gatewayThatPollsSlowlyIsNotReportedAfterALongOutageOfTheNetwork() {
+        Rig rig = new Rig(USUAL);
+        List<Event> events = StreamEventsTest.listen(rig);
+        Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen();
+        gateway.program.tasks().forEach(task -> task.hold(3600 * SECOND));
+
+        for (int poll = 0; poll < 15; poll++) {
+            rig.fabric.setWeather(new Weather(poll < 7 ? 1 : 0, 0, 0, 0, 0));
+            gateway.connection.poll();
+            rig.world.runFor(2 * SECOND);
+        }
+
+        assertThat(events).map(Event::kind).doesNotContain(Kind.SILENT);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {1500, 2000, 2800})

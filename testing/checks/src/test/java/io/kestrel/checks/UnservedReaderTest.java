@@ -34,6 +34,32 @@ class UnservedReaderTest implements Subscriber.Handler {
     private final List<String> seen = new ArrayList<>();
 
     @Test
+    @KnownIssue("wrong-605")
+    void liveReaderThatFindsASourceAgainStaysBehindUntilItIsLevel() {
+        Rig own = new Rig();
+        Sender sender = new Sender(own, own.fabric.addMachine(), 1).awaitOpen().publish(1);
+        try (Subscription reader = PlainClient.subscribe(
+                own.outside.start("reader").host(), own.cluster, own.key(Grant.Role.SUBSCRIBE, 0), From.START)) {
+            LongSupplier nextSeq =
+                    () -> reader.next(Duration.ZERO).map(Delivery::seq).orElse(0L);
+            own.await("it has begun", () -> nextSeq.getAsLong() == 1);
+            long levelNs = own.world.nowNs() + Duration.ofSeconds(1).toNanos();
+            own.await("it is level", () -> nextSeq.getAsLong() == 0 && own.world.nowNs() > levelNs);
+            own.hosts.forEach(node -> own.fabric.cut(node, own.outside));
+            sender.publish(500);
+            own.await("it has no source", () -> nextSeq.getAsLong() == 0 && reader.isBehind());
+            own.hosts.forEach(node -> own.fabric.mend(node, own.outside));
+
+            own.await("it reads on", () -> {
+                assertThat(reader.isBehind())
+                        .as("behind, with 500 messages unread")
+                        .isTrue();
+                return nextSeq.getAsLong() == 2;
+            });
+        }
+    }
+
+    @Test
     void replayThatFindsASourceAgainStaysBehindUntilItIsLevel() {
         Rig own = new Rig();
         new Sender(own, own.outside, 1).awaitOpen().publish(500);
