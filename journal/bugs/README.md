@@ -244,6 +244,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-563: a service's copy whose twin opened during an accepted loss carried on](wrong-563-a-copy-published-across-a-loss.md)
 - [wrong-600: a node that was cut off served its altered disk](wrong-600-a-cut-off-node-served-its-altered-disk.md)
 - [wrong-604: slow peers pass for absent ones](wrong-604-slow-peers-pass-for-absent-ones.md)
+- [wrong-605: a reader that had been cut off was called level](wrong-605-a-cut-off-reader-was-called-level.md)
+- [wrong-606: a long outage silenced gateways that poll slowly](wrong-606-a-long-outage-silenced-slow-pollers.md)
+- [wrong-607: a renewal took a stale cap](wrong-607-a-renewal-took-a-stale-cap.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -448,5 +451,3 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-570: a copy that was promoted after a long trial took no snapshots](other-570-a-promoted-copy-took-no-snapshots.md)
 - [other-590: a cap ended when the key's old ID was retired](other-590-a-cap-ended-with-the-old-id.md)
 - [other-602: the last alert died with its service](other-602-the-last-alert-died-with-its-service.md)
-- [wrong-605: a reader that had been cut off was called level](wrong-605-a-cut-off-reader-was-called-level.md)
-- [wrong-606: a long outage silenced gateways that poll slowly](wrong-606-a-long-outage-silenced-slow-pollers.md)

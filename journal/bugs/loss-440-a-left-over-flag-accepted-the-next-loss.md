@@ -12,4 +12,4 @@
 
 **Cost.** A second loss in a row on one node takes another value of the flag, or one start without it. The flag cannot be given in the shipped service's file.
 
-**A regression of this fix.** A second restore by the documents' steps waited for ever, as its flag passed for left over. `RecoveryAfterRaiseIT` showed it. A restore is a new decision, so it now removes that node's mark.
+**A regression of this fix.** A second restore by the documents' steps waited for ever, as its flag passed for left over. `RecoveryAfterRaiseIT` showed it. A restore is a new decision, so we had it remove that node's mark. An independent check then showed that a trial restore into a scratch folder armed the flag again. The restore now marks only its own folder, and `LeftOverFlagIT` makes such a trial.

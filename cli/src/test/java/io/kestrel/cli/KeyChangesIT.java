@@ -221,7 +221,10 @@ class KeyChangesIT {
             cluster.run("key", "renew", admin, key).failsWith(1, key + ", so 1 of the 2 files are left");
             assertThat(KeyFile.read(key).grant().keyId()).isEqualTo(oldId);
             cluster.run("key", "cap", "0000000000000001", "--remove").succeeds();
+            String ofNodes = Files.readString(cluster.file);
+            Files.writeString(cluster.file, ofNodes.replace("=20KB", "=10MB"));
             cluster.run("key", "renew", admin, key).succeeds();
+            Files.writeString(cluster.file, ofNodes);
             assertThat(cluster.run("key", "cap", key).succeeds().stdout()).contains("20000 bytes a second.");
 
             cluster.run("key", "rotate", "finish", "--shut-out").succeeds();

@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,10 @@ class LeftOverFlagIT {
             Run.until("the flag is needless", () -> cluster.node(0).stderr().contains("changes nothing"));
             cluster.awaitHealthy();
             cluster.publish(1, "before\n");
+            Path backup = cluster.folder.resolve("backup");
+            cluster.run("backup", "--to", backup).succeeds();
+            cluster.run("restore", "--from", backup, "--id=0", "--data", cluster.folder.resolve("trial"))
+                    .succeeds();
             cluster.kill(cluster.ids());
             IoUtil.delete(cluster.data(0).toFile(), false);
             cluster.forgetWitness(0);

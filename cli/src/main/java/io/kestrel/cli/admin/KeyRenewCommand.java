@@ -90,7 +90,9 @@ final class KeyRenewCommand implements Runnable {
         Grant fresh = new Grant(freshId, old.role(), old.firstClient(), old.lastClient(), old.readLimit());
         long cap = state.cap() != 0
                 ? state.cap()
-                : cluster.cluster().settings().keyBytesPerSecond().getOrDefault(old.keyId(), 0L);
+                : state.fileCap() >= 0
+                        ? state.fileCap()
+                        : cluster.cluster().settings().keyBytesPerSecond().getOrDefault(old.keyId(), 0L);
         if (cap != 0 && freshState.cap() == 0) {
             AdminChange change = AdminChange.cap(fresh.keyId(), Math.clamp(cap, 1, Integer.MAX_VALUE));
             AdminClient.Report _ = KeyCapCommand.commit(operator, change, timeout, noRoomFor(file));

@@ -12,11 +12,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Records that a node's {@code --accept-loss} has served, so that a flag which was left in a service's file is not taken for a new
- * decision. A start without the flag removes the mark, and so does a restore. It is kept in the data folder, and also beside the cluster file, as the flag may
+ * decision. A start without the flag removes the mark. It is kept in the data folder, and also beside the cluster file, as the flag may
  * outlive the disk.
  */
 public final class UsedFlagMark {
     private static final Logger LOG = LoggerFactory.getLogger(UsedFlagMark.class);
+
+    /** In the data folder's copy, in place of a history. */
+    private static final String RESTORED = "restored";
 
     private final List<Path> copies;
 
@@ -27,7 +30,21 @@ public final class UsedFlagMark {
 
     /** Whether the flag has served with that history as its value. */
     public boolean isSetFor(long history) {
-        return copies.stream().anyMatch(copy -> holds(copy, history));
+        return !isRestored() && copies.stream().anyMatch(copy -> holds(copy, history));
+    }
+
+    /** A restore is a new decision, but only for a node that runs on the restored folder. */
+    public void onRestored() {
+        try {
+            if (Files.exists(copies.getLast())) {
+                write(copies.getFirst(), RESTORED);
+            }
+        } catch (IOException e) {
+            LOG.warn(
+                    "Cannot write {} ({}), so --accept-loss will be taken for left over",
+                    copies.getFirst(),
+                    e.toString());
+        }
     }
 
     /** Without the copy beside the cluster file, the flag would pass for new as soon as the disk is lost, or not mounted. */
@@ -47,8 +64,7 @@ public final class UsedFlagMark {
         for (Path copy : copies) {
             try {
                 if (!holds(copy, history)) {
-                    OperatorFile.replace(
-                            copy, (history + "\n").getBytes(StandardCharsets.US_ASCII), OperatorFile.Access.PUBLIC);
+                    write(copy, Long.toString(history));
                 }
             } catch (IOException e) {
                 LOG.warn(
@@ -72,6 +88,18 @@ public final class UsedFlagMark {
                         e.toString());
             }
         }
+    }
+
+    private boolean isRestored() {
+        try {
+            return Files.readString(copies.getFirst()).strip().equals(RESTORED);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static void write(Path copy, String text) throws IOException {
+        OperatorFile.replace(copy, (text + "\n").getBytes(StandardCharsets.US_ASCII), OperatorFile.Access.PUBLIC);
     }
 
     private static boolean holds(Path copy, long history) {

@@ -112,7 +112,7 @@ public final class RestoreCommand implements Runnable {
                             + "; put back a sound copy of that part, leave it out with --start, or restore from another backup.",
                     finding);
         }
-        new UsedFlagMark(options.file(), data, id).clear();
+        new UsedFlagMark(options.file(), data, id).onRestored();
         if (!result.holes().isEmpty()) {
             Errors.say(
                     "The source lacks the segments at positions " + result.holes()
