@@ -247,6 +247,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-605: a reader that had been cut off was called level](wrong-605-a-cut-off-reader-was-called-level.md)
 - [wrong-606: a long outage silenced gateways that poll slowly](wrong-606-a-long-outage-silenced-slow-pollers.md)
 - [wrong-607: a renewal took a stale cap](wrong-607-a-renewal-took-a-stale-cap.md)
+- [wrong-630: one reader's verdict let another's forged stride through](wrong-630-a-verdict-let-a-forged-stride-through.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)

@@ -176,6 +176,11 @@ public final class Segments implements StrideSource {
         return unproven.withholds(stride);
     }
 
+    @Override
+    public int proofVersion() {
+        return strideHashes.version();
+    }
+
     public Unproven unproven() {
         return unproven;
     }

@@ -106,6 +106,7 @@ public final class StreamReader implements Strides {
         if (!knowsEpochsOf(stride)) {
             return stride < strideSource.oldest() ? EXPIRED : UNREADABLE;
         }
+        int proofVersion = strideSource.proofVersion();
         if (mustBeProven && strideSource.withholds(stride)) {
             return strideSource.isMissing(stride) ? MISSING : UNREADABLE;
         }
@@ -122,7 +123,11 @@ public final class StreamReader implements Strides {
             gate.leave();
         }
         if (isWhole && verifies(stride, into, geometry.strideBytes()) && strideSource.admits(stride, into)) {
-            return geometry.strideBytes();
+            // Another thread may have condemned the segment meanwhile, which leaves no hashes to contradict these
+            // bytes.
+            return proofVersion == strideSource.proofVersion()
+                    ? geometry.strideBytes()
+                    : read(stride, into, mustBeProven);
         }
         // It may have been recycled, or the whole log dropped, while it was being read.
         if (stride < strideSource.oldest()) {

@@ -109,6 +109,8 @@ public final class StrideHashes {
     /** The segment or its seal has turned out wrong, so its hashes may be wrong too. */
     synchronized void forget(long segment) {
         freshFrom = Math.max(freshFrom, segment + geometry.segmentBytes());
+        // Once for a reader that finds the record erased, and again for one that is about to cache it.
+        version = version + 1;
         save(segment, null);
         synchronized (cache) {
             version = version + 1;

@@ -48,6 +48,11 @@ public interface StrideSource {
         return false;
     }
 
+    /** Changes whenever what {@link #withholds} and {@link #admits} go by is given up. Their answers count only if it has not changed since before both. */
+    default int proofVersion() {
+        return 0;
+    }
+
     /** The stride should have been here and intact, but was not. */
     void onDamage(long stride);
 

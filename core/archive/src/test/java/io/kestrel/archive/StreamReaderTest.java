@@ -43,4 +43,25 @@ class StreamReaderTest {
         assertThat(archive.segments.damaged()).isEmpty();
         assertThat(refused.read(archive.terms.floor(), stride)).isEqualTo(stride.capacity());
     }
+
+    @Test
+    void forgedStrideIsNotServedThoughAnotherReaderCondemnsItsSegmentMeanwhile() {
+        archive.commitUntil(8L * Archive.GEOMETRY.segmentBytes());
+        StrideHashes hashes = archive.segments.strideHashes();
+        long[] ofOtherBytes = hashes.newHashes();
+        hashes.put(0, ofOtherBytes, hashes.version());
+        StreamReader overtaken = new StreamReader(archive.terms, archive.segments, Archive.GEOMETRY, new ReadGate() {
+            @Override
+            public int enter() {
+                return stride.capacity();
+            }
+
+            @Override
+            public void leave() {
+                archive.reader.read(0, archive.memory.allocate(stride.capacity()));
+            }
+        });
+
+        assertThat(overtaken.read(stride.capacity(), stride)).isEqualTo(StreamReader.UNREADABLE);
+    }
 }

@@ -67,6 +67,11 @@ public final class Tiers implements StrideSource {
     }
 
     @Override
+    public int proofVersion() {
+        return local.proofVersion();
+    }
+
+    @Override
     public boolean isMissing(long stride) {
         return stride == missing;
     }
