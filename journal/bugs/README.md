@@ -108,6 +108,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-529: `seal` passed a first store that lacked what only a standby had](loss-529-seal-passed-what-only-a-standby-had.md)
 - [loss-560: a FIX Reject was lost at a reset](loss-560-a-fix-reject-was-lost-at-a-reset.md)
 - [loss-603: rolled-back voters ignore a standby that knows more](loss-603-voters-ignore-a-standby-that-knows-more.md)
+- [loss-610: rolled-back voters ignore a relay that knows more](loss-610-voters-ignore-a-relay-that-knows-more.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)

@@ -18,8 +18,8 @@ public final class Election {
 
         boolean hasCommitted();
 
-        /** A position beyond the log's end that is known to be committed, so that no shorter log may lead; or 0. */
-        long missingCommit();
+        /** Whether evidence from outside this node's log keeps that log from leading, as it may lack what is committed. */
+        boolean objectsTo(LogEnd log);
 
         /** Starts to make the state durable; {@link #onSaved} follows when it, and no later one, is outstanding. */
         void save(HardState state);
@@ -235,7 +235,7 @@ public final class Election {
         boolean upToDate = voter.takesPart()
                 && (!voteRequest.log().isBehind(member.logEnd()) || members.isStandby(id))
                 && !voteRequest.log().isBehind(voter.state().droppedLog())
-                && voteRequest.log().position() >= member.missingCommit();
+                && !member.objectsTo(voteRequest.log());
         if (voteRequest.round() == VoteRequest.Round.TRIAL) {
             onTrial(voteRequest, upToDate, nowNs);
             return;

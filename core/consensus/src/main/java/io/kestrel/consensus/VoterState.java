@@ -135,7 +135,7 @@ public final class VoterState {
         return !retired
                 && members.mayLead(id)
                 && takesPart()
-                && member.missingCommit() == 0
+                && !member.objectsTo(log)
                 && (state.disk() != DiskState.LOST || !log.equals(LogEnd.EMPTY))
                 && !log.isBehind(state.droppedLog())
                 && !log.isBehind(LogEnd.founding(state.history()));

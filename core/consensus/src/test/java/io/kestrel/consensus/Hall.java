@@ -80,8 +80,8 @@ final class Hall {
         }
 
         @Override
-        public long missingCommit() {
-            return 0;
+        public boolean objectsTo(LogEnd other) {
+            return false;
         }
 
         @Override

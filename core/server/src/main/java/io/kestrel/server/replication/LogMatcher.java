@@ -118,6 +118,10 @@ final class LogMatcher {
             probeOwed = true;
             return false;
         }
+        if (!startsAfresh && !empty && shared < replica.commit()) {
+            refuse(shared);
+            return false;
+        }
         take(match);
         if (startsAfresh) {
             replica.restartAt(start);
@@ -156,7 +160,7 @@ final class LogMatcher {
                             + " others run on old copies. It keeps its log, and does not join them. Stop them, keep their folders aside, and"
                             + " accept the loss with this folder and empty ones; or, to give this folder's messages up, start it on an empty one",
                     node.id(),
-                    replica.history().positionOf(replica.provenCommit()),
+                    replica.history().positionOf(replica.hasStanding() ? replica.commit() : replica.provenCommit()),
                     replica.history().positionOf(differsFrom));
         }
         hasRefused = true;

@@ -218,8 +218,8 @@ final class RoleSwitch implements Election.Member {
     }
 
     @Override
-    public long missingCommit() {
-        return replica.logBreak().statedCommit();
+    public boolean objectsTo(LogEnd log) {
+        return log.position() < replica.logBreak().statedCommit() || lossAcceptance.standbysObjectTo(log);
     }
 
     @Override
