@@ -115,4 +115,13 @@ Eight of the audit's other scenarios then ran on the same build, and all their 5
 We suspected the commit window. It is the best recent rate times a target, so commits that are slow for another cause might shrink it without end.
 In the simulator, a share of every node's writes stalled for 4 to 40 ms under a runaway, on eight seeds of 12 s, with and without the narrowing.
 At a share of 20% both took about 5 MB/s. At 50% both took about 2 MB/s, but with the narrowing five seconds of 96 were below 0.9, and without it none was below 1.5.
-One other run stayed at a quarter of its rate for 5 s. So the window can make stalls worse, but only rarely, and nothing was changed. The real runs still need a trace.
+One other run stayed at a quarter of its rate for 5 s. So the window can make stalls worse, but only rarely, and nothing was changed.
+
+## A trace
+
+Three runs of `peak-three-nodes` logged the leader's window and the busiest gateway's credit twice a second, and two of them each thread's times from `schedstat`. Other work took up to ten cores, and the cluster took a third to a half of the peak.
+
+- **Commits were slow for want of cores.** The leader's sequencer and lanes ran for 30 to 45% of the time, and waited for a core for 50 to 65%. The commit window was full for only a fifth of the time.
+- **The audit favoured its clients.** It gave each a session of its own, and left all four nodes in one. Linux shares the cores equally among sessions, so a client's threads waited for only 10% of the time. With all in one session, all threads waited alike, and the cluster took about a third more.
+- **The busiest gateway got its fair share,** which in such an overload is a hundredth of what it wants. So its backlog is what promise 7 demands.
+- **What it had accepted should not have timed out.** Each new leader gave it megabytes of credit: [slow-720](bugs/slow-720-a-new-leader-undid-every-cut.md).

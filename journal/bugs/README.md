@@ -453,3 +453,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-570: a copy that was promoted after a long trial took no snapshots](other-570-a-promoted-copy-took-no-snapshots.md)
 - [other-590: a cap ended when the key's old ID was retired](other-590-a-cap-ended-with-the-old-id.md)
 - [other-602: the last alert died with its service](other-602-the-last-alert-died-with-its-service.md)
+- [slow-720: a change of leader in an overload timed messages out](slow-720-a-new-leader-undid-every-cut.md)
+- [slow-721: gateways that joined an overload starved the others](slow-721-one-burst-earned-the-next.md)

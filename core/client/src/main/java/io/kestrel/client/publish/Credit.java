@@ -17,6 +17,9 @@ public final class Credit {
     /** A publisher that was idle may send one part in this many of the credit at once. */
     private static final int BURST_DIVISOR = 4;
 
+    /** A leader needs about this long to tell an overload from a burst. */
+    private static final long DOUBLING_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /** One publisher's account. */
     public static final class Share {
         private long tag;
@@ -49,6 +52,10 @@ public final class Credit {
     private final int maxPayloadBytes;
     private long grantedBytes = Request.FIRST_CREDIT_BYTES;
     private long limitBytes = Long.MAX_VALUE;
+    /** What is left of an earlier leader's cut, and when that next doubles. */
+    private long inheritedBytes = Long.MAX_VALUE;
+
+    private long doublesAtNs = Long.MAX_VALUE;
     private long creditBytes = grantedBytes;
     private long unansweredBytes;
     private long virtualTime;
@@ -67,7 +74,7 @@ public final class Credit {
         this.maxPayloadBytes = maxPayloadBytes;
     }
 
-    /** What the leader last granted, unless the connection's own link allows less. */
+    /** What the leader last granted, unless the connection's own link or an earlier leader's cut allows less. */
     public long bytes() {
         return creditBytes;
     }
@@ -77,10 +84,25 @@ public final class Credit {
         limitTo(limitBytes);
     }
 
+    /**
+     * A new leader knows nothing of an overload, as the cuts that it inherits keep its queue short. It would give every
+     * gateway full credit at once, and more would be accepted than drains within the timeout. So a cut ends by steps.
+     */
+    public void onNewLeader(long nowNs) {
+        inherit(Math.min(grantedBytes, inheritedBytes), nowNs);
+    }
+
+    private void inherit(long bytes, long nowNs) {
+        boolean isCut = bytes < Request.FIRST_CREDIT_BYTES;
+        inheritedBytes = isCut ? bytes : Long.MAX_VALUE;
+        doublesAtNs = isCut ? nowNs + DOUBLING_NS : Long.MAX_VALUE;
+        limitTo(limitBytes);
+    }
+
     /** From the {@link UplinkLimit}. */
     public void limitTo(long bytes) {
         limitBytes = bytes;
-        creditBytes = Math.min(grantedBytes, bytes);
+        creditBytes = Math.min(Math.min(grantedBytes, inheritedBytes), bytes);
     }
 
     /** How much more is unanswered than the credit allows. */
@@ -131,6 +153,9 @@ public final class Credit {
 
     /** Divides the spare credit among the publishers that were pushed back since the last call. Returns whether there was any. */
     public boolean endRound(int roomBytes, long nowNs) {
+        if (nowNs >= doublesAtNs) {
+            inherit(2 * inheritedBytes, nowNs);
+        }
         wasContended = refused > 1;
         boolean advances = refused > 0 && spareBytes(roomBytes, nowNs) > 0;
         if (advances) {

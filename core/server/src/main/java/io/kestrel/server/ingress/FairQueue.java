@@ -281,6 +281,7 @@ final class FairQueue implements EnvelopeQueue {
         long horizonNs = window.commitNs() + 3 * targetNs;
         floorBytes = (long) (window.bytesPerNs() * MIN_CREDIT_NS);
         double topBytesPerNs = 0;
+        int waiting = 0;
         int kept = 0;
         for (int i = 0; i < measured.size(); i++) {
             SessionQueue session = measured.get(i);
@@ -296,6 +297,7 @@ final class FairQueue implements EnvelopeQueue {
                 overloadedUntilNs = nowNs + Math.max(2 * BURST_NS, 8 * horizonNs);
             }
             topBytesPerNs = Math.max(topBytesPerNs, session.bytesPerNs());
+            waiting += session.isEmpty() || session.key.cap != null ? 0 : 1;
             if (session.isMeasured) {
                 measured.set(kept++, session);
             }
@@ -303,14 +305,18 @@ final class FairQueue implements EnvelopeQueue {
         while (measured.size() > kept) {
             measured.removeLast();
         }
-        burstBytes = burstBytes(Math.min(topBytesPerNs, window.bytesPerNs()) * Math.max(BURST_NS, 2 * horizonNs));
+        topBytesPerNs = Math.min(topBytesPerNs, window.bytesPerNs());
+        // The top rate may be that of a burst, which must not earn the next burst.
+        double fairBytesPerNs = Math.min(topBytesPerNs, window.bytesPerNs() / Math.max(1, waiting));
+        burstBytes = burstBytes(fairBytesPerNs * Math.max(BURST_NS, 2 * horizonNs));
+        long neededBytes = Math.max(floorBytes, (long) (topBytesPerNs * 2 * horizonNs));
         double idleBytes = Math.min(MAX_IDLE_CREDIT_BYTES, IDLE_BYTES_PER_NS * window.baseNs());
         int allBytes = burstBytes(Math.max(idleBytes, 2 * window.bytesPerNs() * horizonNs));
         int roomyBytes = Math.max(Request.FIRST_CREDIT_BYTES, BitUtil.findNextPositivePowerOfTwo(allBytes));
         ceilingBytes = (int) Math.min(
                 roomyBytes,
                 isOverloaded(nowNs)
-                        ? Math.max(burstBytes, floorBytes)
+                        ? Math.max(burstBytes, neededBytes)
                         : window.isNarrow() ? ceilingBytes : 2L * ceilingBytes);
     }
 
