@@ -68,6 +68,14 @@ class ExpiryClockTest {
     }
 
     @Test
+    @Assumption("Boot clocks")
+    void bootClocksThatAllRunFastExpireNothingYoung() {
+        cluster.sites.forEach(site -> site.host.slowBootClock(-1));
+
+        requireExpiryBetween(FIRST, 50, 75);
+    }
+
+    @Test
     void stepsThatKeepComingDoNotPutExpiryOff() {
         for (int i = 0; i < 7; i++) {
             assertThat(keeps(FIRST)).isTrue();
