@@ -16,6 +16,9 @@ a fresh start of the log. Expiry and repair wait too. Each such step had to be s
 **What still stops a node.** A sync that fails, for whatever reason, as it may have dropped the writes, and a second one would not say so. So does a rename that sets the log aside, and a start that must record something new, such as damage,
 on a disk that takes no write. None of them harms anything, and each has a test in `CopyOnWriteTest` that is expected to fail. [Other renames and starts wait](crash-92-a-rename-or-a-start-without-room.md). Publishers [are not told of the lack of room](hang-94-a-disk-that-takes-no-write.md).
 
+**A second attempt at setting the log aside** took the files that had yet to be renamed off the log's list, so that nothing would recycle them while the step waited.
+One file vanished all the same, in `nodeThatHasNoRoomToSetItsLogAsideKeepsEveryFile`. We guess that housekeeping still went by the old log's end. A stop loses nothing, so the attempt was dropped.
+
 **Tests.** `CopyOnWriteTest`, `InodesTest`, `FolderDiskTest`. On real btrfs, filled and freed at random under load, no node stopped and nothing was lost. Quotas were tried only in the simulator.
 
 **Cost.** None.

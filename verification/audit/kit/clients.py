@@ -40,7 +40,7 @@ class Program:
             stdin=subprocess.PIPE,
             stdout=self.out,
             stderr=self.errors,
-            start_new_session=True,
+            preexec_fn=os.setpgrp,  # With a session of its own, Linux would give it as many cores as all the nodes.
             bufsize=0,
         )
 
