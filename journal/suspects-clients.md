@@ -41,7 +41,7 @@ Each of these was suspected by an independent check, mostly from reading. *Run* 
 | `holder`'s two answers are of different moments. | read | The number is the later one, and a take-over compares the generation. |
 | A filtered reader's `lastNumber` goes back. | read | Mended since. |
 | `Subscription.next` overruns its timeout over a filtered backlog. | read | Only for as long as its source outruns it. Not reproduced. |
-| `Via.UDP` goes through `publish_relay`'s memory. | run | other-553, which is open |
+| `Via.UDP` goes through `publish_relay`'s memory. | run | other-553 |
 | A retry that must be looked up holds up its connection. | run | For one timeout. A stated limit. |
 | `close` waits for a callback that blocks, or 1 s for another thread's call. | read | Stated limits. |
 | A shared key, or an idle relay's, hides a leader that gateways cannot reach. | not tried | |

@@ -249,6 +249,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-606: a long outage silenced gateways that poll slowly](wrong-606-a-long-outage-silenced-slow-pollers.md)
 - [wrong-607: a renewal took a stale cap](wrong-607-a-renewal-took-a-stale-cap.md)
 - [wrong-630: one reader's verdict let another's forged stride through](wrong-630-a-verdict-let-a-forged-stride-through.md)
+- [wrong-650: messages of a replaced session followed `closed`](wrong-650-a-replaced-session-outlasted-closed.md)
+- [wrong-651: a gateway that returned from `silent` and closed got no `closed`](wrong-651-a-silent-gateway-was-never-closed.md)
+- [wrong-652: an idle gateway with `Via.SHM` was called silent when the lead left its host](wrong-652-shared-memory-made-a-gateway-silent.md)
 - [crash-1: with a cold tier, followers died of full disks](crash-1-full-disks-killed-followers.md)
 - [crash-2: recycling stopped for good](crash-2-recycling-stopped-for-good.md)
 - [crash-3: a node with another `segment` was let in](crash-3-another-segment-size.md)
@@ -447,7 +450,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-533: a stop of five nodes warned falsely](other-533-a-whole-stop-warned-falsely.md)
 - [other-545: a polling publisher that found no room to open gave no reason](other-545-a-refused-publisher-gave-no-reason.md)
 - [other-546: a distant client took 2 MiB more for each new session](other-546-each-wide-session-took-more-memory.md)
-- [other-553: `Via.UDP` goes through a relay's shared memory](other-553-udp-goes-through-the-relay.md)
+- [other-553: `Via.UDP` went through a relay's shared memory](other-553-udp-goes-through-the-relay.md)
 - [other-564: a runner with `snapshotEvery(0)` and a store alerted falsely](other-564-a-false-alert-of-old-snapshots.md)
 - [other-565: the FIX gateway rejected an order with SecurityType=CS](other-565-fix-rejected-common-stock.md)
 - [other-570: a copy that was promoted after a long trial took no snapshots](other-570-a-promoted-copy-took-no-snapshots.md)
@@ -455,3 +458,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-602: the last alert died with its service](other-602-the-last-alert-died-with-its-service.md)
 - [slow-720: a change of leader in an overload timed messages out](slow-720-a-new-leader-undid-every-cut.md)
 - [slow-721: gateways that joined an overload starved the others](slow-721-one-burst-earned-the-next.md)
+- [other-653: gateways that had ended kept their share of a connection's room](other-653-ended-gateways-kept-their-room.md)

@@ -1,11 +1,13 @@
-# other-553: `Via.UDP` goes through a relay's shared memory
+# other-553: `Via.UDP` went through a relay's shared memory
 
 **Found by** an independent check of 2467017b.
 
-**How it shows.** With `publish_relay` set, `pub --via udp` uses that relay, though `Via.UDP` is said to insist on UDP.
+**How it showed.** With `publish_relay` set, `pub --via udp` used that relay, though `Via.UDP` is said to insist on UDP.
 
-**Cause.** Only `Via.SHM` rules a relay out.
+**Cause.** Only `Via.SHM` ruled a relay out. `chaos`, `bench` and the audit relied on that to pass over the nodes on their one machine.
 
-**Why it is open.** The fix is one condition in `NodeSession`, but `chaos` reaches its relays in just this way, and needs another first. That was not tried. A cluster file without the setting avoids it.
+**Fix.** Only `Via.AUTO` uses a relay. Those tools now hide the nodes' inboxes from such connections (`OneInboxMemory`).
 
-**Test.** `ForwardingTest.gatewayThatInsistsOnUdpUsesNoRelaysMemory`, which is expected to fail.
+**Test.** `ForwardingTest.gatewayThatInsistsOnUdpUsesNoRelaysMemory`.
+
+**Cost.** A relay's SoupBinTCP publishers use `Via.UDP`, and so go straight to the leader.

@@ -11,4 +11,4 @@ Refusing a closed gateway's token would have been simpler, but a false notice wo
 
 **Test.** `StreamEventsTest.closingOvertakesNoMessageThatWaitsAtTheLeader`.
 
-**Cost.** Such an event comes up to 0.2 s later. If the connection had changed its session a moment before, a message of the old session can still follow, and another event then follows that.
+**Cost.** Such an event comes up to 0.2 s later. For a connection that has just changed its session, see [wrong-650](wrong-650-a-replaced-session-outlasted-closed.md).

@@ -2,10 +2,12 @@
 
 **Found by** an independent check, on real processes.
 
-**How it shows.** A live reader that was cut off is told that it has caught up as soon as a source answers, until the first stale message comes.
+**How it showed.** A live reader that was cut off was told that it had caught up as soon as a source answered, until the first stale message came.
 
-**Cause.** `SourceWatch` finds a source before any data has come, and the fix of wrong-551 keeps only a replay behind.
+**Cause.** `SourceWatch` finds a source before any data has come, and the fix of wrong-551 kept only a replay behind.
 
-**Fix.** None has been tried yet.
+**Fix.** Any subscription that loses its source is behind until it has one and is level.
 
-**Test.** `UnservedReaderTest.liveReaderThatFindsASourceAgain...`, which is expected to fail.
+**Test.** `UnservedReaderTest.liveReaderThatFindsASourceAgainStaysBehindUntilItIsLevel`.
+
+**Cost.** None.

@@ -2,10 +2,16 @@
 
 **Found by** an independent check, on real processes.
 
-**How it shows.** After the network has been down for over 10 s, a live gateway that polls only every 1.5 s or less often is reported as `silent`.
+**How it showed.** After the network had been down for over 10 s, a live gateway that polled only every 1.5 s or less often was reported as `silent`. In the simulator so was one behind a relay after a shorter outage, and one whose leader had just started on an empty disk.
 
-**Cause.** By reading, nodes have dropped its session by then, and a handshake takes three polls. The fix of wrong-552 allows for that only after a restart.
+**Cause.** Each needed a handshake before it could report, and that takes three polls. The nodes had dropped its session, or the new leader's announcement was stuck in a closed tunnel. The allowance of wrong-552 went only to a node that had started on a log.
 
-**Fix.** None has been tried yet.
+**Fix.** A session's silence counts only while its node is in touch with a leader, so an outage ends none. A connection that doubts its leader reports to every node.
+Every node gives the allowance, counted from when it was first in touch with a leader, except to the gateways that its sessions name.
 
-**Test.** `PresenceTest.gatewayThatPollsSlowlyIsNotReportedAfterALongOutage...`, which is expected to fail.
+**Test.** `SlowPollerTest`, and `PresenceTest.gatewayThatPollsSlowlyIsNotReportedAfterALongOutageOfTheNetwork`.
+
+**Cost.** A node that is out of touch keeps dead sessions until a newcomer needs their places. While a leader is in doubt, a connection sends its reports once for each member.
+After all nodes have restarted, the allowance runs from the election, however long that took to come.
+
+**Not taken.** An allowance after each outage would have delayed the report of every gateway that died in it by 9 s.

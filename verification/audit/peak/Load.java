@@ -4,6 +4,7 @@ import io.kestrel.client.Via;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.log.os.OneInboxMemory;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -36,8 +37,6 @@ public final class Load {
 
     private static final long IDLE_NS = 100_000;
     private static final long DRAIN_NS = 20_000_000_000L;
-    private static final Connection.Options OPTIONS = new Connection.Options(
-            Via.UDP, Connection.Options.DEFAULTS.timeoutNs(), Connection.Options.DEFAULTS.outboxBytes());
 
     private final Console console;
     private final Host host;
@@ -148,10 +147,21 @@ public final class Load {
         }
 
         private Connection connect(Network network, RecordedGateway gateway) {
-            Cluster cluster = gateway.client() < console.number("first_forwarded") ? direct : forwarding;
-            Connection connection = new Connection(host, network, cluster, key, OPTIONS);
+            Connection connection = gateway.client() < console.number("first_forwarded")
+                    ? new Connection(host, network, direct, key, options(Via.UDP))
+                    : new Connection(besideRelay(), network, forwarding, key, options(Via.AUTO));
             gateway.open(connection);
             return connection;
+        }
+
+        private Host besideRelay() {
+            long relay = host.locator().applyAsLong(forwarding.settings().publishRelay());
+            return host.with(new OneInboxMemory(host.memory(), Cluster.inboxName(host.current(relay))));
+        }
+
+        private static Connection.Options options(Via via) {
+            Connection.Options usual = Connection.Options.DEFAULTS;
+            return new Connection.Options(via, usual.timeoutNs(), usual.outboxBytes());
         }
 
         /** A connection's buffers take milliseconds to allocate, so the other gateways are polled after each crash. */

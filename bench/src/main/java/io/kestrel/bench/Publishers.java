@@ -2,6 +2,9 @@ package io.kestrel.bench;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
+import io.kestrel.client.Via;
+import io.kestrel.log.os.OneInboxMemory;
+import io.kestrel.transport.Host;
 import io.kestrel.transport.os.WorkerThread;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -118,14 +121,17 @@ final class Publishers implements AutoCloseable {
     private Loader.Link connect(Loader loader, double rate) {
         long wantedBytes = (long) (rate * BUFFERED_SECONDS * (rig.traffic().meanBytes() + REQUEST_OVERHEAD_BYTES));
         int bytes = BitUtil.findNextPositivePowerOfTwo(Math.clamp(wantedBytes, MIN_OUTBOX_BYTES, MAX_OUTBOX_BYTES));
-        Connection.Options options = new Connection.Options(rig.plan().load().via(), Long.MAX_VALUE, bytes);
-        Cluster cluster = rig.cluster();
         boolean usesRelay = rig.plan().load().usesRelays();
+        Connection.Options options =
+                new Connection.Options(usesRelay ? Via.AUTO : rig.plan().load().via(), Long.MAX_VALUE, bytes);
+        Cluster cluster = rig.cluster();
+        Host host = rig.host();
         if (usesRelay) {
-            cluster = cluster.publishingThrough(
-                    cluster.relays().get(connections++ % cluster.relays().size()));
+            long relay = cluster.relays().get(connections++ % cluster.relays().size());
+            cluster = cluster.publishingThrough(relay);
+            host = host.with(new OneInboxMemory(host.memory(), Cluster.inboxName(host.current(relay))));
         }
-        return loader.addLink(new Connection(rig.host(), loader.network(), cluster, rig.key(), options), usesRelay);
+        return loader.addLink(new Connection(host, loader.network(), cluster, rig.key(), options), usesRelay);
     }
 
     private void addGateway(Loader loader, Loader.Link link, int gateway, double rate, Arrivals arrivals) {

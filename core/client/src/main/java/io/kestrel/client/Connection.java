@@ -55,6 +55,9 @@ public final class Connection implements AutoCloseable {
 
     final CloseGuard guard;
 
+    /** Set when a publisher ends, and cleared by the owner. */
+    boolean hasEndedPublisher;
+
     private final NanoClock clock;
     private final Socket socket;
     private final MemberSessions members;
@@ -88,7 +91,7 @@ public final class Connection implements AutoCloseable {
         this.maxPayloadBytes = cluster.settings().geometry().maxPayloadBytes();
         this.hasNodesKeyId = Key.isNodesId(key.grant().keyId());
         this.requests = new RequestTracker(host, key.grant(), options, maxPayloadBytes);
-        this.presence = new PresenceSender(wire, socket, requests.publishers, clock.nanoTime());
+        this.presence = new PresenceSender(wire, socket, requests.publishers, leader, clock.nanoTime());
         this.uplink = new UplinkLimit(options.timeoutNs());
         this.members = new MemberSessions(host, cluster, key, options.via(), wire, socket);
         followMembers();
@@ -188,12 +191,12 @@ public final class Connection implements AutoCloseable {
         long nextNs = Math.min(Math.min(requests.deadlineNs(atNs), probeDueNs), Math.max(beginDueNs, atNs + 1));
         if (leader.line != null && leader.line.handshake.isChallenged()) {
             // The next Hello ends the present session, and a report that followed it would be dropped.
-            long _ = presence.poll(leader.line, atNs);
+            long _ = presence.poll(lines, atNs);
         }
         for (NodeSession line : lines) {
             nextNs = Math.min(nextNs, line.poll(atNs));
         }
-        dueNs = Math.min(nextNs, presence.poll(leader.line, atNs));
+        dueNs = Math.min(nextNs, presence.poll(lines, atNs));
         socket.flush();
         return work;
     }
@@ -243,7 +246,7 @@ public final class Connection implements AutoCloseable {
         if (!closed) {
             closed = true;
             try {
-                presence.sayClosing(leader.line);
+                presence.sayClosing(lines);
                 requests.close();
             } finally {
                 for (NodeSession line : lines) {

@@ -10,13 +10,14 @@ import io.kestrel.transport.Worker;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -50,7 +51,9 @@ final class GatewayWorker implements Worker {
     private final ConnectionDiagnosis diagnosis;
     private final GatewayOpener opener;
 
-    private final AtomicInteger gateways = new AtomicInteger();
+    /** The latest gateway of each client ID, unless it has ended. An earlier one may never learn that it was fenced. */
+    private final Map<Integer, GatewayState> gateways = new ConcurrentHashMap<>();
+
     private final Queue<PendingMessage> arriving = new ConcurrentLinkedQueue<>();
     /** The gateways that have a backlog, and some whose backlog has just gone. */
     private final Set<GatewayState> backlogged = new LinkedHashSet<>();
@@ -111,7 +114,7 @@ final class GatewayWorker implements Worker {
     /** Any thread. */
     GatewayState open(int client, boolean twin, FenceRequest terms) {
         GatewayState gatewayState = new GatewayState(client, twin, terms, overdue);
-        gateways.incrementAndGet();
+        gateways.put(client, gatewayState);
         var _ = opener.wishOpen(gatewayState);
         return gatewayState;
     }
@@ -254,8 +257,16 @@ final class GatewayWorker implements Worker {
         boolean isSlow = timeLeftNs(delayed, nowNs) < timeoutNs - timeoutNs / 8;
         sharedRoomBytes = Math.clamp(wantedBytes, 0, isSlow ? sharedRoomBytes : ROOM_BYTES);
         boolean awaitsCredit = answeredTo == 0 && nowNs - startedNs < Math.min(FIRST_ANSWER_NS, timeoutNs / 4);
-        int sharers = connection.creditBytes() < SMALL_CREDIT_BYTES ? gateways.get() : backlogged.size();
+        int sharers = connection.creditBytes() < SMALL_CREDIT_BYTES ? countGateways() : backlogged.size();
         roomBytes = jammed ? ROOM_BYTES : (awaitsCredit ? 0 : sharedRoomBytes) / Math.max(1, sharers);
+    }
+
+    private int countGateways() {
+        if (connection.hasEndedPublisher) {
+            connection.hasEndedPublisher = false;
+            gateways.values().removeIf(gateway -> gateway.endedBy().isPresent());
+        }
+        return gateways.size();
     }
 
     private void abandon(PendingMessage pendingMessage) {

@@ -61,6 +61,11 @@ final class KnownLeader {
         return order > 0 ? Change.NEW_LEADER : Change.NEW_PIPE;
     }
 
+    /** Whether another node than {@link #line} may lead: that one has stopped answering, or one without a pipe has spoken since. */
+    boolean isInDoubt() {
+        return line == null || line.handshake.isRunning() || line.pipe() != pipe || withoutPipe != null;
+    }
+
     /** The leader has answered a request, so its stream is the connection's for good. */
     void keepToStream() {
         streamId = line.streamId;

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Tells the leader which gateways a connection carries, and what time each waits for. It uses datagrams of its own, which are simply
  * repeated, so a gateway whose messages are held up by back-pressure is not taken for silent. Nothing acknowledges them, so they
- * keep to the size that every path carries.
+ * keep to the size that every path carries. While the leader is in doubt every node is told, since its announcement may be held up.
  */
 final class PresenceSender {
     private static final long MIN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -22,6 +22,7 @@ final class PresenceSender {
     private final Wire wire;
     private final Socket socket;
     private final List<Publisher> publishers;
+    private final KnownLeader leader;
     private final PresenceEncoder presence = new PresenceEncoder();
     private final PresenceEntryEncoder entry = new PresenceEntryEncoder();
     private long serial;
@@ -29,10 +30,11 @@ final class PresenceSender {
     private long backoffNs = PresencePace.MAX_GAP_NS;
     private long periodStartNs;
 
-    PresenceSender(Wire wire, Socket socket, List<Publisher> publishers, long nowNs) {
+    PresenceSender(Wire wire, Socket socket, List<Publisher> publishers, KnownLeader leader, long nowNs) {
         this.wire = wire;
         this.socket = socket;
         this.publishers = publishers;
+        this.leader = leader;
         this.sentNs = nowNs;
         this.periodStartNs = nowNs;
     }
@@ -50,12 +52,15 @@ final class PresenceSender {
         }
     }
 
-    /** Returns when to call again. {@code leader} is null if none is known. */
-    long poll(NodeSession leader, long nowNs) {
-        long usualGapNs = leader == null ? PresencePace.MAX_GAP_NS : leader.presenceGapNs;
+    /** Returns when to call again. */
+    long poll(NodeSession[] nodes, long nowNs) {
+        long usualGapNs = PresencePace.MAX_GAP_NS;
+        for (NodeSession node : nodes) {
+            usualGapNs = mayLead(node) ? Math.min(usualGapNs, node.presenceGapNs) : usualGapNs;
+        }
         if (nowNs - sentNs >= Math.min(backoffNs, usualGapNs)) {
             endPeriodIfDue(usualGapNs, nowNs);
-            send(leader, false);
+            send(nodes, false);
             sentNs = nowNs;
             backoffNs = Math.min(PresencePace.MAX_GAP_NS, BACKOFF * backoffNs);
         }
@@ -63,8 +68,8 @@ final class PresenceSender {
     }
 
     /** If this is lost, the gateways are reported as silent instead. */
-    void sayClosing(NodeSession leader) {
-        send(leader, true);
+    void sayClosing(NodeSession[] nodes) {
+        send(nodes, true);
     }
 
     /** A hurried report repeats the last period's share of time held back, as a moment would say little. */
@@ -83,10 +88,21 @@ final class PresenceSender {
                 || (publisher.state() == Publisher.State.OPENING && !(isClosing && publisher.opening.resumes()));
     }
 
-    private void send(NodeSession leader, boolean isClosing) {
-        Session session = leader == null ? null : leader.session();
+    private boolean mayLead(NodeSession node) {
+        return node.session() != null && (node == leader.line || leader.isInDoubt());
+    }
+
+    private void send(NodeSession[] nodes, boolean isClosing) {
+        for (NodeSession node : nodes) {
+            if (mayLead(node)) {
+                send(node.session(), isClosing);
+            }
+        }
+    }
+
+    private void send(Session session, boolean isClosing) {
         boolean isBegun = false;
-        for (int i = 0; session != null && i < publishers.size(); i++) {
+        for (int i = 0; i < publishers.size(); i++) {
             Publisher publisher = publishers.get(i);
             if (!isReported(publisher, isClosing)) {
                 continue;

@@ -387,6 +387,7 @@ public final class Publisher {
         token = Request.NO_TOKEN;
         uncompared.removeThrough(Long.MAX_VALUE);
         endedBy = why;
+        connection.hasEndedPublisher = true;
         connection.onPublishersChanged();
     }
 

@@ -300,7 +300,11 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         long startNs = clock.nanoTime();
         while (!closed && !condition.getAsBoolean()) {
             if (subscriber.poll(handler) == 0) {
-                if (!live && ready.isEmpty() && subscriber.isLive() && subscriber.lagBytes() == 0) {
+                if (!live
+                        && ready.isEmpty()
+                        && subscriber.isLive()
+                        && !subscriber.lacksSource()
+                        && subscriber.lagBytes() == 0) {
                     setLive(true);
                 }
                 if (subscriber.rejection().orElse(null) == Rejection.REVOKED) {
@@ -349,10 +353,10 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
             ready.add(event);
         }
 
-        /** A replay must not seem to have caught up merely because it has found a source again. */
+        /** A reader must not seem to have caught up merely because it has found a source again. */
         @Override
         public void onSourceLost(long position) {
-            behind = !live;
+            setLive(false);
         }
 
         @Override

@@ -47,6 +47,9 @@ public final class ClientRecord {
     int departedGeneration;
 
     long departedSeq;
+
+    /** Whether that departure is known to be a closing. Checkpoints leave this out, as it only keeps a late notice from being written twice. */
+    boolean isDepartureClosing;
     /** Of the ID, generation, token, history, last number and {@link #recentSlots}. A bit that flips in one of those would double a message, or refuse one. */
     private long parity;
 
@@ -122,6 +125,11 @@ public final class ClientRecord {
     /** Whether the log says that the gateway has closed or fallen silent, and has had no fence or message of this client since. */
     public boolean hasDeparted() {
         return departedGeneration == generation && departedSeq == lastSeq;
+    }
+
+    /** Whether it {@linkplain #hasDeparted has departed}, and this node has seen the log call that a closing. */
+    public boolean hasClosed() {
+        return isDepartureClosing && hasDeparted();
     }
 
     public int id() {

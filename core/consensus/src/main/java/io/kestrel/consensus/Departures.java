@@ -29,7 +29,7 @@ public final class Departures implements LogState {
                 isClosed,
                 client.departedGeneration,
                 client.departedSeq);
-        setDeparted(client);
+        setDeparted(client, isClosed);
     }
 
     @Override
@@ -40,7 +40,7 @@ public final class Departures implements LogState {
     @Override
     public void apply(Batch record) {
         if (record.type() == Frame.GATEWAY_EVENT) {
-            setDeparted(clients.get(record.client()));
+            setDeparted(clients.get(record.client()), Departure.isClosed(record));
         }
     }
 
@@ -50,6 +50,7 @@ public final class Departures implements LogState {
         if (client == null) {
             return;
         }
+        client.isDepartureClosing = false;
         // Records are undone oldest first, and the oldest names the earliest departure.
         int generation = Departure.previousGeneration(record);
         long seq = Departure.previousSeq(record);
@@ -87,7 +88,7 @@ public final class Departures implements LogState {
     public void readSection(DirectBuffer buffer, int offset, int bytes) {
         for (int i = 0; i < Math.min(clients.size(), bytes * Byte.SIZE); i++) {
             if ((buffer.getByte(offset + i / Byte.SIZE) & bit(i)) != 0) {
-                setDeparted(clients.at(i));
+                setDeparted(clients.at(i), false);
             }
         }
     }
@@ -96,7 +97,8 @@ public final class Departures implements LogState {
         return 1 << (index % Byte.SIZE);
     }
 
-    private static void setDeparted(ClientRecord client) {
+    private static void setDeparted(ClientRecord client, boolean isClosed) {
+        client.isDepartureClosing = isClosed;
         client.departedGeneration = client.generation;
         client.departedSeq = client.lastSeq;
     }

@@ -335,7 +335,7 @@ public final class Node implements AutoCloseable {
         workers.add(peerRetryLookup);
         Retention retention = addHousekeeping(node, disk, storage, writer, archives);
         workers.addAll(archiveServices.workers(writer, retention));
-        SequencerPipe[] sequencerPipes = addLanes(node, coreNetwork, storage.replicatedState);
+        SequencerPipe[] sequencerPipes = addLanes(node, coreNetwork, storage);
         clients = new ClientCensus(() -> sequencerPipes[0].leadership, terms, replicatedState.keyCaps(), node);
         ConsensusWorker.Parts parts = new ConsensusWorker.Parts(
                 replica,
@@ -455,14 +455,15 @@ public final class Node implements AutoCloseable {
         return replicators;
     }
 
-    private SequencerPipe[] addLanes(NodeContext node, Network coreNetwork, ReplicatedState replicatedState) {
+    private SequencerPipe[] addLanes(NodeContext node, Network coreNetwork, NodeStorage storage) {
         LaneDirectory directory =
                 new LaneDirectory(node.settings(), Secret.random(node.host().random()));
         SequencerPipe[] sequencerPipes = new SequencerPipe[node.settings().lanes()];
         for (int index = 0; index < sequencerPipes.length; index++) {
             sequencerPipes[index] =
-                    new SequencerPipe(index, node.host().memory(), node.settings(), resources.network());
-            Lane lane = new Lane(node, index, sequencerPipes[index], coreNetwork, replicatedState, directory);
+                    new SequencerPipe(index, node.host().memory(), node.settings(), resources.network(), directory);
+            Lane lane =
+                    new Lane(node, index, sequencerPipes[index], coreNetwork, storage.replicatedState, storage.terms);
             resources.add(lane::close);
             workers.add(lane);
         }

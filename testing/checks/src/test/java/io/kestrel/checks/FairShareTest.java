@@ -285,6 +285,23 @@ class FairShareTest {
         requireNoLossInABurstOfManyGateways(SECOND);
     }
 
+    @Test
+    void gatewaysThatHaveEndedTakeNoShareOfTheirConnectionsRoom() {
+        Key key = key();
+        rig.administer(rig.nodeKey, AdminChange.cap(key.grant().keyId(), 10_000));
+        PlainClient client = new PlainClient(rig.outside.start("gateway"), rig.cluster, key, 5 * SECOND);
+        PlainClient.Caller latest = null;
+        for (int i = 0; i < 100; i++) {
+            latest = client.gateway(1);
+            rig.await("it has fenced the one before", latest::hasOpened);
+            rig.world.runFor(20 * MS);
+        }
+
+        latest.publish(new byte[1000]);
+
+        assertThat(latest.isHeld()).isFalse();
+    }
+
     private void requireNoLossInABurstOfManyGateways(long afterNs) {
         Key key = key();
         rig.administer(rig.nodeKey, AdminChange.cap(key.grant().keyId(), 10_000));

@@ -41,7 +41,10 @@ final class Flow implements Publisher.Listener {
                     network,
                     cluster,
                     key,
-                    new Connection.Options(Via.UDP, defaults.timeoutNs(), defaults.outboxBytes()));
+                    new Connection.Options(
+                            cluster.settings().publishRelay().isEmpty() ? Via.UDP : Via.AUTO,
+                            defaults.timeoutNs(),
+                            defaults.outboxBytes()));
             program.run(this);
         }
 

@@ -72,7 +72,6 @@ class ForwardingTest {
         assertThat(datagrams.get()).isBetween(5L, 6L);
     }
 
-    @KnownIssue("other-553")
     @Test
     void gatewayThatInsistsOnUdpUsesNoRelaysMemory() {
         Program program = rig.outside.start("gateway");

@@ -8,13 +8,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Event;
 import io.kestrel.client.Event.Kind;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.PlainClient;
 import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Settings;
+import io.kestrel.client.Via;
 import io.kestrel.server.forwarding.Forwarder;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.Weather;
 import io.kestrel.transport.Grant;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -26,7 +30,6 @@ class PresenceTest {
     private static final Settings USUAL = Rig.realisticSettings(Map.of());
 
     @Test
-    @KnownIssue("wrong-606")
     void gatewayThatPollsSlowlyIsNotReportedAfterALongOutageOfTheNetwork() {
         Rig rig = new Rig(USUAL);
         List<Event> events = StreamEventsTest.listen(rig);
@@ -40,6 +43,24 @@ class PresenceTest {
         }
 
         assertThat(events).map(Event::kind).doesNotContain(Kind.SILENT);
+    }
+
+    @Test
+    void idleGatewayThatInsistsOnSharedMemoryIsNotReportedWhenTheLeadLeavesItsHost() {
+        Rig rig = new Rig(USUAL);
+        List<Event> events = StreamEventsTest.listen(rig);
+        Program program = rig.hosts.get(rig.leader()).start("gateway");
+        Kestrel.Options options = new Kestrel.Options(Via.SHM, Duration.ofSeconds(5));
+        PlainClient client =
+                new PlainClient(program, program.host(), rig.cluster, rig.key(Grant.Role.PUBLISH, 1), options);
+        rig.await("it is open", client.gateway(1)::hasOpened);
+
+        rig.handLeadTo(rig.follower());
+        rig.world.runFor(5 * SECOND);
+        client.close();
+        rig.world.runFor(SECOND);
+
+        assertThat(events).map(Event::kind).containsExactly(Kind.OPENED, Kind.CLOSED);
     }
 
     @ParameterizedTest

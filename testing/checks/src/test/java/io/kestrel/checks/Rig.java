@@ -174,6 +174,22 @@ final class Rig {
         await("it is revoked", operator.revoke(revoked.grant().keyId())::isDone);
     }
 
+    /** Has each leader step down in favour of that node, until it leads. */
+    void handLeadTo(int id) {
+        Program program = outside.start("operator");
+        Network network = program.host().networks().get();
+        Connection operator =
+                new Connection(program.host(), network, cluster, key(Grant.Role.ADMIN, 0), Connection.Options.DEFAULTS);
+        run(program, network, operator::poll);
+        for (int tries = 0; tries < 10 && leader() != id; tries++) {
+            await("a node leads", () -> leader() >= 0);
+            var _ = operator.stepDown(nodes[leader()].state().epoch(), id);
+            world.runUntil(() -> leader() == id, 200 * World.MS);
+        }
+        program.kill();
+        assertThat(leader()).isEqualTo(id);
+    }
+
     /** Asks with that admin's or nodes' key, and waits for the leader's verdict. */
     AdminClient.Report administer(Key key, AdminChange change) {
         Program tool = outside.start("operator");

@@ -54,6 +54,22 @@ class StreamEventsTest {
     }
 
     @Test
+    void silentGatewayThatReturnsAndClosesIsReportedAsClosed() {
+        Sender gateway = new Sender(rig, host, 1).awaitOpen();
+        gateway.program.pause();
+        rig.world.runFor(4 * SECOND);
+        gateway.program.resume();
+        rig.world.runFor(SECOND);
+
+        gateway.program.execute(gateway.connection::close);
+        rig.world.runFor(SECOND);
+        rig.programs[rig.leader()].kill();
+        rig.world.runFor(15 * SECOND);
+
+        assertThat(kinds()).containsExactly(Kind.OPENED, Kind.SILENT, Kind.CLOSED);
+    }
+
+    @Test
     void gatewayThatClosesIsReportedAtOnceAndAfterItsMessages() {
         Sender gateway = new Sender(rig, host, 1).awaitOpen().publish(3);
         gateway.program.execute(gateway.connection::close);

@@ -34,7 +34,6 @@ class UnservedReaderTest implements Subscriber.Handler {
     private final List<String> seen = new ArrayList<>();
 
     @Test
-    @KnownIssue("wrong-605")
     void liveReaderThatFindsASourceAgainStaysBehindUntilItIsLevel() {
         Rig own = new Rig();
         Sender sender = new Sender(own, own.fabric.addMachine(), 1).awaitOpen().publish(1);
@@ -56,6 +55,13 @@ class UnservedReaderTest implements Subscriber.Handler {
                         .isTrue();
                 return nextSeq.getAsLong() == 2;
             });
+            own.await("it is level again", () -> nextSeq.getAsLong() == 0 && !reader.isBehind());
+            assertThat(reader.lastNumber()).isEqualTo(501);
+
+            own.hosts.forEach(node -> own.fabric.cut(node, own.outside));
+            own.await("it has no source", () -> nextSeq.getAsLong() == 0 && reader.isBehind());
+            own.hosts.forEach(node -> own.fabric.mend(node, own.outside));
+            own.await("it is level with a quiet stream", () -> nextSeq.getAsLong() == 0 && !reader.isBehind());
         }
     }
 

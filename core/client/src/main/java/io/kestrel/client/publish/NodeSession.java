@@ -116,7 +116,7 @@ public final class NodeSession {
         this.in = new Ring(new UnsafeBuffer(rings, windowBytes, Answer.ringBytes(windowBytes)));
         this.handshake = new Handshake(
                 host.random().nextLong(), key, key.write(), cluster.laneAddress(node, lane), wire, socket);
-        boolean mayUseRelay = via != Via.SHM
+        boolean mayUseRelay = via == Via.AUTO
                 && key.grant().mayPublish()
                 && !cluster.settings().publishRelay().isEmpty();
         this.route = mayUseRelay ? new RelayRoute(host, cluster, node, handshake) : null;

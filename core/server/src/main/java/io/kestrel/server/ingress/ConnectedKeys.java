@@ -17,7 +17,6 @@ public final class ConnectedKeys {
     private final long[] next = new long[WORDS];
     private final AtomicLongArray words = new AtomicLongArray(WORDS);
     private volatile long publishedNs = Long.MIN_VALUE;
-    private volatile long firstPublishedNs = Long.MAX_VALUE;
 
     /** About how many different keys those lanes have. A lane that has stopped has none. */
     public static int count(SequencerPipe[] lanes, long nowNs) {
@@ -41,11 +40,6 @@ public final class ConnectedKeys {
         return untilNs;
     }
 
-    /** When this node began to answer clients, who all call its first lane; or now, if it has yet to. */
-    public static long listeningSinceNs(SequencerPipe[] lanes, long nowNs) {
-        return Math.min(lanes[0].keys.firstPublishedNs, nowNs);
-    }
-
     void add(long keyId) {
         int bit = Hashing.hash(keyId, BITS - 1);
         next[bit / Long.SIZE] |= 1L << bit;
@@ -59,7 +53,6 @@ public final class ConnectedKeys {
             }
             next[word] = 0;
         }
-        firstPublishedNs = Math.min(firstPublishedNs, nowNs);
         publishedNs = nowNs;
     }
 }

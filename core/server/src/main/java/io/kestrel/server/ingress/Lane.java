@@ -3,6 +3,7 @@ package io.kestrel.server.ingress;
 import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Ring;
+import io.kestrel.log.TermBuffers;
 import io.kestrel.log.trace.StageTrace;
 import io.kestrel.log.trace.TraceStage;
 import io.kestrel.server.runtime.Leadership;
@@ -42,6 +43,7 @@ public final class Lane implements Worker, AutoCloseable {
     final SequencerPipe sequencerPipe;
 
     private final NodeContext node;
+    private final TermBuffers terms;
     private final String name;
 
     private final Network coreNetwork;
@@ -71,12 +73,14 @@ public final class Lane implements Worker, AutoCloseable {
             SequencerPipe sequencerPipe,
             Network coreNetwork,
             ReplicatedState replicatedState,
-            LaneDirectory directory) {
+            TermBuffers terms) {
+        LaneDirectory directory = sequencerPipe.directory;
         this.node = node;
+        this.terms = terms;
         this.name = "lane-" + index;
         this.sequencerPipe = sequencerPipe;
         this.coreNetwork = coreNetwork;
-        this.presence = new PresenceReceiver(coreNetwork);
+        this.presence = new PresenceReceiver(coreNetwork, directory.succession);
         this.wire = new Wire(node.settings().datagramBytes());
         long address = node.cluster().laneAddress(node.id(), index);
         this.socket = node.open(sequencerPipe.laneNetwork, address);
@@ -142,7 +146,7 @@ public final class Lane implements Worker, AutoCloseable {
         if (nowNs >= sweepDueNs) {
             sweepDueNs = nowNs + SWEEP_NS;
             sequencerPipe.isLaneSaturated = coalescingDelay.isSaturated();
-            publisherSessions.sweep(nowNs);
+            publisherSessions.sweep(terms.isCurrent(nowNs), nowNs);
             publisherSessions.noteKeysInTouch(sequencerPipe.keys, nowNs);
             callEveryone();
         }

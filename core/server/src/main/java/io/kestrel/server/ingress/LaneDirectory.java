@@ -3,7 +3,9 @@ package io.kestrel.server.ingress;
 import io.kestrel.client.Settings;
 import io.kestrel.server.runtime.SessionRefusals;
 import io.kestrel.transport.Secret;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -16,6 +18,7 @@ public final class LaneDirectory {
     final Secret cookies;
     final SessionRefusals refusals;
     final int placesPerLane;
+    final SessionSuccession succession = new SessionSuccession();
 
     /** By lane: the time from which it has a place to give. */
     private final AtomicLongArray roomFromNs;
@@ -23,11 +26,31 @@ public final class LaneDirectory {
     private final AtomicInteger turn = new AtomicInteger();
     private final Map<Gateway, GatewayPlace> places = new ConcurrentHashMap<>();
 
+    private volatile long firstInTouchNs = Long.MAX_VALUE;
+
     public LaneDirectory(Settings settings, Secret cookies) {
         this.cookies = cookies;
         this.refusals = new SessionRefusals("publishers", settings.maxSessions());
         this.placesPerLane = Math.ceilDiv(settings.maxSessions(), settings.lanes());
         this.roomFromNs = new AtomicLongArray(settings.lanes());
+    }
+
+    /** When this process was first in touch with a leader, and so a member that clients could find; or now, if it has yet to be. */
+    public long inTouchSinceNs(long nowNs) {
+        return Math.min(firstInTouchNs, nowNs);
+    }
+
+    /** The client IDs that the sessions have named. A connection names only one of its gateways. */
+    public Set<Integer> namedClients() {
+        Set<Integer> clients = new HashSet<>();
+        for (Gateway gateway : places.keySet()) {
+            clients.add(gateway.client);
+        }
+        return clients;
+    }
+
+    void onInTouch(long nowNs) {
+        firstInTouchNs = inTouchSinceNs(nowNs);
     }
 
     /** A gateway goes back to the lane of its last session, unless that lives and there is room elsewhere. Others go round robin. */

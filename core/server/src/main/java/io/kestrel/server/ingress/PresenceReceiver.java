@@ -14,8 +14,10 @@ final class PresenceReceiver {
     private final PresenceDecoder presence = new PresenceDecoder();
     private final PresenceEntryDecoder entry = new PresenceEntryDecoder();
     private final Network coreNetwork;
+    private final SessionSuccession succession;
 
-    PresenceReceiver(Network coreNetwork) {
+    PresenceReceiver(Network coreNetwork, SessionSuccession succession) {
+        this.succession = succession;
         this.coreNetwork = coreNetwork;
     }
 
@@ -47,7 +49,7 @@ final class PresenceReceiver {
             holder.keyId = grant.keyId();
             holder.address = sender.session.address();
             boolean wakes = presence.isClosing() != 0
-                    ? leadership.gateways.onClosing(holder, entry.token(), sender.stopForwarding())
+                    ? leadership.gateways.onClosing(holder, entry.token(), succession.stopForwarding(sender))
                     : leadership.gateways.onPresence(holder, entry.client(), entry.token(), entry.wantedTimeNs());
             if (wakes) {
                 coreNetwork.wake();

@@ -68,6 +68,12 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
     boolean isReady;
     boolean isClosed;
 
+    /** How much of the time since {@link #heardNs} counts against the client. */
+    long silenceNs;
+
+    /** Set by the lane that has a later session of the same connection. */
+    volatile boolean isReplaced;
+
     private final int maxPayloadBytes;
     private final SessionAccount account;
 
@@ -75,7 +81,10 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
     private int ticket;
 
     private int epoch;
-    private boolean hasClientClosed;
+
+    /** Null until it has stopped forwarding. */
+    private BooleanSupplier isDrained;
+
     private int announcedEpoch;
     private long toldMembersVersion;
     private int unanswered;
@@ -255,7 +264,7 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
         int quantumBytes = toldCreditBytes == 0
                 ? sequencerPipe.quantumBytes
                 : Math.min(sequencerPipe.quantumBytes, toldCreditBytes / ENVELOPES_PER_CREDIT);
-        boolean isServing = leadership != null && leadership.epoch == epoch && !hasClientClosed;
+        boolean isServing = leadership != null && leadership.epoch == epoch && isDrained == null;
         // The sequencer pays by the envelope. While it is behind, a small one waits until the session's last has been
         // taken, as in Nagle's algorithm, so the longer the backlog is, the less each message costs.
         boolean isGathering =
@@ -317,10 +326,10 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
         return isMalformed ? Progress.MISBEHAVED : taken == available ? Progress.DRAINED : Progress.HELD;
     }
 
-    /** Drops all further requests, as the client has closed. Any thread may ask the result whether the earlier ones are done with. */
+    /** Drops all further requests. Any thread may ask the result whether the earlier ones are done with. */
     BooleanSupplier stopForwarding() {
-        hasClientClosed = true;
-        return account.whetherTakenSoFar();
+        isDrained = isDrained == null ? account.whetherTakenSoFar() : isDrained;
+        return isDrained;
     }
 
     /** Passes on a reply whose hold is committed, if it is for the present attempt. */

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -56,9 +57,13 @@ final class PublisherSessions implements Acceptor.Sessions {
     final SessionCounts counts = new SessionCounts();
     private final Queue<UnsafeBuffer> spareRings = new ArrayDeque<>();
 
+    /** Closed sessions whose requests the sequencer has yet to take or drop. */
+    private final List<PublisherSession> draining = new ArrayList<>();
+
     /** No session was last heard before this. */
     private long oldestHeardNs;
 
+    private long sweptNs;
     private String loggedTrouble;
 
     PublisherSessions(
@@ -72,6 +77,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         this.laneIndex = laneIndex;
         this.directory = directory;
         this.oldestHeardNs = node.nowNs();
+        this.sweptNs = oldestHeardNs;
         publishRoom();
     }
 
@@ -113,7 +119,7 @@ final class PublisherSessions implements Acceptor.Sessions {
     @Override
     public Vacancy makeRoom(Grant grant, int gateway, long nowNs) {
         if (isFull() && nowNs - oldestHeardNs > CROWDED_TIMEOUT_NS) {
-            sweep(nowNs, CROWDED_TIMEOUT_NS);
+            closeIf(session -> nowNs - session.heardNs > CROWDED_TIMEOUT_NS, nowNs);
         }
         GatewayPlace last = isFull() ? directory.placeOf(new Gateway(grant.keyId(), gateway)) : null;
         if (last != null && last.lane == laneIndex) {
@@ -206,6 +212,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         }
         slots.set(slot, publisherSession);
         byId.put(session.id(), publisherSession);
+        directory.succession.add(publisherSession);
         counts.add(publisherSession.keyId());
         publisherSession.capShare = new CapShare(node.key().newestIdOf(publisherSession.keyId()));
         node.outdatedClients().onOpened(session);
@@ -227,9 +234,24 @@ final class PublisherSessions implements Acceptor.Sessions {
         return byId.get(id).pipe != byId.get(id).udp;
     }
 
-    /** Lets go of those that have fallen silent, or whose key has been revoked and which the sequencer ignores. */
-    void sweep(long nowNs) {
-        sweep(nowNs, Feeds.SESSION_TIMEOUT_NS);
+    /**
+     * Lets go of those that have fallen silent or been replaced, or whose key has been revoked and which the sequencer ignores. Silence
+     * counts only while this node is in touch with a leader, so that a gateway needs no handshake to report after an outage.
+     */
+    void sweep(boolean isInTouch, long nowNs) {
+        if (isInTouch) {
+            directory.onInTouch(nowNs);
+        }
+        for (int slot = 0; slot < slots.size(); slot++) {
+            PublisherSession session = slots.get(slot);
+            if (session != null) {
+                session.silenceNs =
+                        Math.min(nowNs - session.heardNs, session.silenceNs + (isInTouch ? nowNs - sweptNs : 0));
+            }
+        }
+        sweptNs = nowNs;
+        closeIf(session -> session.silenceNs > Feeds.SESSION_TIMEOUT_NS || session.isReplaced, nowNs);
+        forgetDrained();
         String trouble = inbox == null ? null : inbox.trouble();
         if (trouble != null && !trouble.equals(loggedTrouble)) {
             LOG.warn("{}", trouble);
@@ -237,13 +259,12 @@ final class PublisherSessions implements Acceptor.Sessions {
         loggedTrouble = trouble;
     }
 
-    private void sweep(long nowNs, long timeoutNs) {
+    private void closeIf(Predicate<PublisherSession> isOver, long nowNs) {
         oldestHeardNs = nowNs;
         for (int slot = 0; slot < slots.size(); slot++) {
             PublisherSession publisherSession = slots.get(slot);
             if (publisherSession != null
-                    && (nowNs - publisherSession.heardNs > timeoutNs
-                            || replicatedState.isRevoked(publisherSession.keyId()))) {
+                    && (isOver.test(publisherSession) || replicatedState.isRevoked(publisherSession.keyId()))) {
                 close(publisherSession);
             } else if (publisherSession != null) {
                 oldestHeardNs = Math.min(oldestHeardNs, publisherSession.heardNs);
@@ -284,6 +305,11 @@ final class PublisherSessions implements Acceptor.Sessions {
         counts.remove(publisherSession.keyId());
         node.outdatedClients().onClosed(publisherSession.session);
         lane.sequencerPipe.queue(publisherSession.slot).account.onSessionEnded();
+        if (publisherSession.stopForwarding().getAsBoolean()) {
+            directory.succession.remove(publisherSession);
+        } else {
+            draining.add(publisherSession);
+        }
         if (publisherSession.region == null) {
             spareRings.add(publisherSession.rings);
             lane.sequencerPipe.wideWindows.reclaimFrom(publisherSession.udp);
@@ -298,6 +324,14 @@ final class PublisherSessions implements Acceptor.Sessions {
         List.copyOf(inMemory).forEach(this::close);
         if (inbox != null) {
             inbox.close();
+        }
+    }
+
+    private void forgetDrained() {
+        for (int i = draining.size() - 1; i >= 0; i--) {
+            if (draining.get(i).stopForwarding().getAsBoolean()) {
+                directory.succession.remove(draining.remove(i));
+            }
         }
     }
 

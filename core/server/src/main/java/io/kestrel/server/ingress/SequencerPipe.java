@@ -31,6 +31,9 @@ public final class SequencerPipe {
     final int quantumBytes;
 
     public final Network laneNetwork;
+
+    /** The same for all lanes. */
+    public final LaneDirectory directory;
     /** Set by the consensus thread; null unless this node leads. */
     public volatile Leadership leadership;
     /** Set by the lane. */
@@ -47,7 +50,7 @@ public final class SequencerPipe {
     /** By slot. The lane makes each before it writes the first envelope that names it. */
     private final SessionQueue[] queues;
 
-    public SequencerPipe(int index, Memory memory, Settings settings, Network laneNetwork) {
+    public SequencerPipe(int index, Memory memory, Settings settings, Network laneNetwork, LaneDirectory directory) {
         int windowBytes = settings.sessionWindowBytes();
         int ringBytes = 2 * windowBytes;
         UnsafeBuffer region = memory.allocate(MemoryPipe.regionBytes(ringBytes, ringBytes));
@@ -57,6 +60,7 @@ public final class SequencerPipe {
         this.sequencer = MemoryPipe.answering(region, ringBytes);
         this.quantumBytes = Math.min(windowBytes / 16, settings.geometry().strideBytes() / 4);
         this.laneNetwork = laneNetwork;
+        this.directory = directory;
         this.wideWindows = new WideWindows(memory);
         this.index = index;
         this.memory = memory;

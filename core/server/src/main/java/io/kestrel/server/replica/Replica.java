@@ -46,7 +46,6 @@ public final class Replica {
 
     private final Geometry geometry;
     private final Chain check;
-    private final boolean isRestarted;
 
     private HardState savedState;
     private volatile HardState savingState;
@@ -81,17 +80,11 @@ public final class Replica {
         this.check = new Chain(geometry);
         this.savedState = storage.state();
         this.durable = chain.position();
-        this.isRestarted = chain.position() > 0;
         this.vouching = storage.vouching();
         this.logBreak = storage.logBreak();
         if (storage.hasStanding()) {
             gainStanding();
         }
-    }
-
-    /** Whether this process started on a log that an earlier one had written. */
-    public boolean isRestarted() {
-        return isRestarted;
     }
 
     public long end() {

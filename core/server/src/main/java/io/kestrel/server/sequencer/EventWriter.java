@@ -7,11 +7,13 @@ import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Frame;
 import io.kestrel.server.ingress.ConnectedKeys;
+import io.kestrel.server.ingress.LaneDirectory;
 import io.kestrel.server.ingress.SequencerPipe;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.runtime.GatewayReports;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Address;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochNanoClock;
 
@@ -45,8 +47,11 @@ public final class EventWriter {
     private final Quorum quorum;
     private final EpochNanoClock stamps;
     private final long timeoutNs;
-    /** A restarted node has no sessions, and may have a new address. Until then, a live gateway may be unable to report to it. */
+    /** A node starts with no sessions, and may have a new address. Until then, a live gateway may be unable to report to it. */
     private final long reachableNs;
+
+    /** The clients that need no such allowance, as a session had named them when this node was elected. */
+    private final Set<Integer> connected;
 
     private long observedNs;
     private long listenedUntilNs;
@@ -77,8 +82,9 @@ public final class EventWriter {
         this.lookDueNs = listenedUntilNs + LOOK_NS;
         long returnNs = HANDSHAKE_POLLS * timeoutNs
                 + (Address.isNamed(node.cluster().laneAddress(node.id(), 0)) ? NAME_CACHE_NS : 0);
-        this.reachableNs =
-                ConnectedKeys.listeningSinceNs(lanes, listenedUntilNs) + (replica.isRestarted() ? returnNs : 0);
+        LaneDirectory directory = lanes[0].directory;
+        this.reachableNs = directory.inTouchSinceNs(listenedUntilNs) + returnNs;
+        this.connected = reachableNs > listenedUntilNs ? directory.namedClients() : Set.of();
         clients.setFenceListener(this::watch);
     }
 
@@ -115,10 +121,11 @@ public final class EventWriter {
     private int reviewSlice(long nowNs) {
         for (int left = CLIENTS_PER_CYCLE; left > 0 && nextClient < clients.size(); left--) {
             ClientRecord client = clients.at(nextClient++);
-            if (!client.hasDeparted()) {
-                review(client, nowNs);
-            } else if (!reports.holders.containsKey(client.id())) {
-                // A silent gateway may return, and ask for the time.
+            GatewayReports.Holder known = reports.holders.get(client.id());
+            if (!client.hasDeparted() || (known != null && !client.hasClosed() && known.isClosed())) {
+                review(client, known, nowNs);
+            } else if (known == null) {
+                // A silent gateway may return, and ask for the time or close.
                 watch(client);
             }
         }
@@ -128,15 +135,14 @@ public final class EventWriter {
     }
 
     /** A departure that finds no room is appended by a later review. */
-    private void review(ClientRecord client, long nowNs) {
-        GatewayReports.Holder known = reports.holders.get(client.id());
+    private void review(ClientRecord client, GatewayReports.Holder known, long nowNs) {
         GatewayReports.Holder holder = known == null ? watch(client) : known;
         if (holder.isHeard || holder.lastSeq != client.lastSeq()) {
             holder.isHeard = false;
             holder.lastSeq = client.lastSeq();
             holder.heardNs = observedNs
                     + Math.min(nowNs - listenedUntilNs, 2 * MAX_STEP_NS)
-                    + (known == null ? Math.max(0, reachableNs - nowNs) : 0);
+                    + (known == null && !connected.contains(client.id()) ? Math.max(0, reachableNs - nowNs) : 0);
         }
         boolean isClosed = holder.isClosed();
         if ((isClosed || observedNs - holder.heardNs >= timeoutNs) && sequencer.hasRoomForEvent()) {

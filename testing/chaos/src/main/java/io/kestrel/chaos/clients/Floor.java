@@ -5,6 +5,8 @@ import io.kestrel.chaos.history.Event;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Via;
+import io.kestrel.log.os.OneInboxMemory;
+import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.os.ForwardingNetwork;
@@ -52,24 +54,25 @@ final class Floor implements AutoCloseable {
     }
 
     Desk open(Via via, List<Account> accounts, double perSecond) {
-        return open(venue.cluster, via, accounts, perSecond);
+        return open(venue.host, venue.cluster, via, accounts, perSecond);
     }
 
     /** The connection publishes through the first relay while that runs, and otherwise over UDP. */
     Desk openThroughRelay(List<Account> accounts, double perSecond) {
-        List<Long> relays = venue.cluster.relays();
-        return open(
-                relays.isEmpty() ? venue.cluster : venue.cluster.publishingThrough(relays.getFirst()),
-                Via.UDP,
-                accounts,
-                perSecond);
+        if (venue.cluster.relays().isEmpty()) {
+            return open(Via.UDP, accounts, perSecond);
+        }
+        long relay = venue.cluster.relays().getFirst();
+        Host beside =
+                venue.host.with(new OneInboxMemory(venue.host.memory(), Cluster.inboxName(venue.host.current(relay))));
+        return open(beside, venue.cluster.publishingThrough(relay), Via.AUTO, accounts, perSecond);
     }
 
-    private Desk open(Cluster cluster, Via via, List<Account> accounts, double perSecond) {
+    private Desk open(Host host, Cluster cluster, Via via, List<Account> accounts, double perSecond) {
         Connection.Options options = new Connection.Options(via, Venue.TIMEOUT_NS, OUTBOX_BYTES);
         boolean twin = accounts.getFirst().habit == Event.Habit.TWIN;
         Desk desk = new Desk(
-                new Connection(venue.host, twin ? notingWelcomes(publishers) : network, cluster, venue.key, options),
+                new Connection(host, twin ? notingWelcomes(publishers) : network, cluster, venue.key, options),
                 perSecond);
         for (Account account : accounts) {
             desk.senders.add(new Sender(venue, diary, random, publishers++, account, desk.connection));

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** The true stream's events, read by the format's description. Each must have a cause, and no departure may be reported twice. */
+/** The true stream's events, read by the format's description. Each must have a cause, and no departure may be reported twice, except that a silent gateway may yet close. */
 public final class Events {
     private static final int FENCE = 3;
     private static final int DEPARTURE = 128;
@@ -18,6 +18,9 @@ public final class Events {
     private final NavigableMap<Long, Event> byPosition = new TreeMap<>();
     /** The clients that have had a fence or a message since their last departure. */
     private final Set<Integer> present = new TreeSet<>();
+
+    /** Those whose last departure was a silence. */
+    private final Set<Integer> silent = new HashSet<>();
 
     private final Set<Integer> closed = new HashSet<>();
     private long earliestRequestNs = Long.MAX_VALUE;
@@ -62,8 +65,8 @@ public final class Events {
         long end = frame.position() + StoredBatch.frameBytes(frame.payload().length);
         Event event = new Event(
                 kind, frame.position(), end, timeNs, kind == Event.Kind.TIME ? Event.NO_CLIENT : frame.client());
-        if (event.isDeparture() && !present.remove(event.client())) {
-            throw new Violation("%s repeats that client's last departure", event);
+        if (event.isDeparture()) {
+            onDeparture(event);
         }
         if ((kind == Event.Kind.CLOSED && !closed.contains(event.client()))
                 || (kind == Event.Kind.TIME && timeNs < earliestRequestNs)) {
@@ -71,5 +74,15 @@ public final class Events {
         }
         lastTimeEventNs = kind == Event.Kind.TIME ? timeNs : lastTimeEventNs;
         byPosition.put(event.position(), event);
+    }
+
+    private void onDeparture(Event event) {
+        boolean endsSilence = silent.remove(event.client()) && event.kind() == Event.Kind.CLOSED;
+        if (!present.remove(event.client()) && !endsSilence) {
+            throw new Violation("%s repeats that client's last departure", event);
+        }
+        if (event.kind() == Event.Kind.SILENT) {
+            silent.add(event.client());
+        }
     }
 }
