@@ -36,7 +36,8 @@ import picocli.CommandLine.Option;
             "",
             "It reads as a subscriber does, and from the cold tier if this host can reach",
             "it. If it is interrupted, the backup before it stays whole; run it again.",
-            "A backup holds no keys: keep the cluster file, node.key and revoked-keys too.",
+            "A backup holds no keys: keep the cluster file, node.key, operator.key,",
+            "issued-keys, revoked-keys and last-loss too.",
             "",
             "Example:",
             "  kestrel backup --to /mnt/backups/orders"

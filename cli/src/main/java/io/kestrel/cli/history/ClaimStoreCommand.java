@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
         footer = {
             "",
             "Nodes use no store but their own. Run this once, as the nodes' user, after an",
-            "accepted loss, a move, or a change to the list of members or of stores. After a",
+            "accepted loss, a move, or a change to `nodes` or to the list of stores. After a",
             "loss, run it while the cluster has a leader, which says what the history is.",
             "Whoever used the store before is shut out, so a drill must claim only a copy.",
             "",

@@ -79,7 +79,7 @@ public final class Gateway {
 
     /**
      * Why it has ended: {@link Failure#FENCED}, {@link Failure#SHUT_OUT}, {@link Failure#LOST}, {@link Failure#REVOKED},
-     * {@link Failure#OPEN_AGAIN}, or {@link Failure#CLOSED} if its client was closed or has failed.
+     * {@link Failure#OPEN_AGAIN}, {@link Failure#OTHER_STREAM}, or {@link Failure#CLOSED} if its client was closed or has failed.
      */
     public Optional<Failure> endedBy() {
         return gatewayWorker.endOf(gatewayState);

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.dataformat.toml.TomlFactory;
 import io.kestrel.client.KestrelException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -54,6 +55,8 @@ final class Toml {
                     e.getLocation() == null ? "it" : "line " + e.getLocation().getLineNr();
             throw new KestrelException(
                     file + " is not valid TOML (" + e.getOriginalMessage() + "); correct " + where + ".", e);
+        } catch (CharacterCodingException e) {
+            throw new KestrelException(file + " is not text in UTF-8; save it in that encoding.", e);
         } catch (IOException e) {
             throw new KestrelException("Cannot read " + file + "; check that it is a text file that you may read.", e);
         } catch (KestrelException e) {

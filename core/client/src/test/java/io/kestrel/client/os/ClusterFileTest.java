@@ -12,6 +12,7 @@ import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.os.ImpairedNetwork;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,6 +41,15 @@ class ClusterFileTest {
         names.remove("publish_relay");
 
         assertThat(Setting.values()).extracting(Setting::key).containsExactlyInAnyOrderElementsOf(names);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"windows-1252", "UTF-16"})
+    void fileInAnotherEncodingIsRefusedForThatReason(Charset encoding) throws IOException {
+        ClusterFile.write(file(), 1, NODES, List.of(), Map.of());
+        Files.writeString(file(), "# Zürich\n" + Files.readString(file()), encoding);
+
+        assertThatThrownBy(() -> ClusterFile.read(file())).hasMessageContaining("UTF-8");
     }
 
     @Test
