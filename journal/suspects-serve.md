@@ -5,6 +5,8 @@
 | A crowd that no follower can serve starves one of its readers. | Run, on 16 seeds, watching all 40 readers. The links carry a twentieth of what they want. | [It did](bugs/slow-601-lost-repairs-hid-a-full-link.md). The test now has a floor for every reader on every seed. |
 | A new standby gets less than a replay beside it. | Run, with a trace of the turns. | [It gets as much](bugs/slow-402-replays-get-unequal-turns.md). |
 | The commit window shrinks without end when commits stall. | Run in the simulator. | [Only rarely](peak-audit.md#a-guess-that-the-simulator-hardly-supports). |
+| Overload ends in timeouts, not back-pressure. | Traced on real processes, and run in the simulator. | It did, [after a change of leader](bugs/slow-720-a-new-leader-undid-every-cut.md) and [while gateways joined](bugs/slow-721-one-burst-earned-the-next.md). |
+| With a cold store and a small budget, repeated power cuts stop all acknowledgments. | Run in the simulator: twelve cuts each, after 2, 5 and 11 s of power. | Only with 2 s, which is less than the roll call that uploads wait for. Otherwise each start cost about 3 s of publishing. |
 | Random runs miss three planted bugs: a double vote, a commit without the epoch's marker, and a resent message called refused. | Only read. | Later runs [caught the second](independent-check.md), and scripted tests hold [the first](simulator-faults.md#with-each-fix-taken-out) and [the third](simulator.md). |
 | The checker excuses all that a damaged node had synced. | Only read. | Still so. A message that is really lost is caught by other rules. |
 | `@OnManySeeds` excuses a lack of progress on two seeds of 16. | Each of its limits was read, and those on an amount of work were run with a floor. | No seed needed the excuse. It now ends at half of the aim (`Seeds.progress`), and three waits for a reader or a node have none. |
@@ -18,9 +20,9 @@ Most were taken out together, and the failures were not traced one by one.
 
 ## An independent reading of the assumptions
 
-It refuted two in the simulator: [loss-603](bugs/loss-603-voters-ignore-a-standby-that-knows-more.md) and [wrong-604](bugs/wrong-604-slow-peers-pass-for-absent-ones.md). These are by reading, and nothing has been done about them yet:
+It refuted two in the simulator: [loss-603](bugs/loss-603-voters-ignore-a-standby-that-knows-more.md) and [wrong-604](bugs/wrong-604-slow-peers-pass-for-absent-ones.md). These are by reading:
 
-- Wall clocks could show that a majority's boot clocks run fast. But then a slow wall clock would delay expiry.
+- Wall clocks could show that a majority's boot clocks run fast. But slow wall clocks would then fill the disks, so [the assumption](../docs/assumptions.md#boot-clocks) stays, and now has its test.
 - A node could see that NFS caches names, which hides a roll call's answer. And a node with no leader gives none.
 - Running relays and clients know of an earlier loss, a hypervisor's generation ID shows a resumed snapshot, and parity would show a flipped word at rest.
 - A removed node on its old folder cannot be told from a power loss, but that assumption lacks its section and test.
