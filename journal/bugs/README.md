@@ -460,3 +460,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [slow-721: gateways that joined an overload starved the others](slow-721-one-burst-earned-the-next.md)
 - [other-653: gateways that had ended kept their share of a connection's room](other-653-ended-gateways-kept-their-room.md)
 - [other-722: a file in another encoding was refused without the reason](other-722-an-encoding-was-not-named.md)
+- [loss-723: a refused start armed a left-over flag again](loss-723-a-refused-start-armed-a-left-over-flag.md)
+- [hang-724: a restored folder called the flag left over](hang-724-a-restored-folder-called-the-flag-left-over.md)

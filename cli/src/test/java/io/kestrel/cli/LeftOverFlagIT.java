@@ -23,6 +23,7 @@ class LeftOverFlagIT {
             cluster.run("backup", "--to", backup).succeeds();
             cluster.run("restore", "--from", backup, "--id=0", "--data", cluster.folder.resolve("trial"))
                     .succeeds();
+            cluster.run("node", "--id=0", "--data", cluster.data(0)).failsWith(1, "in use");
             cluster.kill(cluster.ids());
             IoUtil.delete(cluster.data(0).toFile(), false);
             cluster.forgetWitness(0);

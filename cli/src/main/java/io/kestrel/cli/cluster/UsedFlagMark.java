@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Records that a node's {@code --accept-loss} has served, so that a flag which was left in a service's file is not taken for a new
- * decision. A start without the flag removes the mark. It is kept in the data folder, and also beside the cluster file, as the flag may
+ * decision. A run without the flag removes the mark. It is kept in the data folder, and also beside the cluster file, as the flag may
  * outlive the disk.
  */
 public final class UsedFlagMark {
@@ -36,9 +36,7 @@ public final class UsedFlagMark {
     /** A restore is a new decision, but only for a node that runs on the restored folder. */
     public void onRestored() {
         try {
-            if (Files.exists(copies.getLast())) {
-                write(copies.getFirst(), RESTORED);
-            }
+            write(copies.getFirst(), RESTORED);
         } catch (IOException e) {
             LOG.warn(
                     "Cannot write {} ({}), so --accept-loss will be taken for left over",

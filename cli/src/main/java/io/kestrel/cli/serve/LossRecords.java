@@ -23,6 +23,7 @@ final class LossRecords {
     private final LastLossFile lastLoss;
     private final RevokedKeysFile revoked;
     private final boolean hasColdTier;
+    private boolean hasFlag;
 
     LossRecords(Path clusterFile, Path data, int node, boolean hasColdTier) {
         this.usedFlag = new UsedFlagMark(clusterFile, data, node);
@@ -33,8 +34,8 @@ final class LossRecords {
 
     /** The mode with what the files add to it. Throws if a loss could not be accepted safely with them. */
     StartMode atStart(StartMode mode, boolean trustsHistory, boolean hasNoRevocations) {
-        if (!mode.acceptsLoss()) {
-            usedFlag.clear();
+        hasFlag = mode.acceptsLoss();
+        if (!hasFlag) {
             return mode;
         }
         if (usedFlag.isSetFor(mode.lostHistory())) {
@@ -51,6 +52,13 @@ final class LossRecords {
         StartMode noted = mode.withRecords(trustsHistory, hasColdTier ? History.ORIGINAL : lastLoss.read());
         History pending = hasColdTier ? History.ORIGINAL : lastLoss.pending().read();
         return pending.id() > noted.lastLoss().id() ? noted.withPendingLoss(pending) : noted;
+    }
+
+    /** A start that is refused, as beside the running node, is no run without the flag. */
+    void onOpened() {
+        if (!hasFlag) {
+            usedFlag.clear();
+        }
     }
 
     /** Waits until the cluster has gone on, in a new history or without one. */

@@ -251,7 +251,7 @@ public final class NodeCommand implements Runnable {
                         () -> watchdog.stuckThreads() == 0 && node.state().isReady(cluster.settings()),
                         ListingService.of(node, key)::answer);
                 LifelineWatcher _ = deathNotices.watchPeersOf(node, host);
-                Crew crew = Crew.ofNode(workers(node, revoked), cluster.settings(), again);
+                Crew crew = Crew.ofNode(workers(node, revoked, records), cluster.settings(), again);
                 store) {
             Shortage.waitFromNowOn(LoggerFactory.getLogger(Shortage.class)::warn);
             watchdog.watch(crew.threads());
@@ -295,7 +295,8 @@ public final class NodeCommand implements Runnable {
         return listed;
     }
 
-    private static List<Worker> workers(Node node, long[] revoked) {
+    private static List<Worker> workers(Node node, long[] revoked, LossRecords records) {
+        records.onOpened();
         node.rememberRevoked(revoked);
         return node.workers();
     }
