@@ -64,7 +64,7 @@ In the simulator, two subscribers read a stream of 5 MB/s from a follower whose 
 | The link stalls for 30 ms in every 200. | 12 of 16 | Readers are waiting after each stall, so the next one counts as a probe that found the capacity. It records the rate of that moment, which has not yet recovered. In one step the capacity fell from 24 MB/s to 16. |
 | The path gets 1 ms longer, and stays so. | 16 of 16 | The tolerated queue shrinks as the rate grows. A constant delay therefore exceeds it at the same rate each time, which looks like a confirmed capacity. The rate stayed at 4.1 MB/s for 18 s. A step of 3 ms did no harm. |
 
-We cannot tell which of these, if either, the real runs met. **The longer path is mended, and the stalls are not.** All that follows was measured in the simulator only.
+We cannot tell which of these, if either, the real runs met. The longer path was mended first, and [the stalls later](bugs/slow-17-a-stall-passed-for-a-full-link.md). All that follows was measured in the simulator only.
 
 ### The longer path
 

@@ -462,3 +462,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-722: a file in another encoding was refused without the reason](other-722-an-encoding-was-not-named.md)
 - [loss-723: a refused start armed a left-over flag again](loss-723-a-refused-start-armed-a-left-over-flag.md)
 - [hang-724: a restored folder called the flag left over](hang-724-a-restored-folder-called-the-flag-left-over.md)
+- [slow-17: a stall passed for a full link](slow-17-a-stall-passed-for-a-full-link.md)

@@ -34,9 +34,27 @@ The bound is now also four times that variation (`distantSubscribersKeepUpWithAL
 Distant readers whose own path jitters as well gain nothing from this.
 
 **Heavy loss.** At two datagrams in five, each reader's window sat at its least, which [`PathLoss`](../loss-and-congestion.md#cuts-that-do-not-lessen-the-loss) mends. The node also overstated the loss, as repairs that went out of turn did not count as sent, and took a half for
-a crowd's overrun. That limit is now 0.6. `subscribersKeepUpThoughTwoDatagramsInFiveAreLost` holds on 14 seeds of 16, against 4 with the old controller of the link.
+a crowd's overrun. That limit became 0.6. `subscribersKeepUpThoughTwoDatagramsInFiveAreLost` then held on 14 seeds of 16, against 4 with the old controller of the link.
 
 That costs something: a crowd that no follower can serve overflows its links 15% more often, and gets 2% less. A limit of 0.65 held on all 16, for 29% more overflow. So did going by the mean of a few spans, but that let the crowd overflow 2.4 times as often.
 
-**Open.** At one in two, readers get about two thirds of a stream of 1 MB/s (`subscribersKeepUpThoughEveryOtherDatagramIsLost`). Each byte then needs one of repair, which is all that a reader earns, and that limit guards against a reader that only ever asks again. At two in five, one unlucky span can still put the trial off until the rate is too low to be cut to a third.
-Letting a reader earn two bytes of repair for each was tried, also with the limits of tolerated loss raised to two thirds for a reader and 0.7 for the link. None of that passed on any of six seeds.
+## Every other datagram
+
+At one in two, readers still starved. We blamed their allowance of repairs, but doubling it changed nothing. There were two other causes, and neither fix passes the test alone.
+
+- **The link's trial went by single spans.** Heavy loss ends a span after about 30 datagrams, so at a true half they read from 0.34 to 0.79. Each one over 0.6 put the trial off for 5 s.
+  A span now counts as an overrun only if it is four standard deviations above a half, and the tolerated share is a moving average. Loss that has fallen by a quarter from its peak has yielded to the cuts, and is not tolerated.
+- **The receiver doubled its wait with each request for a gap.** When half of the repairs are lost, every doubling adds as much to the mean wait as the one before, and single gaps held up a reader's window.
+  After two doublings, it now doubles at every third request.
+
+| tried for the link | every other datagram lost | a crowd that no follower can serve |
+|---|---|---|
+| the moving average alone | fast on all 16 seeds | its overflow is taken for the path's loss, and the test fails |
+| three deviations | starves on 1 seed | never so taken |
+| four deviations, without the rule about the peak | fast on all | so taken three times in 16 seeds |
+
+**Test.** `subscribersKeepUpThoughEveryOtherDatagramIsLost` was slow on all 16 seeds. The test at two in five has its usual share of seeds back, and both now forbid a starved reader on any seed.
+
+**Cost.** A gap that gets no answer is asked for about twice as often in its first half second. The hopeless crowd overflows its links more often for that.
+
+**Limit.** Loss well above a half is still taken for an overrun, on purpose: a link that is sent three times what it carries looks the same.

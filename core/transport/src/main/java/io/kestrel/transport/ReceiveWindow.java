@@ -16,6 +16,9 @@ public final class ReceiveWindow {
     private static final int MAX_GAPS_PER_NAK = 16;
     private static final long MIN_RETRY_NS = 500_000;
     private static final long MAX_RETRY_NS = 200_000_000;
+    private static final int PROMPT_DOUBLINGS = 2;
+    private static final int ASKS_PER_LATER_DOUBLING = 3;
+    private static final int MAX_DOUBLINGS = 8;
     private static final long NEVER = Long.MAX_VALUE;
 
     /** The first {@link #gapCount}, in order of position. The rest are spares, or null: most sessions never see a gap. */
@@ -141,12 +144,21 @@ public final class ReceiveWindow {
                 wire.out().putLong(at + Long.BYTES, gap.to);
                 written++;
                 gap.firstAskedNs = gap.asks == 0 ? nowNs : gap.firstAskedNs;
-                long waitNs = Math.max(MIN_RETRY_NS, 2 * repairTimeNs) << Math.min(gap.asks++, 8);
+                long waitNs = Math.max(MIN_RETRY_NS, 2 * repairTimeNs) << doublingsAfter(gap.asks++);
                 gap.dueNs = nowNs + nakDelayNs + Math.max(leastRetryNs, Math.min(MAX_RETRY_NS, waitNs));
             }
             nakDueNs = Math.min(nakDueNs, gap.dueNs);
         }
         return written;
+    }
+
+    /**
+     * Exponential backoff. The first doublings allow for a repair that is merely late. If they went on at that pace, then on a path that
+     * loses every other datagram the wait would grow as fast as the odds of needing it fall, and one gap would often stop the stream.
+     */
+    private static int doublingsAfter(int asks) {
+        int later = Math.max(0, asks - PROMPT_DOUBLINGS) / ASKS_PER_LATER_DOUBLING;
+        return Math.min(MAX_DOUBLINGS, Math.min(asks, PROMPT_DOUBLINGS) + later);
     }
 
     private void fill(long from, long to, long nowNs) {

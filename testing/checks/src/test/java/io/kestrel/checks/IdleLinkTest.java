@@ -26,6 +26,7 @@ import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No node's link is full, so no delay that arises elsewhere may starve a reader. The stream is 1 MB/s, and all times are virtual. */
@@ -118,15 +119,11 @@ class IdleLinkTest implements Subscriber.Handler {
         requireAllKeepUpThroughLoss(0.15);
     }
 
-    /** The share is low because of the known issue hang-4, which shows on about one seed in six. */
     @Test
-    @OnManySeeds(fastOn = 10)
     void subscribersKeepUpThoughTwoDatagramsInFiveAreLost() {
         requireAllKeepUpThroughLoss(0.4);
     }
 
-    @OnManySeeds(expectsSlow = true)
-    @KnownIssue("hang-4")
     @Test
     void subscribersKeepUpThoughEveryOtherDatagramIsLost() {
         requireAllKeepUpThroughLoss(0.5);
@@ -144,6 +141,7 @@ class IdleLinkTest implements Subscriber.Handler {
 
         rig.world.runFor(10 * SECOND);
 
+        assertThat(subscribers).as("nobody starves").allMatch(subscriber -> subscriber.position() > end() / 2);
         speed(() -> assertThat(subscribers.stream().map(subscriber -> end() - subscriber.position()))
                 .allMatch(bytes -> bytes < 1_000_000));
     }
@@ -172,11 +170,15 @@ class IdleLinkTest implements Subscriber.Handler {
         requireAllKeepUp(20);
     }
 
-    @OnManySeeds(expectsSlow = true)
-    @KnownIssue("slow-17")
     @Test
     void subscribersKeepUpThoughTheirFollowersLinkStallsSeveralTimesASecond() {
         requireTwoFastSubscribersKeepUp(nowNs -> nowNs + Math.max(0, 30 * MS - nowNs % (200 * MS)), 50_000);
+    }
+
+    @ParameterizedTest(name = "for {0} ms in every {1}")
+    @CsvSource({"8, 70", "15, 100", "80, 500"})
+    void subscribersKeepUpThroughShorterAndLongerStalls(int stallMs, int periodMs) {
+        requireTwoFastSubscribersKeepUp(nowNs -> nowNs + Math.max(0, stallMs * MS - nowNs % (periodMs * MS)), 50_000);
     }
 
     @Test

@@ -29,6 +29,9 @@ final class LinkRate {
     /** A queue that seems to grow faster than two rounds of growth can make it is a matter of noisy samples. */
     private static final double MAX_OVERSHOOT = 2 * MAX_GROWTH;
 
+    /** If too high a rate makes a queue grow by this share of the time that passes, not even the deepest cut stops that growth. */
+    private static final double STALL_GROWTH = 1 - SEVERE_CUT / (1 + MAX_OVERSHOOT);
+
     private static final double UNUSED_DECAY = 31.0 / 32;
     private static final double BEST_DECAY = 4095.0 / 4096;
     private static final double NEAR_BEST = 0.7;
@@ -74,6 +77,8 @@ final class LinkRate {
     private boolean hasRegained;
 
     private boolean limitsLive;
+    private boolean looksLikeStall;
+    private long lastPeersQueueNs;
     private long lastQueueNs;
     private long lastLatestQueueNs;
     private long lastRoundNs;
@@ -121,19 +126,21 @@ final class LinkRate {
     /**
      * @param queueNs the least queueing delay seen in the round
      * @param latestQueueNs the last one seen, which is too noisy to cut by, but warns a round sooner
+     * @param peersQueueNs the least that other nodes saw. Unlike readers, they report in every round.
      * @param sent all that the node sent in the round, in bytes a nanosecond
      * @param urgent the part of that which never waits
      * @param wasLimited whether any traffic had to wait
      */
-    void onRound(long queueNs, long latestQueueNs, double sent, double urgent, boolean wasLimited, long nowNs) {
+    void onRound(long queueNs, long latestQueueNs, long peersQueueNs, double sent, double urgent, boolean wasLimited, long nowNs) {
         if (isNarrow && nowNs >= narrowUntilNs) {
             widen(bytesPerNs - urgent);
         }
         doubtsItsCuts = false;
         withheldBytesPerNs = 0;
+        boolean wasStall = followStall(peersQueueNs, nowNs);
         if (queueNs <= jitter.toleratedNs()) {
             isQueued = false;
-            if (relapses >= MAX_RELAPSES) {
+            if (relapses >= MAX_RELAPSES || wasStall) {
                 undoCuts();
             } else if (wasLimited) {
                 grow(sent, urgent, latestQueueNs > jitter.toleratedNs(), nowNs);
@@ -192,6 +199,19 @@ final class LinkRate {
         uncutBytesPerNs = 0;
         relapses = 0;
         bytesPerNs = Math.max(firstBytesPerNs, startBytesPerNs);
+    }
+
+    /**
+     * Returns whether the queue that the rate has been cut for appeared at once, and has only shrunk since. A link that had become so narrow
+     * would be overrun after the first cut too. So this one has stalled, which says nothing of its capacity.
+     */
+    private boolean followStall(long peersQueueNs, long nowNs) {
+        long grownNs = peersQueueNs - lastPeersQueueNs;
+        lastPeersQueueNs = peersQueueNs;
+        looksLikeStall = isQueued
+                ? looksLikeStall && (grownNs < -jitter.toleratedNs() / 2 || peersQueueNs <= jitter.toleratedNs())
+                : grownNs > STALL_GROWTH * (nowNs - lastRoundNs);
+        return isQueued && looksLikeStall;
     }
 
     private long longQueueNs() {

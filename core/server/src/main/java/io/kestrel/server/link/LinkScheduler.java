@@ -271,7 +271,7 @@ public final class LinkScheduler {
         if (lossNs > 0
                 && onTrial == null
                 && !arePublishersHeld
-                && losses.onLoss(readers.lostShare(), offeredBytesPerNs, nowNs)) {
+                && losses.onLoss(offeredBytesPerNs, nowNs)) {
             rate.undoCuts();
         } else if (onTrial != null) {
             continueTrial(onTrial == toPeers ? peersDelayNs : readersDelayNs, nowNs);
@@ -279,6 +279,7 @@ public final class LinkScheduler {
             rate.onRound(
                     queueNs,
                     latestQueueNs,
+                    peersQueueNs,
                     roundBytes / roundNs,
                     (roundBytes - roundPacedBytes) / roundNs,
                     wasLimited,

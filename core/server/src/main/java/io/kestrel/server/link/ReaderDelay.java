@@ -51,7 +51,6 @@ public final class ReaderDelay {
     private boolean hasAnswer;
     private long spanBytes;
     private long lostBytes;
-    private double lostShare;
 
     ReaderDelay(Jitter jitter) {
         this.jitter = jitter;
@@ -104,11 +103,6 @@ public final class ReaderDelay {
         return nowNs < longestUntilNs ? longestNs : Long.MAX_VALUE;
     }
 
-    /** Of the last span that has ended. */
-    double lostShare() {
-        return lostShare;
-    }
-
     boolean hasSample() {
         return hasAnswer || leastQueueNs >= 0 || lostBytes > LOSS_SPAN_BYTES;
     }
@@ -121,8 +115,8 @@ public final class ReaderDelay {
         long queueNs =
                 isLossy && reference.trouble > FULL_LOSS && nowNs < reference.losesUntilNs ? LOSS_AS_QUEUE_NS : 0;
         if (isLossy || spanBytes >= LOSS_SPAN_BYTES) {
-            lostShare = (double) lostBytes / Math.max(1, spanBytes);
-            if (lostShare < FULL_LOSS / 2) {
+            foreign.onSpan(lostBytes, Math.max(1, spanBytes));
+            if (lostBytes < FULL_LOSS / 2 * spanBytes) {
                 foreign.onClearSpan();
             }
             spanBytes = 0;
