@@ -54,7 +54,7 @@ all the runs, and no averages. The last four carried the peak's 275 MB/s as 250,
 | final | relay | 19 to 440 KB | Level after 4.5 s. |
 | before | standby | mostly under 21 KB | It did not gain, so this run does not show the old protocol's own limit. |
 
-**So there is a second cause, which stays.** While the log's writes are late, for whatever reason, [the disk's scheduler](disk-scheduler.md) leaves almost nothing for other reads. A voter's catch-up may then go first. A standby's may not,
+**So there is a second cause,** which was [taken up later](bugs/slow-690-a-stalls-backlog-starved-a-standby.md). While the log's writes are late, for whatever reason, [the disk's scheduler](disk-scheduler.md) leaves almost nothing for other reads. A voter's catch-up may then go first. A standby's may not,
 as it must never slow the cluster. Whether those reads would really have delayed the writes on a host that was short of processors is not known. No run at 2M messages a second on a quiet host has been made.
 
 Voters keep their 4 MiB. Subscribers keep 1 MiB, as a distant site should have a relay.

@@ -463,3 +463,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-723: a refused start armed a left-over flag again](loss-723-a-refused-start-armed-a-left-over-flag.md)
 - [hang-724: a restored folder called the flag left over](hang-724-a-restored-folder-called-the-flag-left-over.md)
 - [slow-17: a stall passed for a full link](slow-17-a-stall-passed-for-a-full-link.md)
+- [slow-690: the backlog of a stalled write starved a standby's copy](slow-690-a-stalls-backlog-starved-a-standby.md)

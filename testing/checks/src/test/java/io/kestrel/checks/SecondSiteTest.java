@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.server.Node;
 import io.kestrel.server.relay.Relay;
+import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.RandomStream;
 import io.kestrel.transport.Grant;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +68,20 @@ class SecondSiteTest {
                 new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), far.address(8000), List.of());
         relay.workers().forEach(program::run);
         catchUp(relay::commit, 0.001, 3 * SECOND);
+    }
+
+    @Test
+    void standbyCatchesUpThoughItsSourcesWritesStallForAnotherCause() {
+        connect(1_250_000_000);
+        rig.drives.forEach(drive -> drive.limitTo(1_500_000_000));
+        RandomStream stalls = rig.world.stream("stalls");
+        for (long ns = 0; ns < 8 * SECOND; ns += MS) {
+            for (Drive drive : rig.drives) {
+                long stallNs = stalls.chance(0.1) ? stalls.spread(4 * MS, 40 * MS) : 0;
+                rig.world.after(ns, () -> drive.delayWritesBy(stallNs));
+            }
+        }
+        catchUp(startStandby(), 0, 5 * SECOND);
     }
 
     private void connect(long bytesPerSecond) {

@@ -141,7 +141,7 @@ class BusyDiskScenarioTest {
         requireReplayToOutrunTheStream(0.1);
     }
 
-    /** The share is low because of the known issue slow-5, which shows on about four seeds of 16. */
+    /** The share is low because of the known issue slow-5, which shows on about five seeds of 16. */
     @Test
     @OnManySeeds(fastOn = 8)
     void diskThatIsOfferedTwiceWhatItCanWriteSpendsNineTenthsOnTheLogDespiteReplays() {

@@ -149,7 +149,7 @@ public final class DiskScheduler implements DiskWriter.Listener {
 
     /** Whether neither the log nor a reader has been short of the disk lately, so that optional writes do no harm. */
     public synchronized boolean hasTimeToSpare() {
-        return Math.max(refusedNs, latency.limitedNs) < clock.nanoTime() - CALM_NS;
+        return Math.max(refusedNs, latency.backloggedNs) < clock.nanoTime() - CALM_NS;
     }
 
     @Override

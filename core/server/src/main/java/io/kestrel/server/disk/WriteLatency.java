@@ -24,7 +24,9 @@ final class WriteLatency {
 
     /** A write that stalled by itself counts as a usual one here, since fewer reads would not have helped it. */
     volatile long totalNs;
-    /** When the writer last had a backlog, and when one that fills its largest write. */
+    /** When the writer last had a backlog, whatever its cause. */
+    volatile long backloggedNs = Long.MIN_VALUE;
+    /** When it last had one that no stall explains, and when such a one filled its largest write. */
     volatile long limitedNs = Long.MIN_VALUE;
 
     volatile long overrunNs = Long.MIN_VALUE;
@@ -32,6 +34,11 @@ final class WriteLatency {
     volatile long lastBacklogStrides;
     volatile long baselineNs;
     volatile long meanNs;
+
+    /** The last write stalled by itself, or worked off some of the backlog that such a write had left. */
+    private boolean isStallsDoing;
+
+    private boolean followsStall;
 
     /** @param aloneNs for how much of the write no read was at the disk */
     @SuppressWarnings("NonAtomicVolatileUpdate") // there is one writer
@@ -44,10 +51,17 @@ final class WriteLatency {
         }
         meanNs = mean;
         baselineNs = Math.min(baseline, mean);
+        isStallsDoing = hasStalled
+                || (followsStall && lastBacklogStrides > 0)
+                || (isStallsDoing && backlogStrides < lastBacklogStrides);
+        followsStall = hasStalled;
         lastBacklogStrides = backlogStrides;
-        totalNs += hasStalled ? baseline : latencyNs;
-        limitedNs = backlogStrides > 0 ? nowNs : limitedNs;
-        overrunNs = backlogStrides >= DiskWriter.MAX_STRIDES_PER_WRITE ? nowNs : overrunNs;
+        totalNs += isStallsDoing ? baseline : latencyNs;
+        backloggedNs = backlogStrides > 0 ? nowNs : backloggedNs;
+        if (!isStallsDoing) {
+            limitedNs = backlogStrides > 0 ? nowNs : limitedNs;
+            overrunNs = backlogStrides >= DiskWriter.MAX_STRIDES_PER_WRITE ? nowNs : overrunNs;
+        }
         writes++;
     }
 }

@@ -131,7 +131,14 @@ final class LinkRate {
      * @param urgent the part of that which never waits
      * @param wasLimited whether any traffic had to wait
      */
-    void onRound(long queueNs, long latestQueueNs, long peersQueueNs, double sent, double urgent, boolean wasLimited, long nowNs) {
+    void onRound(
+            long queueNs,
+            long latestQueueNs,
+            long peersQueueNs,
+            double sent,
+            double urgent,
+            boolean wasLimited,
+            long nowNs) {
         if (isNarrow && nowNs >= narrowUntilNs) {
             widen(bytesPerNs - urgent);
         }

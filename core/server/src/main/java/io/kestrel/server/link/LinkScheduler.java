@@ -268,10 +268,7 @@ public final class LinkScheduler {
         double offeredBytesPerNs =
                 isNarrow && rate.limitsLive() ? rate.bytesPerNs() : Math.max(rate.bytesPerNs(), roundBytes / roundNs);
 
-        if (lossNs > 0
-                && onTrial == null
-                && !arePublishersHeld
-                && losses.onLoss(offeredBytesPerNs, nowNs)) {
+        if (lossNs > 0 && onTrial == null && !arePublishersHeld && losses.onLoss(offeredBytesPerNs, nowNs)) {
             rate.undoCuts();
         } else if (onTrial != null) {
             continueTrial(onTrial == toPeers ? peersDelayNs : readersDelayNs, nowNs);

@@ -39,6 +39,20 @@ class ReadWindowTest {
     }
 
     @Test
+    void backlogThatAStallLeftLeavesTheWindowAsItIsOnlyWhileItShrinks() {
+        latency.record(20 * MS, 18 * MS, 12, 24 * MS);
+        latency.record(5 * MS, 0, 12, 29 * MS);
+        latency.record(3 * MS, 0, 5, 32 * MS);
+        latency.record(MS, 0, 1, 33 * MS);
+        window.update(false, 33 * MS);
+        assertThat(window.bytes()).isEqualTo(initialBytes);
+
+        latency.record(9 * MS, 0, 2, 42 * MS);
+        window.update(false, 43 * MS);
+        assertThat(window.bytes()).isLessThan(initialBytes);
+    }
+
+    @Test
     void oneMildlySlowWriteLeavesTheWindowAsItIs() {
         latency.record(3 * MS, 0, 0, 12 * MS);
 
