@@ -359,7 +359,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-78: clocks that were ahead for a moment stopped expiry](hang-78-a-step-ahead-stopped-expiry.md)
 - [hang-80: a distant subscriber that needs its relay never finished a replay](hang-80-a-distant-relay-seemed-silent.md)
 - [hang-85: `Kestrel.close` could deadlock with a publisher, and a second call returned early](hang-85-close-held-a-monitor.md)
-- [hang-86: a new `shared_memory` strands a publisher that insists on shared memory](hang-86-a-new-shared-memory-folder.md)
+- [hang-86: a new `shared_memory` stranded a publisher that insists on shared memory](hang-86-a-new-shared-memory-folder.md)
 - [hang-87: a client looked for a node's shared memory under the first address of its name](hang-87-shared-memory-under-a-names-first-address.md)
 - [hang-91: disks without inodes passed for a lost majority](hang-91-no-inodes-was-no-majority.md)
 - [hang-93: one garbled read at a start was taken for damage](hang-93-one-garbled-read-at-a-start.md)
@@ -419,6 +419,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-567: a service with a slow handler published nothing after a burst](hang-567-a-slow-service-published-nothing.md)
 - [hang-568: a service that could read but not publish said nothing](hang-568-a-service-that-could-not-publish-was-silent.md)
 - [hang-569: a folder of snapshots that hung raised no alert, and held up `join`](hang-569-a-hung-snapshot-folder-was-silent.md)
+- [hang-654: a reader waited untold for a member that was down](hang-654-a-reader-waited-untold-for-its-start.md)
+- [hang-655: a relay that could not serve gave no reason, or a wrong one](hang-655-a-relay-gave-no-true-reason.md)
+- [hang-656: a running program can be left knowing no member](hang-656-a-program-knows-no-member.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)

@@ -1,12 +1,15 @@
-# hang-86: a new `shared_memory` strands a publisher that insists on shared memory
+# hang-86: a new `shared_memory` stranded a publisher that insists on shared memory
 
 **Found by** an independent check of 3303f0c2, in a rolling restart by the runbook.
 
-**How it shows.** Once the leader has the new folder, a running `pub --via shm` gets *unknown* for each line, where the runbook said that clients need do nothing. Since [hang-31](hang-31-deleted-inbox.md) the reason names shared memory, and it now names this cause too. With `auto` it goes on over UDP.
+**How it showed.** Once the leader had the new folder, a running `pub --via shm` got *unknown* for each line.
 
-**Cause.** A client knows only the folder in the cluster file that it read, and `Via.SHM` rules UDP out.
+**Cause.** A client knew only the folder in the cluster file that it had read, and `Via.SHM` rules UDP out.
 
-**Why it is open.** Reading the file again would help only a client that shares the node's copy, which the runbook keeps from other users. Going on over UDP would break what `Via.SHM` promises.
-The node could name its folder in the handshake, but that takes a new wire version, and so an outage, and its path means nothing to a client in another container. None of these was built.
+**Fix.** A node names its folder at the start of each session over UDP, in an optional answer. Such a publisher then offers its pipe there, if its own folder has no live inbox. It checks that folder's owner and mode as it does its own.
 
-**Test.** `RollingRestartTest.publisherThatInsistsOnSharedMemoryGoesOnAcrossANewFolder`, which is expected to fail.
+**Test.** `RollingRestartTest.publisherThatInsistsOnSharedMemoryGoesOnAcrossANewFolder`. It used to give the node another host's memory, which no client could reach. It now changes the setting.
+
+**Cost.** Two more answers of 16 bytes in a new session, and publishers learn that path. Subscribers and `Via.AUTO` still use UDP until they have the new file.
+
+**Not taken.** Reading the file again would help only a client that shares the node's copy. Going on over UDP would break what `Via.SHM` promises.

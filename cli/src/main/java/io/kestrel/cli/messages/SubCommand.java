@@ -246,6 +246,7 @@ public final class SubCommand implements Runnable {
                     subscriber
                             .versionMismatch()
                             .or(subscriber::whyNoSharedMemory)
+                            .or(subscriber::whyUnsupplied)
                             .orElse(
                                     "No node or relay supplied the stream in time; check `kestrel status`. Without a majority, name a node with --node."));
         }
@@ -262,8 +263,9 @@ public final class SubCommand implements Runnable {
         }
     }
 
+    /** A start that finds no source ends in an error instead. */
     private void tellOfSource(Subscriber subscriber) {
-        if (subscriber.lacksSource() && toldReasons.add(subscriber.whyNoSource())) {
+        if (subscriber.isLocated() && subscriber.lacksSource() && toldReasons.add(subscriber.whyNoSource())) {
             Errors.say(subscriber.whyNoSource());
         } else if (!subscriber.lacksSource() && !toldReasons.isEmpty()) {
             toldReasons.clear();

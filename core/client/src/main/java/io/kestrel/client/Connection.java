@@ -12,7 +12,6 @@ import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Pipe;
-import io.kestrel.transport.PresencePace;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Socket;
@@ -411,16 +410,10 @@ public final class Connection implements AutoCloseable {
             int answered = Answer.count(pipe.in(), pipe.consumed());
             long value = Answer.value(pipe.in(), pipe.consumed());
             pipe.consume(Answer.BYTES);
-            if (kind == Answer.UNKNOWN_OPTIONAL || line.refusedAnswer != null) {
+            if (kind == Answer.UNKNOWN_OPTIONAL || line.refusedAnswer != null || line.onNotice(kind, answered, value)) {
                 continue;
             }
-            if (kind == Answer.HISTORY) {
-                line.history = value;
-            } else if (kind == Answer.STREAM) {
-                line.streamId = value;
-            } else if (kind == Answer.GATEWAY_TIMEOUT) {
-                line.presenceGapNs = PresencePace.gapNs(value);
-            } else if (kind == Answer.MEMBERS) {
+            if (kind == Answer.MEMBERS) {
                 haveMembersChanged |= members.onMembersWord(line, value, answered);
             } else if (kind == Answer.LEADING) {
                 onLeading(line, (int) value);

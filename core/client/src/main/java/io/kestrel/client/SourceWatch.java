@@ -4,8 +4,11 @@ import io.kestrel.client.status.StatusClient;
 import java.io.UncheckedIOException;
 import java.util.function.Supplier;
 
-/** Tells a {@link Subscriber}'s handler when it has no current source, as that would otherwise look like a quiet stream. */
+/** Tells a {@link Subscriber}'s handler when it has no current source that has its place, as that would otherwise look like a quiet stream. */
 final class SourceWatch implements AutoCloseable {
+    static final String UNSUPPLIED = "The nodes that answer cannot supply this part of the stream, which may be only on"
+            + " a member that is down, or in a cold store that is out of reach; check `kestrel status`.";
+
     /** No source is asked between two polls, so a gap between them counts for at most this part of the limit. */
     private static final int STEPS_PER_LIMIT = 4;
 
@@ -34,12 +37,12 @@ final class SourceWatch implements AutoCloseable {
     }
 
     /**
-     * Called at the end of each poll, once the subscriber has found its place.
+     * Called at the end of each poll.
      *
      * @throws KestrelException if every node that it may use has left the cluster
      */
-    void poll(Subscriber.Handler handler, long nowNs) {
-        boolean isServed = cursor.offset() != offset || sources.isCurrent(nowNs);
+    void poll(Subscriber.Handler handler, boolean isLocated, long nowNs) {
+        boolean isServed = cursor.offset() != offset || (sources.isCurrent(nowNs) && !sources.isUnsupplied());
         waitedNs = isServed ? 0 : waitedNs + Math.min(nowNs - lookedNs, limitNs / STEPS_PER_LIMIT);
         offset = cursor.offset();
         lookedNs = nowNs;
@@ -47,7 +50,7 @@ final class SourceWatch implements AutoCloseable {
             lacksSource = false;
             close();
             handler.onSourceFound(cursor.position());
-        } else if (lacksSource && sources.isTiedToNodes()) {
+        } else if (lacksSource && isLocated && sources.isTiedToNodes()) {
             requireMember();
         } else if (!lacksSource && waitedNs >= limitNs) {
             lacksSource = true;

@@ -66,8 +66,8 @@ public final class Subscriber implements AutoCloseable {
         default void onCaughtUp(long position) {}
 
         /**
-         * For {@code behind_after}, nothing has come and no source has been in touch with a leader, so the stream may have gone on.
-         * The subscriber keeps trying. {@link Subscriber#whyNoSource} has the reason.
+         * For {@code behind_after}, nothing has come, and no source has both been in touch with a leader and had this subscriber's place.
+         * The subscriber keeps trying, and {@link Subscriber#whyNoSource} has the reason. The position means nothing until it {@linkplain Subscriber#isLocated is located}.
          */
         default void onSourceLost(long position) {}
 
@@ -207,8 +207,8 @@ public final class Subscriber implements AutoCloseable {
             work = reader.pollUpstream(handler, nowNs);
         }
         reader.endPoll(work, nowNs);
-        if (located && !cursor.isClosed()) {
-            sourceWatch.poll(handler, nowNs);
+        if (!cursor.isClosed()) {
+            sourceWatch.poll(handler, located, nowNs);
         }
         return pauses.isReturning(cursor.isClosed() ? null : sources.upstream(), located ? chain.position() : -1, nowNs)
                 ? Math.max(1, work)
@@ -320,6 +320,11 @@ public final class Subscriber implements AutoCloseable {
                                 + " stream with this user; check `kestrel status` and the shared_memory folder, or allow UDP.");
     }
 
+    /** A sentence for an error message, if nodes answer, and none of them can supply its place. */
+    public Optional<String> whyUnsupplied() {
+        return Optional.of(SourceWatch.UNSUPPLIED).filter(_ -> sources.isUnsupplied());
+    }
+
     /** Whether a node or relay is serving it, however quiet the stream. If none is, {@link #rejection} may say why. */
     public boolean hasSource() {
         Upstream upstream = sources.upstream();
@@ -336,6 +341,8 @@ public final class Subscriber implements AutoCloseable {
         return rejection()
                 .map(why -> "Waiting for a source: one turned this subscriber away, as " + why.advice() + ".")
                 .or(this::versionMismatch)
+                .or(this::whyNoSharedMemory)
+                .or(this::whyUnsupplied)
                 .orElse("Waiting for a source: none that is in touch with a leader answers; check `kestrel status`.");
     }
 

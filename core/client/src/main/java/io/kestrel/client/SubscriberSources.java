@@ -166,6 +166,11 @@ final class SubscriberSources implements AutoCloseable {
         return local.terms() != null ? local.terms().isCurrent(nowNs) : upstream != null && upstream.isCurrent();
     }
 
+    /** Whether the nodes that answer cannot supply what comes next. */
+    boolean isUnsupplied() {
+        return local.terms() == null && upstream != null && upstream.diagnosis().isUnsupplied();
+    }
+
     /** Whether it may use only the nodes that it has named. */
     boolean isTiedToNodes() {
         return !feeds.mayUseAnyNode() && !feeds.wantsRelay();

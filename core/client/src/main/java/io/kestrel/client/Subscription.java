@@ -136,7 +136,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     }
 
     /**
-     * A sentence, if for {@code behind_after} nothing has come and no source has been in touch with a leader. The stream may have gone on,
+     * A sentence, if for {@code behind_after} nothing has come and no source has both been in touch with a leader and had its place. The stream may have gone on,
      * and {@link #next} keeps trying. For the thread that reads.
      */
     public Optional<String> whyNoSource() {
@@ -326,6 +326,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         return new KestrelException(subscriber
                 .versionMismatch()
                 .or(subscriber::whyNoSharedMemory)
+                .or(subscriber::whyUnsupplied)
                 .orElse("No node or relay answered; check `kestrel status`."));
     }
 
@@ -356,7 +357,9 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         /** A reader must not seem to have caught up merely because it has found a source again. */
         @Override
         public void onSourceLost(long position) {
-            setLive(false);
+            if (subscriber.isLocated()) {
+                setLive(false);
+            }
         }
 
         @Override

@@ -63,6 +63,11 @@ public interface Memory {
      */
     Offer offer(String inbox, String name, int bytes);
 
+    /** The same cluster's memory on this host, as a process has it whose setting {@code shared_memory} is that. */
+    default Memory under(String folder) {
+        return this;
+    }
+
     /** Where regions come from processes that are not trusted. It belongs to one thread. */
     interface Inbox extends AutoCloseable {
         /** Hands over the region that has been offered under that name, once. Returns null if none has arrived. It never waits. */

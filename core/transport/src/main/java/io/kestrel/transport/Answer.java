@@ -59,6 +59,8 @@ public enum Answer {
     MEMBERS(128),
     /** Unasked, from any node: its {@code gateway_timeout} in nanoseconds, if that needs more than the slowest {@link PresencePace}. */
     GATEWAY_TIMEOUT(130),
+    /** Unasked, from any node: one of the {@link TextWords} of its {@code shared_memory}. The count says how many more follow. */
+    SHARED_MEMORY(131),
     /** Never sent: stands for a later version's kind that answers no request, and is skipped. */
     UNKNOWN_OPTIONAL(-1),
     /** Never sent: stands for a later version's kind without which no further answer can be matched with its request. */

@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.Settings;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.TraceLogging;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A subscriber's cluster file has another {@code segment} than the nodes'. */
 class ReadersSegmentTest {
@@ -57,6 +61,24 @@ class ReadersSegmentTest {
     @Test
     void readerIsToldToChangeTheSettingIfItsStridesDiffer() {
         assertThat(errorOfAReaderWith(SEGMENT_BYTES / 4)).contains("the nodes' setting of segment");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3000})
+    void relayWhoseStridesDifferNamesTheSettingAndBlamesNoOldCopies(int messagesBefore) {
+        Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen().publish(messagesBefore);
+        Settings smaller = Disaster.settings(false, RETENTION_NS, SEGMENT_BYTES / 4);
+        Cluster wrong = new Cluster(rig.cluster.id(), rig.cluster.nodes(), List.of(), smaller);
+        Program program = rig.outside.start("relay");
+        List<String> warnings = TraceLogging.collectWarnings();
+
+        new Relay(program.host(), wrong, rig.key(Grant.Role.RELAY, 0), rig.outside.address(7600), List.of())
+                .workers()
+                .forEach(program::run);
+        gateway.publish(1000);
+        rig.world.runFor(6 * SECOND);
+
+        assertThat(warnings).isNotEmpty().allMatch(line -> line.contains("the nodes' setting of segment"));
     }
 
     @Test

@@ -73,7 +73,6 @@ class RollingRestartTest {
         assertThat(steady.failures).isEmpty();
     }
 
-    @KnownIssue("hang-86")
     @Test
     void publisherThatInsistsOnSharedMemoryGoesOnAcrossANewFolder() {
         int leader = rig.leader();
@@ -85,7 +84,15 @@ class RollingRestartTest {
         rig.await("it is open", gateway::hasOpened);
 
         rig.programs[leader].kill();
-        rig.start(leader, rig.outside.start("another folder").host().memory());
+        // A dead process's socket refuses offers, which a simulated inbox does not.
+program.host().memory().remove(Cluster.inboxName(rig.cluster.laneAddress(leader, 0)));
+Settings moved = rig.cluster.settings().toBuilder()
+                .sharedMemory("/run/kestrel/memory")
+                .build();
+        rig.start(
+                leader,
+                program.host().memory().under(moved.sharedMemory()),
+                new Cluster(rig.cluster.id(), rig.cluster.nodes(), List.of(), moved));
         for (int i = 0; rig.leader() != leader; i++) {
             Objects.checkIndex(i, 100);
             rig.world.runFor(World.SECOND);

@@ -85,9 +85,13 @@ abstract class StandbyScenario {
     }
 
     void make(MemberChange change) {
+        make(change, cluster.cluster);
+    }
+
+    void make(MemberChange change, Cluster file) {
         Program tool = cluster.outside.start("member");
         MemberChangeClient client = new MemberChangeClient(
-                tool.host(), tool.host().networks().get(), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), change);
+                tool.host(), tool.host().networks().get(), file, cluster.key(Grant.Role.ADMIN, 0), change);
         cluster.await(change + " is committed", () -> client.poll() >= 0 && client.isDone());
         tool.kill();
     }

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members whose disks hold different parts of the stream: voters with other budgets or a bad file, and a standby. */
@@ -46,6 +47,35 @@ class UnequalDisksTest extends ColdScenario {
         publish(900);
         cluster.sites.getLast().pause();
         requireReaderToWaitFor(seconds, cluster.sites.getLast()::resume);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"START", "POSITION", "NUMBER"})
+    void readerThatWaitsForTheOnlyNodeThatKeepsItsPlaceIsToldWhy(From.Kind kind) {
+        begin(new Disaster(1, 3, false));
+        limitBySize(cluster.sites.subList(0, 2));
+        publish(900);
+        cluster.sites.getLast().pause();
+        From from = switch (kind) {
+            case POSITION -> From.position(writer.acknowledged.firstKey());
+            case NUMBER -> From.number(2);
+            default -> From.START;
+        };
+
+        Subscriber subscriber = Rig.subscribe(
+                cluster.outside.start("subscriber"),
+                cluster.cluster,
+                cluster.key(Grant.Role.SUBSCRIBE, 0),
+                from,
+                Subscriber.Options.DEFAULTS,
+                _ -> {});
+        cluster.world.runFor(3 * SECOND);
+
+        assertThat(cluster.world.runUntil(() -> !subscriber.lacksSource(), 5 * SECOND))
+                .isFalse();
+        assertThat(subscriber.whyNoSource()).contains("a member that is down");
+        cluster.sites.getLast().resume();
+        cluster.await("it is served", () -> subscriber.isLocated() && !subscriber.lacksSource());
     }
 
     @Test

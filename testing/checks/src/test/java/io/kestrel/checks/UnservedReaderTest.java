@@ -14,6 +14,7 @@ import io.kestrel.log.From;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
+import io.kestrel.sim.world.TraceLogging;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.time.Duration;
@@ -98,6 +99,24 @@ class UnservedReaderTest implements Subscriber.Handler {
 
         rig.hosts.forEach(node -> rig.fabric.mend(node, host));
         rig.world.runFor(SECOND);
+        assertThat(seen).containsExactly("lost", "found");
+    }
+
+    @Test
+    void readerAndRelayThatNoNodeHasEverAnsweredSaySo() {
+        rig.hosts.forEach(node -> rig.fabric.cut(node, host));
+        List<String> warnings = TraceLogging.collectWarnings();
+        Program relay = host.start("relay");
+        new Relay(relay.host(), rig.cluster, relayKey, host.address(8000), List.of())
+                .workers()
+                .forEach(relay::run);
+
+        read(rig.cluster);
+        rig.world.runFor(9 * SECOND);
+        rig.hosts.forEach(node -> rig.fabric.mend(node, host));
+        rig.world.runFor(SECOND);
+
+        assertThat(warnings).anyMatch(line -> line.contains("no source"));
         assertThat(seen).containsExactly("lost", "found");
     }
 

@@ -99,6 +99,9 @@ final class FeedSource {
     /** It could not answer the present search, and is not asked again until the others have failed too. */
     boolean hasDeclined;
 
+    /** It has failed to answer the present search at least once. */
+    boolean hasEverDeclined;
+
     /** Its last answer to the present search was that the place is missing. */
     boolean missesPlace;
 

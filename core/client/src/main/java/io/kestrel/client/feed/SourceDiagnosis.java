@@ -39,6 +39,11 @@ public final class SourceDiagnosis {
         return monitor.judge().isMissing();
     }
 
+    /** Whether a node that is in touch with a leader answers, but no source that answers can supply the position or place needed. */
+    public boolean isUnsupplied() {
+        return monitor.judge().isUnsupplied();
+    }
+
     /** Whether some sources answer and claim the position needed, and each of them has said that it cannot read it. */
     public boolean isUnreadable() {
         return monitor.judge().isUnreadable();
@@ -52,13 +57,20 @@ public final class SourceDiagnosis {
                         && monitor.nowNs - source.heardNs < 2 * SourceSelector.GAP_NS);
     }
 
-    /** Small segments have small strides, and a reader can follow only its own. The source may be the one that is wrong, so only a node with a leader counts. */
     public void requireSameStrides() {
+        KestrelException mismatch = strideMismatch();
+        if (mismatch != null) {
+            throw mismatch;
+        }
+    }
+
+    /** Null if there is none. Small segments have small strides, and a reader can follow only its own. The source may be the one that is wrong, so only a node with a leader counts. */
+    public KestrelException strideMismatch() {
         FeedSource active = sourceSelector.active();
         boolean isNode = active != null && active.hasOffered() && !active.has(Feeds.RELAY) && active.has(Feeds.CURRENT);
-        if (isNode && Geometry.strideBytesOf(active.segmentBytes) != Geometry.strideBytesOf(segmentBytes)) {
-            throw otherSegments(active.segmentBytes, segmentBytes);
-        }
+        return isNode && Geometry.strideBytesOf(active.segmentBytes) != Geometry.strideBytesOf(segmentBytes)
+                ? otherSegments(active.segmentBytes, segmentBytes)
+                : null;
     }
 
     /** For a tool that works on whole segments. Any source that has some of the stream knows their size. */

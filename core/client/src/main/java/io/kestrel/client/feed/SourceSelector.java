@@ -85,6 +85,7 @@ final class SourceSelector {
         lag.restart();
         for (FeedSource source : sources) {
             source.hasDeclined = false;
+            source.hasEverDeclined = false;
             source.missesPlace = false;
         }
     }
@@ -111,6 +112,7 @@ final class SourceSelector {
     boolean onDeclined(FeedSource declining, boolean isMissing) {
         declining.onStuck(needed, nowNs);
         declining.hasDeclined = true;
+        declining.hasEverDeclined = true;
         declining.missesPlace = isMissing;
         boolean anyIsLeft = false;
         for (FeedSource source : sources) {
@@ -199,6 +201,23 @@ final class SourceSelector {
     /** Whether the position needed has not expired, but has long been neither in the cold tier nor on a node that answers. */
     boolean isMissing() {
         return isFinal(missingSinceNs) && nobodyHasIt();
+    }
+
+    /** Whether a node that is in touch with a leader answers, but no source that answers can supply what is needed. */
+    boolean isUnsupplied() {
+        boolean anyIsCurrent = false;
+        for (FeedSource source : sources) {
+            if (fitness(source) != Fitness.SILENT) {
+                boolean isCurrentNode = source.has(Feeds.CURRENT) && !source.has(Feeds.RELAY);
+                boolean lacksIt =
+                        source.hasEverDeclined || (needed >= 0 && (needed < source.oldest || source.stuckAt == needed));
+                if (!lacksIt && (isCurrentNode || source.holds(needed))) {
+                    return false;
+                }
+                anyIsCurrent |= isCurrentNode;
+            }
+        }
+        return anyIsCurrent;
     }
 
     boolean isUnreadable() {

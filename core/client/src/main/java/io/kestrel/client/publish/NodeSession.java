@@ -16,6 +16,7 @@ import io.kestrel.transport.PresencePace;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
+import io.kestrel.transport.TextWords;
 import io.kestrel.transport.UdpPipe;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.CarryingEncoder;
@@ -73,6 +74,11 @@ public final class NodeSession {
     private final RelayRoute route;
 
     private final LongArrayList memberWords = new LongArrayList();
+    private final LongArrayList folderWords = new LongArrayList();
+
+    /** The folder that the node has named, if this client insists on shared memory. Its own comes first, as a container may see the same files at another path. */
+    private Memory nodesMemory;
+
     private Session session;
     private UdpPipe udp;
     private Pipe pipe;
@@ -105,6 +111,7 @@ public final class NodeSession {
         this.node = node;
         this.host = host;
         this.memory = host.memory();
+        this.nodesMemory = memory;
         this.wire = wire;
         this.socket = socket;
         this.via = via;
@@ -163,7 +170,21 @@ public final class NodeSession {
         }
         return lookAgainNs == NOT_WAITING
                 ? "it has not taken up this client's offer"
-                : "it is on another host, or its shared_memory folder is not this client's, is missing, or is not shared with this user's group";
+                : "it is on another host, or its shared_memory folder is out of this client's sight, is missing, or is not shared with this user's group";
+    }
+
+    /** Takes that answer if it only describes the node, and returns whether it did. */
+    public boolean onNotice(Answer kind, int count, long value) {
+        switch (kind) {
+            case HISTORY -> history = value;
+            case STREAM -> streamId = value;
+            case GATEWAY_TIMEOUT -> presenceGapNs = PresencePace.gapNs(value);
+            case SHARED_MEMORY -> onFolderWord(value, count);
+            default -> {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Takes an {@link Answer#MEMBERS}. Returns the list if that was its last word, and otherwise null. */
@@ -260,7 +281,10 @@ public final class NodeSession {
         }
         if (nowNs >= lookAgainNs) {
             lookAgainNs = nowNs + OFFER_GAP_NS;
-            offerAgainNs = memory.hasInbox(Cluster.inboxName(host.current(session.address()))) ? nowNs : offerAgainNs;
+            String inbox = Cluster.inboxName(host.current(session.address()));
+            offerAgainNs = memory.hasInbox(inbox) || (nodesMemory != memory && nodesMemory.hasInbox(inbox))
+                    ? nowNs
+                    : offerAgainNs;
         }
         boolean silent = silentSinceNs != NOT_WAITING;
         if (session == null || (silent && nowNs - silentSinceNs >= SILENCE_NS) || nowNs >= offerAgainNs) {
@@ -302,6 +326,15 @@ public final class NodeSession {
         pipe = null;
     }
 
+    /** The next look for the node's inbox goes there. */
+    private void onFolderWord(long word, int wordsLeft) {
+        folderWords.addLong(word);
+        if (wordsLeft == 0) {
+            nodesMemory = via == Via.SHM ? memory.under(TextWords.toText(folderWords.toLongArray())) : memory;
+            folderWords.clear();
+        }
+    }
+
     /** Returns when to call again. */
     private long shakeHands(long nowNs) {
         if (nowNs >= handshake.dueNs()) {
@@ -320,6 +353,7 @@ public final class NodeSession {
         history = 0;
         refusedAnswer = null;
         memberWords.clear();
+        folderWords.clear();
         udp = new UdpPipe(opened, wire, socket, out, in, true);
         pipe = via == Via.SHM ? null : udp;
         if (handshake.sharesMemory() && offered != null && offeredAttempt == opened.attempt()) {
@@ -349,11 +383,14 @@ public final class NodeSession {
                     || offeredWindowBytes > MAX_WINDOW_BYTES) {
                 return false;
             }
+            String inbox = Cluster.inboxName(host.current(handshake.target()));
+            String name = Session.regionName(proof, handshake.id(), offeredAttempt);
+            int bytes = MemoryPipe.regionBytes(offeredWindowBytes, Answer.ringBytes(offeredWindowBytes));
             try {
-                offered = memory.offer(
-                        Cluster.inboxName(host.current(handshake.target())),
-                        Session.regionName(proof, handshake.id(), offeredAttempt),
-                        MemoryPipe.regionBytes(offeredWindowBytes, Answer.ringBytes(offeredWindowBytes)));
+                offered = memory.offer(inbox, name, bytes);
+                if (offered == null && nodesMemory != memory) {
+                    offered = nodesMemory.offer(inbox, name, bytes);
+                }
             } catch (UncheckedIOException e) {
                 offerFailure = e.getMessage();
                 return false;

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Set;
@@ -39,6 +40,15 @@ public final class HostMemory implements Memory {
     public Path makeFolder() throws IOException {
         folder.makeOrRefuse();
         return folder.path();
+    }
+
+    @Override
+    public Memory under(String parent) {
+        try {
+            return new HostMemory(Path.of(parent).resolve(folder.path().getFileName()));
+        } catch (InvalidPathException notInThisLocale) {
+            return this;
+        }
     }
 
     @Override

@@ -54,6 +54,11 @@ public final class LentMemory implements Memory, AutoCloseable {
     }
 
     @Override
+    public Memory under(String folder) {
+        return shared.under(folder);
+    }
+
+    @Override
     public void remove(String name) {
         shared.remove(name);
     }

@@ -185,6 +185,13 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
         answer(Answer.GATEWAY_TIMEOUT, timeoutNs);
     }
 
+    /** A client that insists on shared memory may have read its cluster file before the folder was changed. */
+    void tellSharedMemory(long[] folderWords) {
+        if (pipe.writable() / 2 >= folderWords.length * Answer.BYTES) {
+            answer(Answer.SHARED_MEMORY, folderWords);
+        }
+    }
+
     /** Tells the client who the members are, if they have changed. Returns whether it did so now. */
     boolean tellMembers(MemberList list) {
         if (list.version() <= toldMembersVersion) {
@@ -195,10 +202,7 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
             return false;
         }
         toldMembersVersion = list.version();
-        for (int i = 0; i < words.length; i++) {
-            Answer.MEMBERS.put(pipe.out(), pipe.written(), words.length - 1 - i, words[i]);
-            pipe.write(Answer.BYTES);
-        }
+        answer(Answer.MEMBERS, words);
         return true;
     }
 
@@ -375,6 +379,13 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
     private void answer(Answer kind, long value) {
         kind.put(pipe.out(), pipe.written(), 0, value);
         pipe.write(Answer.BYTES);
+    }
+
+    private void answer(Answer kind, long[] words) {
+        for (int i = 0; i < words.length; i++) {
+            kind.put(pipe.out(), pipe.written(), words.length - 1 - i, words[i]);
+            pipe.write(Answer.BYTES);
+        }
     }
 
     /** A relay can write into the tunnels that it carries, so no operator's command is taken from one. */

@@ -21,6 +21,7 @@ import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Session;
+import io.kestrel.transport.TextWords;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -224,6 +225,11 @@ final class PublisherSessions implements Acceptor.Sessions {
         long gatewayTimeoutNs = node.settings().gatewayTimeoutNs();
         if (session.grant().mayPublish() && PresencePace.gapNs(gatewayTimeoutNs) < PresencePace.MAX_GAP_NS) {
             publisherSession.tellGatewayTimeout(gatewayTimeoutNs);
+            lane.markDirty(publisherSession);
+        }
+        long[] folderWords = TextWords.of(node.settings().sharedMemory());
+        if (session.grant().mayPublish() && region == null && tunnel == null && folderWords.length > 0) {
+            publisherSession.tellSharedMemory(folderWords);
             lane.markDirty(publisherSession);
         }
         lane.call(publisherSession);

@@ -33,8 +33,6 @@ final class RelayReceiver implements Worker {
     private static final int MAX_WINDOW_BYTES = 4 << 20;
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(5);
-
     /** Ample for finding another source, even over links that are full. */
     private static final long SEARCH_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -51,6 +49,7 @@ final class RelayReceiver implements Worker {
     private final RelayFeeds feeds;
     private final Geometry geometry;
     private final Chain chain;
+    private final RelayWarnings warnings;
     private final CommitTimeCache commitTimes;
     private final int windowBytes;
     private final int farWindowBytes;
@@ -69,9 +68,6 @@ final class RelayReceiver implements Worker {
     private long grewNs = NEVER;
 
     private long unjoinedSinceNs = NEVER;
-    private long warningDueNs = Long.MIN_VALUE;
-    /** For a moment after a change of history, every source counts as being of another. */
-    private long historyAtLastLook;
 
     private long hopefulUntilNs = Long.MIN_VALUE;
 
@@ -94,6 +90,7 @@ final class RelayReceiver implements Worker {
         this.feeds = feeds;
         this.geometry = settings.geometry();
         this.chain = new Chain(geometry);
+        this.warnings = new RelayWarnings(upstream, terms);
         this.commitTimes = new CommitTimeCache(upstream.commitTimes());
         this.windowBytes = Math.min(MAX_WINDOW_BYTES, geometry.segmentBytes() / 2);
         this.farWindowBytes = LongPath.receiveWindowBytes(settings.terms(), geometry.segmentBytes());
@@ -126,7 +123,7 @@ final class RelayReceiver implements Worker {
         int work = located ? copy() : locate();
         passOnPath();
         feeds.setSource(upstream.sourceAddress());
-        warnIfTurnedAway();
+        warnings.poll(nowNs);
         return work;
     }
 
@@ -175,26 +172,6 @@ final class RelayReceiver implements Worker {
         }
     }
 
-    /** Its readers leave it for the nodes, and nothing else would say why. */
-    private void warnIfTurnedAway() {
-        if (nowNs >= warningDueNs) {
-            warningDueNs = nowNs + WARNING_GAP_NS;
-            if (!upstream.isServed()) {
-                upstream.diagnosis()
-                        .rejection()
-                        .ifPresent(why -> LOG.warn("A source turned this relay away, as {}", why.advice()));
-                upstream.diagnosis().versionMismatch().ifPresent(why -> LOG.warn("This relay has no source: {}", why));
-                if (upstream.diagnosis().hearsOfOtherHistory()
-                        && upstream.latestHistory().id() == historyAtLastLook) {
-                    LOG.warn(
-                            "This relay's sources serve a stream from before a loss that has been accepted. If the cluster"
-                                    + " has been formatted again, restart this relay; otherwise stop those hosts");
-                }
-            }
-            historyAtLastLook = terms.historyId();
-        }
-    }
-
     private int locate() {
         upstream.poll(0, nowNs);
         if (upstream.place() == null) {
@@ -235,10 +212,7 @@ final class RelayReceiver implements Worker {
     }
 
     private void forgetStream() {
-        LOG.warn(
-                "The cluster's stream does not go on from this relay's copy at position {}, as if the cluster ran"
-                        + " on old copies, or had another setting of segment; dropping the copy",
-                chain.position());
+        warnings.onContradicted(chain.position());
         terms.restartAt(Long.MAX_VALUE);
         terms.commitTimes().clear();
         upstream.forgetMembers();

@@ -13,10 +13,21 @@ final class SimMemory implements Memory {
 
     private final long bootId;
     private final Map<String, byte[]> regions;
+    private final String folder;
 
     SimMemory(Machine machine) {
-        this.bootId = machine.bootId();
-        this.regions = machine.regions;
+        this(machine.bootId(), machine.regions, "");
+    }
+
+    private SimMemory(long bootId, Map<String, byte[]> regions, String folder) {
+        this.bootId = bootId;
+        this.regions = regions;
+        this.folder = folder;
+    }
+
+    @Override
+    public Memory under(String other) {
+        return new SimMemory(bootId, regions, other);
     }
 
     @Override
@@ -26,7 +37,7 @@ final class SimMemory implements Memory {
 
     @Override
     public Region create(String name, int bytes) {
-        regions.put(name, new byte[bytes]);
+        regions.put(folder + name, new byte[bytes]);
         Region region = open(name, true);
         created.add(region.buffer());
         return region;
@@ -34,7 +45,7 @@ final class SimMemory implements Memory {
 
     @Override
     public Region open(String name, boolean writable) {
-        byte[] bytes = regions.get(name);
+        byte[] bytes = regions.get(folder + name);
         return bytes == null ? null : new Mapping(new UnsafeBuffer(bytes));
     }
 
@@ -45,22 +56,22 @@ final class SimMemory implements Memory {
 
     @Override
     public void remove(String name) {
-        regions.remove(name);
+        regions.remove(folder + name);
     }
 
     @Override
     public Inbox openInbox(String inbox, int bytes) {
-        regions.put(inbox, new byte[0]);
+        regions.put(folder + inbox, new byte[0]);
         return new Inbox() {
             @Override
             public Region take(String name) {
-                byte[] offered = regions.remove(inbox + "/" + name);
+                byte[] offered = regions.remove(folder + inbox + "/" + name);
                 return offered == null || offered.length != bytes ? null : new Mapping(new UnsafeBuffer(offered));
             }
 
             @Override
             public Region takeNext() {
-                String prefix = inbox + "/";
+                String prefix = folder + inbox + "/";
                 return regions.keySet().stream()
                         .filter(name -> name.startsWith(prefix))
                         .findFirst()
@@ -76,8 +87,13 @@ final class SimMemory implements Memory {
     }
 
     @Override
+    public boolean hasInbox(String name) {
+        return regions.containsKey(folder + name);
+    }
+
+    @Override
     public Offer offer(String inbox, String name, int bytes) {
-        return regions.containsKey(inbox) ? (Offer) create(inbox + "/" + name, bytes) : null;
+        return regions.containsKey(folder + inbox) ? (Offer) create(inbox + "/" + name, bytes) : null;
     }
 
     private final class Mapping implements Offer {

@@ -1,5 +1,7 @@
 package io.kestrel.sim.world;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.IMarkerFactory;
 import org.slf4j.Marker;
@@ -15,6 +17,8 @@ import org.slf4j.spi.SLF4JServiceProvider;
 public final class TraceLogging implements SLF4JServiceProvider {
     private static final ThreadLocal<World> WORLD = new ThreadLocal<>();
 
+    private static final ThreadLocal<List<String>> WARNINGS = new ThreadLocal<>();
+
     /** Made by SLF4J. */
     public TraceLogging() {}
 
@@ -26,6 +30,13 @@ public final class TraceLogging implements SLF4JServiceProvider {
 
     public static void sendTo(World world) {
         WORLD.set(world);
+        WARNINGS.remove();
+    }
+
+    /** The list gets each warning that is logged on this thread from now on, until it has another world. */
+    public static List<String> collectWarnings() {
+        WARNINGS.set(new ArrayList<>());
+        return WARNINGS.get();
     }
 
     @Override
@@ -71,7 +82,7 @@ public final class TraceLogging implements SLF4JServiceProvider {
 
         @Override
         public boolean isWarnEnabled() {
-            return isTraceEnabled();
+            return isTraceEnabled() || WARNINGS.get() != null;
         }
 
         @Override
@@ -88,6 +99,9 @@ public final class TraceLogging implements SLF4JServiceProvider {
         protected void handleNormalizedLoggingCall(
                 Level level, Marker marker, String pattern, Object[] arguments, Throwable cause) {
             String line = MessageFormatter.basicArrayFormat(pattern, arguments);
+            if (level == Level.WARN && WARNINGS.get() != null) {
+                WARNINGS.get().add(line);
+            }
             WORLD.get().note("%s %s%s", level, line, cause == null ? "" : ": " + cause);
         }
     }
