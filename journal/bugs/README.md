@@ -422,6 +422,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-654: a reader waited untold for a member that was down](hang-654-a-reader-waited-untold-for-its-start.md)
 - [hang-655: a relay that could not serve gave no reason, or a wrong one](hang-655-a-relay-gave-no-true-reason.md)
 - [hang-656: a running program can be left knowing no member](hang-656-a-program-knows-no-member.md)
+- [hang-657: a subscription that nobody read hid new members](hang-657-an-unread-subscription-hid-new-members.md)
+- [hang-658: a relay with a larger `segment` than the nodes' never started](hang-658-a-relay-with-large-segments-never-started.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)

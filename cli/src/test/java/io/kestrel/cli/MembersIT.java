@@ -56,7 +56,9 @@ class MembersIT {
     void clusterGrowsToSixVotersAndLosesEveryFounderWhileItsClientsRunOn() {
         try (ProcessCluster cluster = ProcessCluster.started(3);
                 Kestrel kestrel = cluster.connect(Via.UDP);
-                Kestrel idle = cluster.connect(Via.UDP)) {
+                Kestrel idle = cluster.connect(Via.UDP);
+                Kestrel notReading = cluster.connect(Via.UDP)) {
+            Subscription _ = notReading.subscribe(From.LIVE);
             Subscription live = kestrel.subscribe(From.LIVE);
             Traffic traffic = Traffic.steady(kestrel);
             List<Integer> added = startStandbys(cluster, 3);
@@ -80,6 +82,7 @@ class MembersIT {
             delivered.addAll(Entry.take(live, traffic.finish() - delivered.size()));
             traffic.assertHonouredBy(delivered);
             assertThat(idle.messageCount()).isEqualTo(delivered.size());
+            assertThat(notReading.messageCount()).isEqualTo(delivered.size());
 
             cluster.kill(added);
             added.forEach(cluster::forgetWitness);

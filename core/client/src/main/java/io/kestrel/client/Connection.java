@@ -169,7 +169,7 @@ public final class Connection implements AutoCloseable {
         for (NodeSession line : lines) {
             work += readAnswers(line);
         }
-        if (haveMembersChanged && !closed) {
+        if ((haveMembersChanged || members.learnFromProgram()) && !closed) {
             followMembers();
             onPublishersChanged();
         }

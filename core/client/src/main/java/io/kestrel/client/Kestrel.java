@@ -72,7 +72,7 @@ public final class Kestrel implements AutoCloseable {
         this.key = key;
         this.options = options;
         this.host = Hosts.of(cluster);
-        this.memberWatch = new MemberWatch(host, cluster, key, this::hasNothingOpen);
+        this.memberWatch = new MemberWatch(host, cluster, key, this::checkIsIdle);
     }
 
     /** Connects with the operator's key, which lies beside the cluster file. */
@@ -298,8 +298,14 @@ public final class Kestrel implements AutoCloseable {
         }
     }
 
-    private synchronized boolean hasNothingOpen() {
-        return byTwinship.isEmpty() && subscriptions.stream().allMatch(Subscription::isClosed);
+    /** Whether nothing has talked to the nodes since the last call. A subscription does so only while it is read. */
+    private synchronized boolean checkIsIdle() {
+        boolean isIdle = byTwinship.isEmpty();
+        for (Subscription subscription : subscriptions) {
+            isIdle &= !subscription.wasPolled;
+            subscription.wasPolled = false;
+        }
+        return isIdle;
     }
 
     private void requireOpen() {

@@ -41,6 +41,11 @@ final class MemberSessions {
         return directory.learn(from.onMembersWord(word, wordsLeft));
     }
 
+    /** Returns whether another part of the program has learned of later members. */
+    boolean learnFromProgram() {
+        return directory.learnFromProgram();
+    }
+
     /** Keeps the program's next connection from starting with an earlier stream's members. */
     void onOtherStream() {
         if (!hasMetOtherStream) {

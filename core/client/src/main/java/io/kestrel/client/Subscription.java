@@ -54,6 +54,9 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     /** The subscriber's own verdict is not enough, since messages also wait in {@link #ready}. */
     private final StalenessTracker backlog;
 
+    /** Set at each poll, and cleared by the {@link Kestrel}. */
+    volatile boolean wasPolled;
+
     private long lastNumber;
     private boolean live;
     private volatile boolean behind;
@@ -299,6 +302,9 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     private void pollUntil(BooleanSupplier condition, long patienceNs, Subscriber.Handler handler) {
         long startNs = clock.nanoTime();
         while (!closed && !condition.getAsBoolean()) {
+            if (!wasPolled) {
+                wasPolled = true;
+            }
             if (subscriber.poll(handler) == 0) {
                 if (!live
                         && ready.isEmpty()

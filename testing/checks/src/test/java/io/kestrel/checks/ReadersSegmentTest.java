@@ -59,6 +59,23 @@ class ReadersSegmentTest {
     }
 
     @Test
+    void relayWithLargerSegmentsStartsThoughTheStartOfItsOwnSegmentHasExpired() {
+        new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 1)).steady(1, 1000, 100_000);
+        rig.await("the first segment is well behind", () -> rig.nodes[0].state().commit() > 5L * SEGMENT_BYTES);
+        rig.outside.losePower();
+        rig.world.runFor(3 * RETENTION_NS);
+        Settings larger = Disaster.settings(false, RETENTION_NS, 8 * SEGMENT_BYTES);
+        Cluster wrong = new Cluster(rig.cluster.id(), rig.cluster.nodes(), List.of(), larger);
+        Program program = rig.outside.start("relay");
+
+        Relay relay =
+                new Relay(program.host(), wrong, rig.key(Grant.Role.RELAY, 0), rig.outside.address(7600), List.of());
+        relay.workers().forEach(program::run);
+
+        rig.await("the relay is current", relay::isCurrent);
+    }
+
+    @Test
     void readerIsToldToChangeTheSettingIfItsStridesDiffer() {
         assertThat(errorOfAReaderWith(SEGMENT_BYTES / 4)).contains("the nodes' setting of segment");
     }

@@ -85,8 +85,8 @@ class RollingRestartTest {
 
         rig.programs[leader].kill();
         // A dead process's socket refuses offers, which a simulated inbox does not.
-program.host().memory().remove(Cluster.inboxName(rig.cluster.laneAddress(leader, 0)));
-Settings moved = rig.cluster.settings().toBuilder()
+        program.host().memory().remove(Cluster.inboxName(rig.cluster.laneAddress(leader, 0)));
+        Settings moved = rig.cluster.settings().toBuilder()
                 .sharedMemory("/run/kestrel/memory")
                 .build();
         rig.start(

@@ -48,6 +48,21 @@ class ProgramMembersTest {
     }
 
     @Test
+    void connectionThatKnowsOnlyTheFoundersTakesTheMembersThatItsProgramLearnsLater() {
+        Client busy = new Client(stage.venue);
+        Subscriber _ = busy.subscribe();
+        replaceEveryFounder();
+        Publisher publisher = client.openPublisher();
+        stage.world.runFor(World.SECOND);
+
+        MemberList latest =
+                MemberDirectory.ofProgram(busy.program.host(), busy.file).committed();
+        MemberDirectory.ofProgram(client.program.host(), client.file).learn(latest);
+
+        stage.await("it has opened", () -> publisher.state() == Publisher.State.OPEN);
+    }
+
+    @Test
     void replayedListOfAnEarlierDayDoesNotOutrankTodaysClusterFile() {
         MemberList replayed = stage.venue.cluster.memberList().nextVersionIn(0);
         replaceEveryFounder();

@@ -162,6 +162,11 @@ public final class Upstream implements AutoCloseable {
         return sourceSelector.active().address;
     }
 
+    /** The size of the present source's segments, as it has told that. */
+    public int sourceSegmentBytes() {
+        return sourceSelector.active().segmentBytes;
+    }
+
     /** A node's word that this reader has been let in, with which a node that is out of touch lets it in too; 0 until it has one. */
     public long pass() {
         return monitor.pass();

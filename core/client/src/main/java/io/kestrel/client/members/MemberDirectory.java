@@ -42,13 +42,11 @@ public final class MemberDirectory {
 
     /**
      * Takes any later list that another part of the program has learned. That may come from a replay, and a cluster file has no version.
-     * But IDs only rise, so a list that has yet to give out one of the file's IDs is older than the file.
+     * But IDs only rise, so a list that has yet to give out one of the file's IDs is older than the file. Returns whether it took one.
      */
-    public void learnFromProgram() {
+    public boolean learnFromProgram() {
         MemberList list = shared.get();
-        if (list != null && list.nextId() > lastGivenId) {
-            learn(list);
-        }
+        return list != null && list.nextId() > lastGivenId && learn(list);
     }
 
     /** On a node, its list may not be committed yet. */

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * Asks for the members now and then on behalf of a client that has nothing open. Such a client hears of no change, and would find no
+ * Asks for the members now and then on behalf of a client that has no gateway and reads nothing. Such a client hears of no change, and would find no
  * node once all that it knows of had been replaced. All watches share one thread, which ends with the last of them.
  */
 public final class MemberWatch {

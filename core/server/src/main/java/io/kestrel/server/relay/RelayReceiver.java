@@ -177,7 +177,9 @@ final class RelayReceiver implements Worker {
         if (upstream.place() == null) {
             return 0;
         }
-        startAt(geometry.segmentStart(upstream.place().batch()));
+        // If this relay's segments are larger than its source's, the start of its own may have expired.
+        long end = upstream.place().batch();
+        startAt(Math.max(geometry.segmentStart(end), end & -(long) upstream.sourceSegmentBytes()));
         return 1;
     }
 
