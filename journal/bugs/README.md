@@ -469,3 +469,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-724: a restored folder called the flag left over](hang-724-a-restored-folder-called-the-flag-left-over.md)
 - [slow-17: a stall passed for a full link](slow-17-a-stall-passed-for-a-full-link.md)
 - [slow-690: the backlog of a stalled write starved a standby's copy](slow-690-a-stalls-backlog-starved-a-standby.md)
+- [other-670: a renewed key's old ID could set its cap, but not lift it](other-670-an-old-id-lifted-no-cap.md)

@@ -18,6 +18,11 @@ A line in `revoked-keys` could also revoke a changed nodes' key, as only ID 0 wa
 **From a renewal to its old ID.** A node cannot compute the old ID, but can compute the renewal of each ID that it meets. `RevokedKeys` now counts an ID as revoked if its renewal is (`RenewedKeyTest.revokingARenewalRevokesItsOldId`).
 During a change that costs a cache of 1 or 2 MiB, and three keyed hashes at each miss.
 
-**Still open.** A successor is a keyed hash, so it leads neither back nor across two changes. Without `issued-keys`, revoking a renewal does not tell the relays of its old ID, so a kept ticket works there until the change finishes; `key revoke` says so and fails, but `Connection.revoke` cannot.
-An ID from before two changes does not lead to the present one. Recording each pair needs a mandatory record, and so a new cluster version, and room in every checkpoint.
-A successor that kept the ID's low 40 bits would need no record, but 0.2.0 has already issued hashed ones.
+**One serial number for all of a key's IDs.** A successor was a keyed hash, so it led neither back nor across two changes, and a relay could not compute it. A renewal now keeps the ID's low 40 bits, and changes only the root's label.
+Nodes, relays and `revoked-keys` compare those bits, and so do the caps. Recording each pair in the log would instead have needed a mandatory record, and room in every checkpoint.
+`RenewedKeyTest` shows it for a relay, and for a revocation and a cap across two changes. `RenewedKeyIT` shows it for the commands, without `issued-keys`.
+
+It costs a third place in the log for the revocation of an old ID, as 0.2.0 may have issued the hashed successor. The two IDs of such a pair have a cap each, as in that release.
+New serial numbers are even, unlike every hashed one, so `key revoke` can tell that they hide no earlier ID. Two of 10,000 keys share one with a chance of 1 in 11,000, and then share a cap and a revocation, but no rights.
+
+**Still open, for renewals by 0.2.0 alone.** Its pairs are in no log, and follow only from a root. Relays never have that, and the next change of the nodes' key exists to discard it. So only `issued-keys` can link such IDs for good.

@@ -421,7 +421,7 @@ class KeyChangesIT {
         }
     }
 
-    private static Path add(ProcessCluster cluster, String name, String role) {
+    static Path add(ProcessCluster cluster, String name, String role) {
         Path key = cluster.folder.resolve(name + ".key");
         cluster.run("key", "add", "--role", role, "--out", key).succeeds();
         return key;
@@ -468,14 +468,14 @@ class KeyChangesIT {
                 () -> ProcessCluster.get("http://" + relay + "/metrics").contains("kestrel_subscribers 2"));
     }
 
-    private static void startAndSwitch(ProcessCluster cluster) {
+    static void startAndSwitch(ProcessCluster cluster) {
         for (String step : List.of("start", "switch")) {
             cluster.run("key", "rotate", step).succeeds();
             restart(cluster, 0, 1, 2);
         }
     }
 
-    private static void restart(ProcessCluster cluster, int... ids) {
+    static void restart(ProcessCluster cluster, int... ids) {
         for (int id : ids) {
             cluster.node(id).terminate().succeeds();
             cluster.start(id);

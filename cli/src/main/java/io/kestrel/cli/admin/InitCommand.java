@@ -84,7 +84,7 @@ public final class InitCommand implements Runnable {
         ClusterFile.write(file, id, names(nodes), names(relays), settings);
         Key nodeKey = Key.found(id, random);
         KeyFile.write(file.resolveSibling(KeyFile.NODE), nodeKey);
-        Grant operator = new Grant(random.nextLong(), Grant.Role.ADMIN, 0, Integer.MAX_VALUE);
+        Grant operator = new Grant(nodeKey.newKeyId(random), Grant.Role.ADMIN, 0, Integer.MAX_VALUE);
         KeyFile.write(file.resolveSibling(KeyFile.OPERATOR), nodeKey.issue(operator));
         new KeyRegister(file).noteIssued("operator", operator);
         RevokedKeysFile.beside(file).create();

@@ -10,9 +10,11 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.status.AdminChange;
 import io.kestrel.client.status.AdminClient;
 import io.kestrel.client.status.NodeState;
+import io.kestrel.transport.Key;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -61,38 +63,54 @@ final class KeyCapCommand implements Runnable {
             throw new UsageException("Give either a size from 1B to 2GB, or --remove.");
         }
         long keyId = NamedKey.find(target, client).id();
-        AdminChange change = bytesPerSecond != null
-                ? AdminChange.cap(keyId, bytesPerSecond.intValue())
-                : removes ? AdminChange.cap(keyId, 0) : AdminChange.nothing(keyId);
+        Operator operator = client.operator();
+        AdminClient.Report ruling = commit(operator, AdminChange.nothing(keyId), timeout);
+        long newestId = ruling.newestRoot() | Key.serialOf(keyId);
         if (bytesPerSecond != null || removes) {
-            applyToOtherIds(keyId, change.amount());
-        }
-        AdminClient.Report ruling = commit(client.operator(), change, timeout);
-        int cap = ruling.sharedCap();
-        long inForce = cap != 0 ? cap : capOfFile(ruling, keyId);
-        String id = HexFormat.of().toHexDigits(keyId);
-        String source = cap == 0 ? ", by key_rates in the cluster file." : ".";
-        output.print(
-                "Key " + id + (inForce == 0 ? " has no cap." : " may publish " + inForce + " bytes a second" + source),
-                Output.object().put("id", id).put("bytes_per_s", inForce == 0 ? null : inForce));
-    }
-
-    /** A leader of 0.2.0 does not say, and goes by the ID's own line. */
-    private long capOfFile(AdminClient.Report ruling, long keyId) {
-        return ruling.fileCap() >= 0
-                ? ruling.fileCap()
-                : client.cluster().settings().keyBytesPerSecond().getOrDefault(keyId, 0L);
-    }
-
-    /** A leader of 0.2.0 needs an entry for each ID of a renewed key. An old ID's can be removed alone, as that release's `key renew` advises. */
-    private void applyToOtherIds(long keyId, int cap) {
-        List<Long> ids = new KeyRegister(client.file()).liveIdsOfSameKey(keyId);
-        for (long id : ids) {
-            boolean isOldIdFreed = removes && keyId != ids.getLast() && target.matches(NamedKey.ID_PATTERN);
-            if (id != keyId && !isOldIdFreed) {
-                AdminClient.Report _ = commit(client.operator(), AdminChange.cap(id, cap), timeout);
+            for (long id : idsToChange(keyId, newestId)) {
+                ruling = commit(operator, AdminChange.cap(id, removes ? 0 : bytesPerSecond.intValue()), timeout);
             }
         }
+        long cap = capInForce(operator, ruling, keyId);
+        String text = "Key " + describe(keyId, cap, ruling);
+        if (cap == 0 && newestId != keyId) {
+            // A retired ID shares nothing, but whoever names it means the key.
+            AdminClient.Report renewal = commit(operator, AdminChange.nothing(newestId), timeout);
+            long capOfRenewal = capInForce(operator, renewal, newestId);
+            text += capOfRenewal == 0 ? "" : " Its renewal " + describe(newestId, capOfRenewal, renewal);
+        }
+        output.print(
+                text,
+                Output.object().put("id", HexFormat.of().toHexDigits(keyId)).put("bytes_per_s", cap == 0 ? null : cap));
+    }
+
+    /**
+     * The named ID comes last. A leader of 0.2.0 needs an entry for each ID. Any leader takes the removal of an old ID's entry for that ID's
+     * retirement, so only the newest ID lifts a key's cap.
+     */
+    private SequencedSet<Long> idsToChange(long keyId, long newestId) {
+        SequencedSet<Long> ids = new LinkedHashSet<>(new KeyRegister(client.file()).liveIdsOfSameKey(keyId));
+        if (removes) {
+            ids.add(newestId);
+        }
+        ids.addLast(keyId);
+        return ids;
+    }
+
+    private static String describe(long keyId, long cap, AdminClient.Report ruling) {
+        String source = ruling.sharedCap() == 0 ? ", by key_rates in the cluster file." : ".";
+        return HexFormat.of().toHexDigits(keyId)
+                + (cap == 0 ? " has no cap." : " may publish " + cap + " bytes a second" + source);
+    }
+
+    /** From the log or else from key_rates; 0 if there is none. A leader of 0.2.0 does not tell its key_rates, and goes by the ID's own line. */
+    static long capInForce(Operator operator, AdminClient.Report ruling, long keyId) {
+        if (ruling.sharedCap() != 0) {
+            return ruling.sharedCap();
+        }
+        return ruling.fileCap() >= 0
+                ? ruling.fileCap()
+                : operator.cluster().settings().keyBytesPerSecond().getOrDefault(keyId, 0L);
     }
 
     /** Returns what the leader says once the change is committed. */

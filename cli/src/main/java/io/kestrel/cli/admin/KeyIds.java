@@ -5,6 +5,7 @@ import io.kestrel.cli.cluster.KeyRegister;
 import io.kestrel.cli.process.Errors;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.status.AdminClient;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Roots;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.OptionalLong;
 
 /**
  * The IDs that changes of the nodes' key have given one key, as far as this folder can tell. The nodes' key computes an ID's successor,
- * whether or not the key has been renewed yet. Only the register leads back from a successor.
+ * whether or not the key has been renewed yet. A node or relay of 0.2.0 must be told each of them.
  *
  * @param all the oldest first
  * @param isFirstKnown whether the register shows that the key had no ID before the first of those
@@ -38,8 +39,8 @@ record KeyIds(List<Long> all, boolean isFirstKnown, OptionalLong lastIssued) {
             Errors.say(e.getMessage());
         }
         Key key = strongestKey(client);
-        if (key.roots() != null && key.givesSuccessorTo(all.getLast())) {
-            all.add(key.successorOf(all.getLast()));
+        if (key.roots() != null) {
+            all.addAll(key.possibleSuccessorsOf(all.getLast()));
         }
         return new KeyIds(List.copyOf(all), isFirstKnown, lastIssued);
     }
@@ -66,11 +67,21 @@ record KeyIds(List<Long> all, boolean isFirstKnown, OptionalLong lastIssued) {
                 && member.oldestRoot() == Roots.label(nodeKey.roots().oldest());
     }
 
-    /** Whether the key has no further ID under any root that those members accept. */
+    /** Whether the key works under no further ID of any root that those members accept. */
     boolean isWhole(Collection<AdminClient.Report> members) {
         return members.stream()
                 .filter(member -> member.oldestRoot() != member.newestRoot())
-                .allMatch(member ->
-                        Roots.haveSameLabel(all.getLast(), member.newestRoot()) && (all.size() > 1 || isFirstKnown));
+                .allMatch(member -> namesBothIds(member) || isKnownBySerial(member));
+    }
+
+    private boolean namesBothIds(AdminClient.Report member) {
+        return Roots.haveSameLabel(all.getLast(), member.newestRoot()) && (all.size() > 1 || isFirstKnown);
+    }
+
+    /** Once the version has been raised, every node and relay goes by serial numbers. Those do not lead back from a renewal by 0.2.0. */
+    private boolean isKnownBySerial(AdminClient.Report member) {
+        boolean mayHideOldId =
+                Roots.haveSameLabel(all.getFirst(), member.newestRoot()) && Key.mayBeHashedSuccessor(all.getFirst());
+        return member.clusterVersion() > ClusterVersion.FIRST && !mayHideOldId;
     }
 }

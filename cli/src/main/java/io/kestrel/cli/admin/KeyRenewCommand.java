@@ -13,7 +13,6 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -78,35 +77,30 @@ final class KeyRenewCommand implements Runnable {
         }
         Operator operator = new Operator(cluster.cluster(), nodeKey.asClient());
         AdminClient.Report state = KeyCapCommand.commit(operator, AdminChange.nothing(old.keyId()), timeout);
-        long freshId = nodeKey.successorOf(old.keyId());
+        KeyRegister register = new KeyRegister(cluster.file());
+        // If release 0.2.0 has renewed another copy of this file, the two must stay one key.
+        long hashedId = nodeKey.hashedSuccessorOf(old.keyId());
+        long freshId = register.names().containsKey(hashedId) ? hashedId : nodeKey.successorOf(old.keyId());
         AdminClient.Report freshState = KeyCapCommand.commit(operator, AdminChange.nothing(freshId), timeout);
-        // A revocation that was never confirmed may yet take effect, and would miss the new ID.
-        boolean isNoted =
-                Arrays.stream(RevokedKeysFile.beside(cluster.file()).read()).anyMatch(id -> id == old.keyId());
+        // A revocation that was never confirmed may yet take effect.
+        boolean isNoted = RevokedKeysFile.beside(cluster.file()).lists(old.keyId());
         if (state.isRevoked() || freshState.isRevoked() || isNoted) {
             throw new KestrelException(
                     file + " has been revoked; leave it out, or make a new key with `kestrel key add`.");
         }
         Grant fresh = new Grant(freshId, old.role(), old.firstClient(), old.lastClient(), old.readLimit());
-        long cap = state.cap() != 0
-                ? state.cap()
-                : state.fileCap() >= 0
-                        ? state.fileCap()
-                        : cluster.cluster().settings().keyBytesPerSecond().getOrDefault(old.keyId(), 0L);
+        long cap = KeyCapCommand.capInForce(operator, state, old.keyId());
         if (cap != 0 && freshState.cap() == 0) {
             AdminChange change = AdminChange.cap(fresh.keyId(), Math.clamp(cap, 1, Integer.MAX_VALUE));
             AdminClient.Report _ = KeyCapCommand.commit(operator, change, timeout, noRoomFor(file));
         }
-        KeyRegister register = new KeyRegister(cluster.file());
         register.noteRenewed(register.names().getOrDefault(old.keyId(), KeyCommand.nameOf(file)), old.keyId(), fresh);
         KeyFile.write(file, nodeKey.issue(fresh));
         return fresh;
     }
 
     private String noRoomFor(Path file) {
-        return "The log has no room for a second cap of %s, so %d of the %d files are left; restart the clients of the renewed keys,"
-                        .formatted(file, files.size() - files.indexOf(file), files.size())
-                + " run `kestrel key cap ID --remove` with each ID that `kestrel key list --json` gives under \"renews\""
-                + " (or with any, if there is none yet), and run this again.";
+        return "The log has no room for the cap of %s, so %d of the %d files are left; lift another key's with `kestrel key cap --remove`, and run this again."
+                .formatted(file, files.size() - files.indexOf(file), files.size());
     }
 }

@@ -127,11 +127,13 @@ final class KeyRotateCommand implements Runnable {
     private void retireOldKeys(Key key, Operator operator, Stragglers left) {
         if (key.roots().accepted().size() == 1 && left.behind().isEmpty() && absent.containsAll(left.silent())) {
             new KeyRegister(cluster.file())
-                    .retire(key::givesSuccessorTo, (oldId, freshId) -> handOverCap(operator, oldId, freshId));
+                    .retire(
+                            key::givesSuccessorTo,
+                            (oldId, freshId) -> handOverCap(operator, oldId, key.newestIdOf(freshId)));
         }
     }
 
-    /** Frees the old ID's place in the log, once its renewal no longer depends on that entry. */
+    /** Frees the old ID's place in the log, once its renewal no longer depends on that entry. An entry that the register does not lead to stays, and holds for every later ID. */
     private void handOverCap(Operator operator, long oldId, long freshId) {
         AdminClient.Report fresh = KeyCapCommand.commit(operator, AdminChange.nothing(freshId), timeout);
         if (fresh.cap() != fresh.sharedCap()) {

@@ -3,6 +3,7 @@ package io.kestrel.cli.cluster;
 import io.kestrel.cli.process.Errors;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.OperatorFile;
+import io.kestrel.transport.Key;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -40,6 +41,11 @@ public record RevokedKeysFile(Path path) {
             Errors.say("The revocation cannot be noted in " + path
                     + "; note its ID yourself, in case a loss must ever be accepted.");
         }
+    }
+
+    /** Whether the file names that key, by any ID that has its serial number. */
+    public boolean lists(long keyId) {
+        return Arrays.stream(read()).anyMatch(listed -> Key.serialOf(listed) == Key.serialOf(keyId));
     }
 
     public long[] read() {

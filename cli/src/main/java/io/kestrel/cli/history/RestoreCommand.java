@@ -174,8 +174,7 @@ public final class RestoreCommand implements Runnable {
     /** Every key that reads the whole stream can sign a backup, and so could sign a forgery. */
     private void requireTrusted(Grant author) {
         String id = HexFormat.of().toHexDigits(author.keyId());
-        if (Arrays.stream(RevokedKeysFile.beside(options.file()).read())
-                .anyMatch(revoked -> revoked == author.keyId())) {
+        if (RevokedKeysFile.beside(options.file()).lists(author.keyId())) {
             throw new KestrelException(
                     "The backup was signed by key " + id
                             + ", which has been revoked, so it may be forged; give the head that `kestrel backup` printed as --head, or use another backup.");

@@ -14,20 +14,31 @@ public final class RevokedKeys {
     private volatile long[] forGood = {};
     private volatile long[] unlogged = {};
 
-    private volatile LongUnaryOperator renewalOf = LongUnaryOperator.identity();
+    private volatile long[] serials = {};
+    private volatile long[] serialsForGood = {};
+    private volatile LongUnaryOperator serialOf = LongUnaryOperator.identity();
+    private volatile LongUnaryOperator hashedRenewalOf = LongUnaryOperator.identity();
 
-    /** From now on an ID counts as revoked if its renewal does. The lists still hold only the IDs that were named. */
-    public void followRenewals(LongUnaryOperator renewals) {
-        renewalOf = renewals;
+    /**
+     * From now on an ID counts as revoked if any ID of the same key does. The lists still hold only the IDs that were named.
+     *
+     * @param serialOfId the part of an ID that its renewals keep
+     * @param hashedRenewalOfId the ID that release 0.2.0 may have renewed it to, or else the ID itself
+     */
+    public synchronized void followRenewals(LongUnaryOperator serialOfId, LongUnaryOperator hashedRenewalOfId) {
+        serialOf = serialOfId;
+        hashedRenewalOf = hashedRenewalOfId;
+        serials = withSerials(new long[0], all);
+        serialsForGood = withSerials(new long[0], forGood);
     }
 
     public boolean contains(long keyId) {
-        return hasEitherId(all, keyId);
+        return hasKey(serials, keyId);
     }
 
     /** Whether no new leader can undo the key's revocation, so that its holder may be told. */
     public boolean containsForGood(long keyId) {
-        return hasEitherId(forGood, keyId);
+        return hasKey(serialsForGood, keyId);
     }
 
     /** Whether the log has a revocation of that very ID. */
@@ -60,19 +71,20 @@ public final class RevokedKeys {
                 .toArray();
         if (news.length > 0) {
             long[] lacking = without(news, all);
-            all = with(all, news);
-            forGood = with(forGood, news);
+            add(news);
+            onCommitted(news);
             unlogged = with(unlogged, lacking);
         }
     }
 
     synchronized void onLogged(long... keyIds) {
-        all = with(all, keyIds);
+        add(keyIds);
         unlogged = without(unlogged, with(new long[0], keyIds));
     }
 
     synchronized void onCommitted(long... keyIds) {
         forGood = with(forGood, keyIds);
+        serialsForGood = withSerials(serialsForGood, keyIds);
     }
 
     /** The log no longer has them. */
@@ -80,7 +92,17 @@ public final class RevokedKeys {
         long[] sorted = with(new long[0], keyIds);
         long[] undone = without(sorted, forGood);
         all = without(all, undone);
+        serials = Arrays.stream(all).map(serialOf).sorted().toArray();
         unlogged = with(unlogged, without(sorted, undone));
+    }
+
+    private void add(long[] keyIds) {
+        all = with(all, keyIds);
+        serials = withSerials(serials, keyIds);
+    }
+
+    private long[] withSerials(long[] sorted, long[] keyIds) {
+        return with(sorted, Arrays.stream(keyIds).map(serialOf).toArray());
     }
 
     /** Merges from the end, so that adding one key to thousands is little more than a copy. */
@@ -104,9 +126,14 @@ public final class RevokedKeys {
         return Arrays.stream(keys).filter(key -> !has(sorted, key)).toArray();
     }
 
-    private boolean hasEitherId(long[] sorted, long keyId) {
-        long renewal = sorted.length == 0 ? keyId : renewalOf.applyAsLong(keyId);
-        return has(sorted, keyId) || (renewal != keyId && has(sorted, renewal));
+    private boolean hasKey(long[] sortedSerials, long keyId) {
+        if (sortedSerials.length == 0) {
+            return false;
+        }
+        long serial = serialOf.applyAsLong(keyId);
+        long renewal = hashedRenewalOf.applyAsLong(keyId);
+        return (serial != 0 && has(sortedSerials, serial))
+                || (renewal != keyId && has(sortedSerials, serialOf.applyAsLong(renewal)));
     }
 
     private static boolean has(long[] sorted, long keyId) {

@@ -1,6 +1,7 @@
 package io.kestrel.transport;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -20,7 +21,17 @@ public record Key(long clusterId, Grant grant, Secret write, Roots roots) {
 
     /** Whether that is the ID of the nodes' key, under any root. */
     public static boolean isNodesId(long keyId) {
-        return (keyId & Roots.SERIAL_MASK) == 0;
+        return serialOf(keyId) == 0;
+    }
+
+    /** The part of an ID that renewals keep. IDs with the same serial number are one key, which anybody can tell without a secret or a record. */
+    public static long serialOf(long keyId) {
+        return keyId & Roots.SERIAL_MASK;
+    }
+
+    /** False for every ID from {@link #newKeyId}, and its renewals. See {@link #hashedSuccessorOf}. */
+    public static boolean mayBeHashedSuccessor(long keyId) {
+        return (keyId & 1) != 0;
     }
 
     /** The current root; null unless this is the nodes' key. */
@@ -35,15 +46,25 @@ public record Key(long clusterId, Grant grant, Secret write, Roots roots) {
         return issue(clusterId, other, new Grant(keyId, Grant.Role.NODE, 0, 0));
     }
 
-    /** For the nodes' key: an ID for a new key that descends from the current root. */
+    /** For the nodes' key: an ID for a new key that descends from the current root. It is even, unlike a {@link #hashedSuccessorOf}. */
     public long newKeyId(RandomGenerator random) {
-        return Roots.label(root()) | random.nextLong(1, Roots.SERIAL_MASK + 1);
+        return Roots.label(root()) | (random.nextLong(2, Roots.SERIAL_MASK + 1) & ~1L);
     }
 
-    /** For the nodes' key: the ID that replaces an older root's. It is always the same, so all copies of a key stay one key. */
+    /** For the nodes' key: the ID that replaces an older root's, however many changes ago that root was current. */
     public long successorOf(long keyId) {
+        return Roots.label(roots.newest()) | serialOf(keyId);
+    }
+
+    /** For the nodes' key: the ID that {@code key renew} of 0.2.0 gives instead. It has another serial number, and so leads nowhere once this root is gone. */
+    public long hashedSuccessorOf(long keyId) {
         Secret newest = roots.newest();
-        return Roots.label(newest) | (newest.derive("successor", keyId).firstWord() & Roots.SERIAL_MASK) | 1;
+        return Roots.label(newest) | serialOf(newest.derive("successor", keyId).firstWord()) | 1;
+    }
+
+    /** For the nodes' key: every ID that a renewal may have given that one under the newest root. */
+    public List<Long> possibleSuccessorsOf(long keyId) {
+        return givesSuccessorTo(keyId) ? List.of(hashedSuccessorOf(keyId), successorOf(keyId)) : List.of();
     }
 
     /** For the nodes' key: whether that ID is from before its latest change, finished or not. */

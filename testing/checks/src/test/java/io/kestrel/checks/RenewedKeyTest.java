@@ -7,6 +7,8 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.UncheckedCommands;
 import io.kestrel.client.status.AdminChange;
 import io.kestrel.client.status.AdminChange.Verdict;
+import io.kestrel.server.relay.Relay;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
@@ -84,10 +86,64 @@ class RenewedKeyTest {
         assertThat(rig.nodes[rig.leader()].isRevoked(newId)).isTrue();
     }
 
+    @Test
+    void capOfAnIdFromBeforeTwoChangesHoldsForThePresentOne() {
+        Key again = changedAgain();
+        cap(oldId, CAP);
+        List.of(switched, finished, again).forEach(rig::handOut);
+
+        assertThat(rig.administer(again, AdminChange.nothing(again.successorOf(newId)))
+                        .sharedCap())
+                .isEqualTo(CAP);
+    }
+
+    @Test
+    void revokingAnOldIdRevokesTheRenewalThatTheEarlierReleaseGaveIt() {
+        rig.handOut(switched);
+        rig.await("it is committed", operator().revoke(oldId)::isDone);
+
+        assertThat(rig.nodes[rig.leader()].isRevoked(switched.hashedSuccessorOf(oldId)))
+                .isTrue();
+    }
+
+    @Test
+    void revokingARenewalByTheEarlierReleaseRevokesItsOldId() {
+        rig.handOut(switched);
+        rig.await("it is committed", operator().revoke(switched.hashedSuccessorOf(oldId))::isDone);
+
+        assertThat(rig.nodes[rig.leader()].isRevoked(oldId)).isTrue();
+    }
+
     @KnownIssue("access-251")
     @Test
+    void revokingAnIdThatTheEarlierReleaseRenewedTwoChangesAgoRevokesThePresentOne() {
+        Key again = changedAgain();
+        List.of(switched, finished, again).forEach(rig::handOut);
+
+        rig.await("it is committed", operator().revoke(oldId)::isDone);
+
+        assertThat(rig.nodes[rig.leader()].isRevoked(again.successorOf(switched.hashedSuccessorOf(oldId))))
+                .isTrue();
+    }
+
+    @Test
+    void relayTakesARenewalsRevocationForItsOldIdsToo() {
+        rig.handOut(switched);
+        Machine host = rig.fabric.addMachine();
+        Program program = host.start("relay");
+        Relay relay =
+                new Relay(program.host(), rig.cluster, rig.key(Grant.Role.RELAY, 0), host.address(8000), List.of());
+        relay.workers().forEach(program::run);
+
+        rig.await("it is committed", operator().revoke(newId)::isDone);
+        rig.await("the relay has it", () -> relay.isRevoked(newId));
+
+        assertThat(relay.isRevoked(oldId)).isTrue();
+    }
+
+    @Test
     void revokingAnIdFromBeforeTwoChangesRevokesThePresentOne() {
-        Key again = finished.with(new Roots(Secret.random(rig.world.random()), null, finished.root()));
+        Key again = changedAgain();
         List.of(switched, finished, again).forEach(rig::handOut);
 
         rig.await("it is committed", operator().revoke(oldId)::isDone);
@@ -114,6 +170,10 @@ class RenewedKeyTest {
         rig.world.runFor(SECOND);
 
         assertThat(rig.nodes).noneMatch(node -> node.isRevoked(nodesId));
+    }
+
+    private Key changedAgain() {
+        return finished.with(new Roots(Secret.random(rig.world.random()), null, finished.root()));
     }
 
     private Verdict cap(long keyId, int bytesPerSecond) {

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -111,6 +112,7 @@ public final class Relay implements AutoCloseable {
             this.terms = stream.terms;
             this.readers = new ReaderCensus(host, stream);
             replicatedState = new ReplicatedState(cluster.id(), settings.geometry());
+            replicatedState.revokedKeys().followRenewals(Key::serialOf, LongUnaryOperator.identity());
             DiskScheduler scheduler = new DiskScheduler(clock, settings, terms::commit, counters);
             ArchiveReader archive =
                     new ArchiveReader(host, terms, StrideSource.NONE, settings.geometry(), scheduler, null, _ -> -1);

@@ -26,6 +26,7 @@ import io.kestrel.server.disk.ReadClass;
 import io.kestrel.server.ownership.StoreGuard;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.SharedStream;
+import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import java.util.Objects;
 import java.util.Set;
@@ -83,7 +84,7 @@ public final class NodeStorage implements AutoCloseable {
         this.witness = new DurabilityMark(memory, node.cluster().id(), node.id());
         this.chain = new Chain(node.geometry());
         this.replicatedState = new ReplicatedState(node.cluster().id(), node.geometry());
-        replicatedState.revokedKeys().followRenewals(new RenewalCache(node.key())::renewalOf);
+        replicatedState.revokedKeys().followRenewals(Key::serialOf, new RenewalCache(node.key())::renewalOf);
         this.markerMac = new AesMarkerMac(node);
         this.guard = coldStore == null
                 ? null

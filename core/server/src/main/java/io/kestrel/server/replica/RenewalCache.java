@@ -4,7 +4,7 @@ import io.kestrel.transport.Key;
 import org.agrona.collections.Hashing;
 
 /**
- * Gives an old ID's renewal while the nodes' key is being changed, for any thread. That takes keyed hashes, so a direct-mapped cache
+ * Gives an old ID's {@link Key#hashedSuccessorOf} while the nodes' key is being changed, for any thread. That takes keyed hashes, so a direct-mapped cache
  * keeps them off a message's path. Entries are immutable, so a race only repeats the work.
  */
 final class RenewalCache {
@@ -30,7 +30,7 @@ final class RenewalCache {
         int slot = Hashing.hash(keyId, SLOTS - 1);
         Entry entry = entries[slot];
         if (entry == null || entry.keyId != keyId) {
-            entry = new Entry(keyId, nodeKey.newestIdOf(keyId));
+            entry = new Entry(keyId, nodeKey.givesSuccessorTo(keyId) ? nodeKey.hashedSuccessorOf(keyId) : keyId);
             entries[slot] = entry;
         }
         return entry.renewal;

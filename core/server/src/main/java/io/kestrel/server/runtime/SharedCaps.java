@@ -3,9 +3,12 @@ package io.kestrel.server.runtime;
 import io.kestrel.client.status.AdminChange;
 import io.kestrel.consensus.KeyCaps;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.Roots;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -81,10 +84,14 @@ public record SharedCaps(Key nodeKey, KeyCaps.Table logged) {
         return logged.bytesPerSecondByKey().keySet().stream().filter(condition).findFirst();
     }
 
+    /** Of one key's entries the newest ID's holds, or else that of the ID which still works, or else the least. */
     private void addTo(Map<Long, Long> caps, Map<Long, ? extends Number> source) {
-        source.forEach((keyId, cap) -> {
-            long newest = nodeKey.newestIdOf(keyId);
-            caps.put(newest, (source.containsKey(newest) ? source.get(newest) : cap).longValue());
-        });
+        Comparator<Long> byPrecedence = Comparator.<Long, Boolean>comparing(id -> !nodeKey.givesSuccessorTo(id))
+                .thenComparing(id ->
+                        Roots.haveSameLabel(id, Roots.label(nodeKey.roots().oldest())))
+                .thenComparing(id -> -source.get(id).longValue());
+        Map<Long, Long> holders = new TreeMap<>();
+        source.keySet().forEach(id -> holders.merge(nodeKey.newestIdOf(id), id, BinaryOperator.maxBy(byPrecedence)));
+        holders.forEach((newest, id) -> caps.put(newest, source.get(id).longValue()));
     }
 }

@@ -25,6 +25,8 @@ import io.kestrel.transport.Key;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.TokenBucket;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -437,8 +439,10 @@ public final class RequestProcessor {
             }
             return Answer.DONE;
         }
-        // A key's renewal goes with it, even if the asker knows of none.
-        for (long revoked : new long[] {argument, nodeKey.newestIdOf(argument)}) {
+        // Release 0.2.0 renews to another serial number, and its nodes and relays know each ID only by its own record.
+        List<Long> ids = new ArrayList<>(nodeKey.possibleSuccessorsOf(argument));
+        ids.addFirst(argument);
+        for (long revoked : ids) {
             if (!replicatedState.revokedKeys().isLogged(revoked)) {
                 if (!replicatedState.hasRoomForRevocation(client == Request.FROM_RESERVE)) {
                     return Answer.FULL;
