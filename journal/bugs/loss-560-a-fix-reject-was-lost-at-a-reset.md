@@ -9,6 +9,11 @@
 **Tried, and undone.** The gateway kept each Reject in a file until a TestRequest confirmed it. After a reset it came again under the ClOrdID, as its RefSeqNum would name another message.
 An independent check then sent the mended order under the same ClOrdID as it logged on. The old reject crossed it, so the broker was told that an order was rejected which was live, and traded. That is worse than no answer to an order that never entered.
 
-**To try next.** Put the malformed order into the stream as a rejected one, so that it has an ordinary report and its ClOrdID is used up.
+**Fix.** `UnconfirmedRejects` keeps the request until a TestRequest is answered. If a reset has come between, it goes into the stream as a rejected one. So it has an ordinary report, and its ClOrdID is used up.
+One thread decides whether that or a mended order takes the ClOrdID, so an order is rejected or entered, and never both.
+Publishing every malformed order at once would need no file, but a broker that got the Reject could then no longer mend the order under its ClOrdID.
 
-**Test.** The case `fix-reject-is-lost-at-a-reset`, which is expected to fail.
+**Test.** `FixSessionIT.malformedRequestsWhoseRejectsAResetHasDiscardedAreReportedUnlessTheyAreMendedFirst`.
+
+**Cost.** In such sessions, a TestRequest and two synced writes of a small file for each group of Rejects. A broker that got a Reject but did not confirm it gets a report too.
+A message with no ClOrdID of its own cannot be named after a reset, so a Reject remains its only answer.

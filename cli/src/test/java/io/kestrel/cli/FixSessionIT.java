@@ -80,6 +80,28 @@ class FixSessionIT extends FixVenue {
     }
 
     @Test
+    void malformedRequestsWhoseRejectsAResetHasDiscardedAreReportedUnlessTheyAreMendedFirst() throws IOException {
+        restartWith("NonStopSession=Y\nResetOnLogon=Y");
+        RawFixConnection first = connect().send(RESET, order(2, "heard").replace("44=100", "44=cheap"));
+        first.send(
+                        answerTo(first.await("35=1"), 3),
+                        order(4, "lost").replace("54=2", "54=?"),
+                        "35=H 34=5 49=ALICE 11=lost 55=KES 54=2",
+                        order(6, "mended").replace("44=100", "44=cheap"),
+                        "35=F 34=7 49=ALICE 11=cancel 55=KES")
+                .await("45=7");
+        restartGateway();
+
+        RawFixConnection second = connect().send(RESET, order(2, "mended"));
+        second.send(answerTo(second.await("35=1"), 3), order(4, "lost").replaceFirst(" ", " 97=Y "), order(5, "heard"))
+                .await("11=heard 150=0");
+
+        assertThat(second.received("11=lost")).singleElement().asString().contains("150=8");
+        assertThat(second.received("11=mended")).singleElement().asString().contains("150=0");
+        assertThat(second.received("35=9 11=cancel 102=99")).hasSize(1);
+    }
+
+    @Test
     void connectionThatIsResetDuringItsLogonLeavesNoOrderInTheBook() throws IOException {
         for (int i = 0; i < 12; i++) {
             RawFixConnection crashing = connect().send(RESET, order(2, "a" + i));
@@ -357,6 +379,10 @@ class FixSessionIT extends FixVenue {
 
     private static String logon(int number) {
         return "35=A 34=" + number + " 49=ALICE 98=0 108=30 554=alice-example";
+    }
+
+    private static String answerTo(String testRequest, int number) {
+        return "35=0 34=" + number + " 49=ALICE 112=" + MessageUtils.getStringField(testRequest, 112);
     }
 
     private static String logout(int number) {

@@ -108,7 +108,8 @@ public final class FixGateway {
                     outputs.streamId(),
                     outputs::firstPositionFrom,
                     () -> entry.cancelAll().join());
-            FixSession session = new FixSession(settings, entry, messages, outbox);
+            UnconfirmedRejects rejects = new UnconfirmedRejects(fileOf(client, "rejects"), messages, entry);
+            FixSession session = new FixSession(settings, entry, messages, outbox, rejects);
             sessions.put(id, session);
             startThread("requests-" + client, entry::followRequests);
             startThread("reports-" + client, () -> outputs.follow(session::wake));

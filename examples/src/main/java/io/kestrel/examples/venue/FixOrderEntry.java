@@ -1,5 +1,7 @@
 package io.kestrel.examples.venue;
 
+import static io.kestrel.examples.venue.FixRequest.MAX_TEXT_LENGTH;
+
 import io.kestrel.client.Delivery;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
@@ -42,7 +44,6 @@ import quickfix.field.Symbol;
  * <p>A gateway that has lost its copy of the requests may not recognise a resend. It then enters none, until an original shows that the resends are over.
  */
 final class FixOrderEntry {
-    private static final int MAX_TEXT_LENGTH = 64;
     private static final int BAD_AMOUNT = 0;
     private static final CompletableFuture<Long> NO_ORDER = CompletableFuture.completedFuture(-1L);
 
@@ -105,6 +106,19 @@ final class FixOrderEntry {
             var _ = pipeline.latest().thenRun(() -> IoUtil.delete(doubtFile.toFile(), true));
         }
         return pipeline.latest();
+    }
+
+    /**
+     * Publishes a request that got a Reject, unless its ClOrdID is in use. That uses the ClOrdID up, so no order can be entered under it while the
+     * report is on its way.
+     */
+    CompletableFuture<?> rejectInStream(FixRequest malformed) {
+        if (!byClOrdId.containsKey(malformed.clOrdId())) {
+            FixRequest request = doubtsResends && !malformed.isCancel() ? malformed.with(Problem.IN_DOUBT) : malformed;
+            byte[] bytes = new Receipt(Optional.empty(), request.note()).request();
+            remember(request, pipeline.add(CompletableFuture.completedFuture(bytes)));
+        }
+        return byClOrdId.get(malformed.clOrdId());
     }
 
     private boolean isPublished(FixRequest request) {

@@ -1,7 +1,6 @@
 package io.kestrel.examples.venue;
 
 import io.kestrel.client.Delivery;
-import io.kestrel.examples.venue.FixRequest.Problem;
 import io.kestrel.service.Output;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -182,16 +181,19 @@ final class FixReports {
 
     private Message cancelReject(FixRequest request) {
         OrderState order = orderNamed(request.origClOrdId(), request);
-        int reason = order.status == OrdStatus.REJECTED ? CxlRejReason.UNKNOWN_ORDER : CxlRejReason.TOO_LATE_TO_CANCEL;
+        int reason = switch (request.problem()) {
+            case DUPLICATE -> CxlRejReason.DUPLICATE_CLORDID_RECEIVED;
+            case MALFORMED -> CxlRejReason.OTHER;
+            default ->
+                order.status == OrdStatus.REJECTED ? CxlRejReason.UNKNOWN_ORDER : CxlRejReason.TOO_LATE_TO_CANCEL;
+        };
         Message reject = new OrderCancelReject();
         reject.setString(OrderID.FIELD, order.id);
         reject.setString(ClOrdID.FIELD, request.clOrdId());
         reject.setString(OrigClOrdID.FIELD, request.origClOrdId());
         reject.setChar(OrdStatus.FIELD, order.status);
         reject.setChar(CxlRejResponseTo.FIELD, CxlRejResponseTo.ORDER_CANCEL_REQUEST);
-        reject.setInt(
-                CxlRejReason.FIELD,
-                request.problem() == Problem.DUPLICATE ? CxlRejReason.DUPLICATE_CLORDID_RECEIVED : reason);
+        reject.setInt(CxlRejReason.FIELD, reason);
         return reject;
     }
 

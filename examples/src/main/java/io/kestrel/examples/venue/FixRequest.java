@@ -8,7 +8,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import quickfix.Message;
+import quickfix.field.ClOrdID;
+import quickfix.field.MsgType;
 import quickfix.field.OrdRejReason;
+import quickfix.field.OrigClOrdID;
+import quickfix.field.Symbol;
 
 /**
  * What the gateway must remember of a FIX order or cancel in order to answer it. It travels through the engine as a {@link Receipt}'s note.
@@ -20,6 +25,11 @@ record FixRequest(
         int msgSeqNum, String clOrdId, String origClOrdId, String symbol, char side, Problem problem, long run) {
     /** Of a request that release 0.2.0 published. */
     static final long UNKNOWN_RUN = 0;
+
+    static final int MAX_TEXT_LENGTH = 64;
+
+    /** The longest ClOrdID with which a malformed request's note still fits a {@link Receipt}. */
+    private static final int MAX_REPORTED_LENGTH = 128;
 
     /** Why the gateway rejects a request. */
     enum Problem {
@@ -33,7 +43,10 @@ record FixRequest(
         PRICE(OrdRejReason.OTHER, "Price must be in whole cents, from 0.01 to 10000.00."),
         IN_DOUBT(
                 OrdRejReason.STALE_ORDER,
-                "This resend was not entered, as the original may have been; reconcile it with the venue.");
+                "This resend was not entered, as the original may have been; reconcile it with the venue."),
+        MALFORMED(
+                OrdRejReason.OTHER,
+                "This request got a Reject before the last reset; mend it, and choose a new ClOrdID.");
 
         final int ordRejReason;
         final String text;
@@ -61,6 +74,37 @@ record FixRequest(
         } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
             return Optional.empty();
         }
+    }
+
+    /** What a report can repeat of a message that got a Reject. Empty unless that is an order or a cancel, with a ClOrdID to report under. */
+    static Optional<FixRequest> ofMalformed(Message message, int msgSeqNum, long run) {
+        String type = message.getHeader().getOptionalString(MsgType.FIELD).orElse("");
+        boolean isCancel = type.equals(MsgType.ORDER_CANCEL_REQUEST);
+        char side = textOf(message, quickfix.field.Side.FIELD, 1)
+                .filter(text -> text.matches("[1-9A-G]"))
+                .map(text -> text.charAt(0))
+                .orElse(quickfix.field.Side.UNDISCLOSED);
+        return textOf(message, ClOrdID.FIELD, MAX_REPORTED_LENGTH)
+                .filter(_ -> isCancel || type.equals(MsgType.ORDER_SINGLE))
+                .map(clOrdId -> new FixRequest(
+                        msgSeqNum,
+                        clOrdId,
+                        isCancel
+                                ? textOf(message, OrigClOrdID.FIELD, MAX_TEXT_LENGTH)
+                                        .orElse("NONE")
+                                : "",
+                        textOf(message, Symbol.FIELD, MAX_TEXT_LENGTH).orElse("[N/A]"),
+                        side,
+                        Problem.MALFORMED,
+                        run));
+    }
+
+    private static Optional<String> textOf(Message message, int tag, int maxLength) {
+        return message.getOptionalString(tag).filter(text -> !text.isEmpty() && text.length() <= maxLength);
+    }
+
+    FixRequest with(Problem other) {
+        return new FixRequest(msgSeqNum, clOrdId, origClOrdId, symbol, side, other, run);
     }
 
     String note() {

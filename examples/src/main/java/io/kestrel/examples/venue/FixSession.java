@@ -47,6 +47,7 @@ final class FixSession extends ApplicationAdapter implements Responder {
     private final FixOrderEntry entry;
     private final GroupCommitStore store;
     private final FixOutbox outbox;
+    private final UnconfirmedRejects rejects;
     private final Session session;
     private final Queue<FixConnection> newConnections = new ConcurrentLinkedQueue<>();
     private final Semaphore wakeUps = new Semaphore(0);
@@ -57,11 +58,18 @@ final class FixSession extends ApplicationAdapter implements Responder {
 
     private Duration heartbeat = Duration.ZERO;
 
-    FixSession(FixSettings settings, FixOrderEntry entry, GroupCommitStore store, FixOutbox outbox) throws ConfigError {
+    FixSession(
+            FixSettings settings,
+            FixOrderEntry entry,
+            GroupCommitStore store,
+            FixOutbox outbox,
+            UnconfirmedRejects rejects)
+            throws ConfigError {
         this.settings = settings;
         this.entry = entry;
         this.store = store;
         this.outbox = outbox;
+        this.rejects = rejects;
         session = settings.newSession(this, store);
     }
 
@@ -118,9 +126,13 @@ final class FixSession extends ApplicationAdapter implements Responder {
             session.next();
             dropConnectionIfOver();
             takeNewConnection();
+            if (mayReport()) {
+                rejects.ask(session);
+            }
             if (outbox.handOver(session, mayReport())) {
                 wake();
             }
+            rejects.save();
             store.commit();
         }
         entry.pipeline.latest().join();
@@ -135,13 +147,14 @@ final class FixSession extends ApplicationAdapter implements Responder {
             }
             session.setHeartBeatInterval(seconds);
             heartbeat = Duration.ofSeconds(seconds);
+        } else if (typeOf(message).equals(MsgType.HEARTBEAT)) {
+            message.getOptionalString(TestReqID.FIELD).ifPresent(rejects::onHeartbeat);
         }
     }
 
     @Override
     public void fromApp(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
-        CompletableFuture<?> sequenced =
-                entry.onMessage(message, store.getCreationTime().toInstant().toEpochMilli());
+        CompletableFuture<?> sequenced = entry.onMessage(message, store.run());
         store.countOnlyAfter(sequenced);
         var _ = sequenced.thenRun(this::wake);
     }
@@ -152,6 +165,12 @@ final class FixSession extends ApplicationAdapter implements Responder {
         if (message.isAdmin() && !typeOf(message).equals(MsgType.REJECT)) {
             throw new DoNotSend();
         }
+        rejects.onSent(message);
+    }
+
+    @Override
+    public void toAdmin(Message message, SessionID id) {
+        rejects.onSent(message);
     }
 
     @Override
@@ -206,10 +225,14 @@ final class FixSession extends ApplicationAdapter implements Responder {
             if (header.isSetField(MsgSeqNum.FIELD)
                     && settings.id.getBeginString().equals(MessageUtils.getStringField(text, BeginString.FIELD))) {
                 store.noteArrival(header.getInt(MsgSeqNum.FIELD));
+                if (settings.resetsItself) {
+                    rejects.onArrival(header.getInt(MsgSeqNum.FIELD), message);
+                }
             }
             session.next(message);
             if (typeOf(message).equals(MsgType.LOGON) || typeOf(message).equals(MsgType.RESEND_REQUEST)) {
                 outbox.askAgain();
+                rejects.askAgain();
             }
         } catch (InvalidMessage e) {
             // The next message shows the gap, and this one is then asked for again.

@@ -195,6 +195,10 @@ final class GroupCommitStore implements MessageStore {
     }
 
     /** The time of the last reset, which names the present run of sequence numbers. */
+    long run() {
+        return creationTime.toInstant().toEpochMilli();
+    }
+
     @Override
     public Date getCreationTime() {
         return creationTime;
