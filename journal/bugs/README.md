@@ -470,3 +470,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [slow-17: a stall passed for a full link](slow-17-a-stall-passed-for-a-full-link.md)
 - [slow-690: the backlog of a stalled write starved a standby's copy](slow-690-a-stalls-backlog-starved-a-standby.md)
 - [other-670: a renewed key's old ID could set its cap, but not lift it](other-670-an-old-id-lifted-no-cap.md)
+- [crash-671: a snapshot that could not be downloaded hid the older ones](crash-671-a-failed-download-hid-older-snapshots.md)
+- [other-672: a slow handler was blamed on the cluster](other-672-a-slow-handler-was-blamed-on-the-cluster.md)
+- [other-673: a service got a gateway's advice after an accepted loss](other-673-a-service-got-a-gateways-advice.md)

@@ -6,8 +6,10 @@
 
 **Cause.** Only the lack of a source raised an alert.
 
-**Fix.** So do outputs that have waited for 10 s while the copy reads the stream's end. The alert gives a node's rejection, if there is one. The copy goes on trying, since a rejection is only one node's claim.
+**Fix.** So do outputs that have waited for 10 s while the copy reads the stream's end. The alert gives a node's rejection, if there is one.
 
-**Test.** `ServiceLimitsTest.copyThatReadsButCannotPublishAlertsOnce`.
+That first fix left the copy idle for good. It now stops once, for 10 s, no node has accepted its key and two have rejected it. One node's word is not enough, as that node may have the wrong `node.key`.
 
-**Cost.** None.
+**Test.** `ServiceLimitsTest.copyThatReadsButCannotPublishAlertsOnce` and `copyWhoseKeyIsRetiredStopsAndSaysSo`.
+
+**Cost.** The nodes share no secret with a retired key, so their word cannot be proved. Whoever is on the path to all of them could already hold a copy up, and can now make it stop.

@@ -222,6 +222,11 @@ public final class Connection implements AutoCloseable {
         return members.rejection();
     }
 
+    /** Whether no node accepts the key, and several have said so. Unlike a revocation, that is not authenticated. */
+    public boolean isKeyRejected() {
+        return members.isKeyRejected();
+    }
+
     /** A clause for an error message, if this connection knows of no leader that it can talk to, and some node speaks another wire version. */
     public Optional<String> versionMismatch() {
         boolean hasLeader = leader.line != null && !leader.line.handshake.isRunning();

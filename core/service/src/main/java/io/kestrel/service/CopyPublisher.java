@@ -61,6 +61,10 @@ final class CopyPublisher implements AutoCloseable {
                 && outputs.lagBytes() < CatchUpGate.LEVEL_BYTES;
     }
 
+    boolean isKeyRejected() {
+        return twin.isKeyRejected() || timeRequester.isKeyRejected();
+    }
+
     String whyStuck() {
         return twin.whyUnanswered();
     }

@@ -8,9 +8,12 @@ final class LastingTrouble {
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(10);
     private static final long NEVER = Long.MAX_VALUE;
 
+    /** A longer gap between two checks is the copy's own pause, as in a slow handler, in which it could not notice that the trouble had passed. */
+    private static final long MAX_GAP_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final NanoClock clock;
-    private long dueNs = NEVER;
-    private boolean hasAlerted;
+    private long seenNs = NEVER;
+    private long lastedNs;
 
     LastingTrouble(NanoClock clock) {
         this.clock = clock;
@@ -18,14 +21,14 @@ final class LastingTrouble {
 
     boolean needsAlert(boolean isPresent) {
         if (!isPresent) {
-            dueNs = NEVER;
-            hasAlerted = false;
-        } else if (dueNs == NEVER) {
-            dueNs = clock.nanoTime() + PATIENCE_NS;
-        } else if (!hasAlerted && clock.nanoTime() >= dueNs) {
-            hasAlerted = true;
-            return true;
+            seenNs = NEVER;
+            lastedNs = 0;
+            return false;
         }
-        return false;
+        boolean hasAlerted = lastedNs >= PATIENCE_NS;
+        long nowNs = clock.nanoTime();
+        lastedNs += seenNs == NEVER ? 0 : Math.min(nowNs - seenNs, MAX_GAP_NS);
+        seenNs = nowNs;
+        return !hasAlerted && lastedNs >= PATIENCE_NS;
     }
 }

@@ -80,13 +80,13 @@ final class SnapshotMirror {
                 Optional<Upload> next = readable().stream()
                         .filter(upload -> local.map(upload::isNewerThan).orElse(true) && !tried.contains(upload))
                         .findFirst();
-                if (next.isEmpty() || download(next.get())) {
+                Optional<String> fault = next.isEmpty() ? Optional.empty() : download(next.get());
+                if (fault.isEmpty()) {
                     return;
                 }
                 tried.add(next.get());
                 if (readable().contains(next.get())) {
-                    alerts.accept("The snapshot " + next.get().name + " in " + store
-                            + " is damaged, and was passed over; delete it.");
+                    alerts.accept("The snapshot " + next.get().name + " in " + store + " " + fault.get());
                 } else {
                     overtaken++;
                 }
@@ -145,17 +145,14 @@ final class SnapshotMirror {
         uploaded = mark;
     }
 
-    /** Returns false if the snapshot is damaged, or has gone. */
-    private boolean download(Upload upload) throws IOException {
+    /** Returns the end of an alert, unless the snapshot is now in the folder. */
+    private Optional<String> download(Upload upload) throws IOException {
         Path draft = folder.newDraft();
         try {
             store.download(upload.name, draft);
-            return folder.adopt(draft);
+            return folder.adopt(draft) ? Optional.empty() : Optional.of("is damaged, and was passed over; delete it.");
         } catch (IOException | RuntimeException e) {
-            if (readable().contains(upload)) {
-                throw e;
-            }
-            return false;
+            return Optional.of("cannot be fetched (" + e + "), and was passed over; check that store.");
         } finally {
             Files.deleteIfExists(draft);
         }

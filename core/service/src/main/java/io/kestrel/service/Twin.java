@@ -32,6 +32,10 @@ final class Twin implements Publisher.Listener, AutoCloseable {
         return work;
     }
 
+    boolean isKeyRejected() {
+        return connection.isKeyRejected();
+    }
+
     /** A clause for an alert. */
     String whyUnanswered() {
         return connection
@@ -57,6 +61,9 @@ final class Twin implements Publisher.Listener, AutoCloseable {
     }
 
     static KestrelException cannotPublish(int client, Failure why) {
-        return new KestrelException("Service " + client + " cannot publish: " + why.reason() + ".");
+        String reason = why == Failure.LOST || why == Failure.INTERRUPTED
+                ? "the cluster has lost part of the stream; reconcile the outputs that survive, and start the service under a new client ID, with a firstPosition"
+                : why.reason();
+        return new KestrelException("Service " + client + " cannot publish: " + reason + ".");
     }
 }

@@ -32,6 +32,7 @@ class SnapshotMirrorTest {
         final Map<String, byte[]> uploads = new HashMap<>();
         int overtakenDownloads;
         boolean throwsIfGone;
+        int failingDownloads;
 
         @Override
         public List<String> list() {
@@ -45,6 +46,9 @@ class SnapshotMirrorTest {
 
         @Override
         public void download(String name, Path file) throws IOException {
+            if (failingDownloads-- > 0) {
+                throw new IOException("access denied");
+            }
             if (overtakenDownloads-- > 0) {
                 replaceEverySnapshot();
             }
@@ -72,6 +76,18 @@ class SnapshotMirrorTest {
         assertThat(folder("fresh").newestMark(VERSION).map(mark -> mark.input().position()))
                 .contains(position);
         assertThat(alerts).isEmpty();
+    }
+
+    @Test
+    void fetchPassesOverASnapshotThatCannotBeDownloaded() throws IOException {
+        replaceEverySnapshot();
+        store.failingDownloads = 1;
+
+        mirror("fresh").fetch();
+
+        assertThat(folder("fresh").newestMark(VERSION).map(mark -> mark.input().position()))
+                .contains(position - 1);
+        assertThat(alerts).singleElement().asString().contains("access denied");
     }
 
     @Test

@@ -13,6 +13,8 @@ import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.Roots;
+import io.kestrel.transport.Secret;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -46,10 +48,12 @@ class ServiceLimitsTest {
         long poisonSeq;
         Exception poison;
         int handled;
+        Runnable onHandled = () -> {};
 
         @Override
         public void onMessage(Message message, Context context) {
             handled++;
+            onHandled.run();
             context.emit(message.client(), new byte[answerBytes]);
             if (message.seq() == poisonSeq) {
                 LangUtil.rethrowUnchecked(poison);
@@ -145,7 +149,46 @@ class ServiceLimitsTest {
         disaster.awaitHealthy();
         disaster.world.runFor(5 * SECOND);
 
-        assertThat(deaths).singleElement().asString().contains("cannot publish: the cluster has lost");
+        assertThat(deaths)
+                .singleElement()
+                .asString()
+                .contains("cannot publish: the cluster has lost", "under a new client ID");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "false, true", "false, false"})
+    void copyWhoseKeyIsRetiredStopsAndSaysSo(boolean sharesMemory, boolean publishes) {
+        rig = new Rig();
+        Key switched = switchNodesKey();
+        ServiceCopy copy = start(sharesMemory ? rig.hosts.getFirst() : rig.outside, new Answering(), 0).copy;
+        if (publishes) {
+            copy.promote();
+        }
+        rig.world.runFor(SECOND);
+
+        rig.handOut(switched.with(new Roots(switched.root())));
+        rig.world.runFor(20 * SECOND);
+
+        assertThat(deaths).singleElement().asString().contains("do not accept its key");
+    }
+
+    @Test
+    void copyThatIsHeldUpWhileAnOutputIsOnItsWayDoesNotBlameTheCluster() {
+        rig = new Rig();
+        Answering service = new Answering();
+        Copy slow = start(rig.fabric.addMachine(), service, 0);
+        new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+        rig.await("it has an output", () -> service.handled == 1);
+        slow.copy.promote();
+        rig.await("that is in", () -> slow.copy.matchedOutputs() == 1);
+        service.onHandled = slow.program::pause;
+        new Sender(rig, rig.outside, 2).awaitOpen().publish(1);
+
+        rig.world.runFor(11 * SECOND);
+        slow.program.resume();
+        rig.await("the next is in", () -> slow.copy.matchedOutputs() == 2);
+
+        assertThat(alerts).isEmpty();
     }
 
     @Test
@@ -164,6 +207,12 @@ class ServiceLimitsTest {
         rig.world.runFor(25 * SECOND);
 
         assertThat(alerts).singleElement().asString().contains("cannot publish");
+    }
+
+    private Key switchNodesKey() {
+        Key switched = rig.nodeKey.with(new Roots(Secret.random(rig.world.random()), null, rig.nodeKey.root()));
+        rig.handOut(switched);
+        return switched;
     }
 
     private Copy start(Machine machine, Service service, long firstPosition) {
