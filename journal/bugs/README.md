@@ -473,3 +473,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [crash-671: a snapshot that could not be downloaded hid the older ones](crash-671-a-failed-download-hid-older-snapshots.md)
 - [other-672: a slow handler was blamed on the cluster](other-672-a-slow-handler-was-blamed-on-the-cluster.md)
 - [other-673: a service got a gateway's advice after an accepted loss](other-673-a-service-got-a-gateways-advice.md)
+- [other-674: caps that nobody needed filled their table](other-674-needless-caps-filled-the-table.md)

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import java.nio.file.StandardOpenOption;
 import static io.kestrel.cli.KeyChangesIT.add;
 import static io.kestrel.cli.KeyChangesIT.restart;
 import static io.kestrel.cli.KeyChangesIT.startAndSwitch;
@@ -22,8 +23,11 @@ class RenewedKeyIT {
             Path revoked = add(cluster, "revoked", "publish");
             Path oldCapped = Files.copy(capped, cluster.folder.resolve("capped.old"));
             Path oldRevoked = Files.copy(revoked, cluster.folder.resolve("revoked.old"));
+            Path listed = add(cluster, "listed", "publish");
+            String rates = "key_rates = \"%016x=20KB\"\n".formatted(KeyFile.read(listed).grant().keyId());
+            Files.writeString(cluster.file, rates, StandardOpenOption.APPEND);
             startAndSwitch(cluster);
-            cluster.run("key", "renew", capped, revoked, cluster.folder.resolve(KeyFile.OPERATOR))
+            cluster.run("key", "renew", capped, revoked, listed, cluster.folder.resolve(KeyFile.OPERATOR))
                     .succeeds();
             Files.delete(cluster.folder.resolve("issued-keys"));
 
@@ -36,6 +40,7 @@ class RenewedKeyIT {
             cluster.run("key", "cap", capped, "10KB").succeeds();
             cluster.run("key", "rotate", "finish", "--shut-out").succeeds();
             restart(cluster, 0, 1, 2);
+            softly.assertThat(capOf(cluster, listed)).contains("20000 bytes a second, by key_rates");
             softly.assertThat(capOf(cluster, oldCapped)).contains("10000 bytes");
             cluster.run("key", "cap", oldCapped, "--remove").succeeds();
             softly.assertThat(capOf(cluster, capped)).contains("no cap");

@@ -1,5 +1,6 @@
 package io.kestrel.cli.admin;
 
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.KeyRegister;
 import io.kestrel.cli.cluster.Operator;
@@ -90,7 +91,9 @@ final class KeyRenewCommand implements Runnable {
         }
         Grant fresh = new Grant(freshId, old.role(), old.firstClient(), old.lastClient(), old.readLimit());
         long cap = KeyCapCommand.capInForce(operator, state, old.keyId());
-        if (cap != 0 && freshState.cap() == 0) {
+        // Only a leader of 0.2.0, or another serial number, keeps the old ID's cap from holding for the new.
+        boolean needsOwnCap = state.clusterVersion() == ClusterVersion.FIRST || freshId == hashedId;
+        if (needsOwnCap && cap != 0 && freshState.cap() == 0) {
             AdminChange change = AdminChange.cap(fresh.keyId(), Math.clamp(cap, 1, Integer.MAX_VALUE));
             AdminClient.Report _ = KeyCapCommand.commit(operator, change, timeout, noRoomFor(file));
         }

@@ -66,6 +66,20 @@ class RenewedKeyTest {
     }
 
     @Test
+    void fullTableOfCapsGivesUpThatOfARevokedKey() {
+        rig.handOut(switched);
+        long id = 1;
+        while (cap(id, CAP) == Verdict.DONE) {
+            id++;
+        }
+
+        rig.await("it is committed", operator().revoke(1)::isDone);
+
+        assertThat(cap(id, CAP)).isEqualTo(Verdict.DONE);
+        assertThat(cap(id + 1, CAP)).isEqualTo(Verdict.TOO_MANY_CAPS);
+    }
+
+    @Test
     void removingARenewalsCapRemovesItsOldIdsToo() {
         rig.handOut(switched);
         cap(oldId, CAP);

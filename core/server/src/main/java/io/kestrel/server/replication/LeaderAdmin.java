@@ -89,11 +89,11 @@ final class LeaderAdmin implements AdminService.Authority {
     private Verdict cap(AdminChange asked, long capsRevision, long askerKeyId) {
         KeyCaps caps = state.keyCaps();
         SharedCaps shared = new SharedCaps(node.key(), caps.inForce());
-        AdminChange change = shared.nextStep(asked, caps.isFull()).orElse(null);
+        AdminChange change = shared.nextStep(asked, caps.isFull(), state::isRevokedForGood).orElse(null);
         if (change == null) {
             return Verdict.DONE;
         }
-        if (caps.isFull() && !shared.findsPlaceFor(asked)) {
+        if (caps.isFull() && !shared.findsPlaceFor(asked, state::isRevokedForGood)) {
             return Verdict.TOO_MANY_CAPS;
         }
         if (capsRevision == caps.inForce().revision()

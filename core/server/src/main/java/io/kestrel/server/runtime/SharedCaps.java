@@ -1,5 +1,6 @@
 package io.kestrel.server.runtime;
 
+import java.util.function.LongPredicate;
 import io.kestrel.client.status.AdminChange;
 import io.kestrel.consensus.KeyCaps;
 import io.kestrel.transport.Key;
@@ -46,17 +47,17 @@ public record SharedCaps(Key nodeKey, KeyCaps.Table logged) {
     }
 
     /** Whether that change can be made in a table that is full. */
-    public boolean findsPlaceFor(AdminChange change) {
+    public boolean findsPlaceFor(AdminChange change, LongPredicate isRevoked) {
         return change.amount() == 0
-                || superseded().isPresent()
+                || needless(isRevoked).isPresent()
                 || entryOfSameKey(change, _ -> true).isPresent();
     }
 
     /**
-     * The next record that the change needs; empty once it is made. A full table gives up an old ID's entry that its renewal has too.
+     * The next record that the change needs; empty once it is made. A full table gives up a revoked key's entry, or an old ID's that its renewal has too.
      * If it has no such entry, it takes a renewal's as one more, which makes the old ID's the next to go.
      */
-    public Optional<AdminChange> nextStep(AdminChange change, boolean isFull) {
+    public Optional<AdminChange> nextStep(AdminChange change, boolean isFull, LongPredicate isRevoked) {
         long keyId = change.keyId();
         boolean isOldId = nodeKey.givesSuccessorTo(keyId);
         if (isOldId && change.amount() == 0) {
@@ -68,7 +69,7 @@ public record SharedCaps(Key nodeKey, KeyCaps.Table logged) {
             return differing.map(id -> AdminChange.cap(id, change.amount()));
         }
         return Optional.of(
-                isFull ? superseded().map(id -> AdminChange.cap(id, 0)).orElse(change) : change);
+                isFull ? needless(isRevoked).map(id -> AdminChange.cap(id, 0)).orElse(change) : change);
     }
 
     private Optional<Long> entryOfSameKey(AdminChange change, Predicate<Long> condition) {
@@ -76,8 +77,8 @@ public record SharedCaps(Key nodeKey, KeyCaps.Table logged) {
         return firstEntry(id -> nodeKey.newestIdOf(id) == newest && condition.test(id));
     }
 
-    private Optional<Long> superseded() {
-        return firstEntry(id -> nodeKey.givesSuccessorTo(id) && logged.of(nodeKey.successorOf(id)) != 0);
+    private Optional<Long> needless(LongPredicate isRevoked) {
+        return firstEntry(id -> isRevoked.test(id) || (nodeKey.givesSuccessorTo(id) && logged.of(nodeKey.successorOf(id)) != 0));
     }
 
     private Optional<Long> firstEntry(Predicate<Long> condition) {
