@@ -1,6 +1,5 @@
 package io.kestrel.cli;
 
-import java.nio.file.StandardOpenOption;
 import static io.kestrel.cli.KeyChangesIT.add;
 import static io.kestrel.cli.KeyChangesIT.restart;
 import static io.kestrel.cli.KeyChangesIT.startAndSwitch;
@@ -9,6 +8,7 @@ import io.kestrel.client.os.KeyFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.assertj.core.api.AutoCloseableSoftAssertions;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +24,8 @@ class RenewedKeyIT {
             Path oldCapped = Files.copy(capped, cluster.folder.resolve("capped.old"));
             Path oldRevoked = Files.copy(revoked, cluster.folder.resolve("revoked.old"));
             Path listed = add(cluster, "listed", "publish");
-            String rates = "key_rates = \"%016x=20KB\"\n".formatted(KeyFile.read(listed).grant().keyId());
+            String rates = "key_rates = \"%016x=20KB\"\n"
+                    .formatted(KeyFile.read(listed).grant().keyId());
             Files.writeString(cluster.file, rates, StandardOpenOption.APPEND);
             startAndSwitch(cluster);
             cluster.run("key", "renew", capped, revoked, listed, cluster.folder.resolve(KeyFile.OPERATOR))

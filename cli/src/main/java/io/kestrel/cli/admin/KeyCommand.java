@@ -265,7 +265,10 @@ public final class KeyCommand {
             KeyRegister register = new KeyRegister(client.file());
             KeyIds ids = KeyIds.of(keyId, client);
             List<Long> keyIds = ids.all().reversed();
-            if (keyIds.stream().map(Key::serialOf).toList().contains(Key.serialOf(client.key().grant().keyId()))) {
+            if (keyIds.stream()
+                    .map(Key::serialOf)
+                    .toList()
+                    .contains(Key.serialOf(client.key().grant().keyId()))) {
                 throw new KestrelException(
                         "A key cannot revoke itself; make another admin key, and pass it with --key.");
             }

@@ -1,6 +1,5 @@
 package io.kestrel.cli.admin;
 
-import io.kestrel.log.ClusterVersion;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.KeyRegister;
 import io.kestrel.cli.cluster.Operator;
@@ -10,6 +9,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.status.AdminChange;
 import io.kestrel.client.status.AdminClient;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.nio.file.Path;

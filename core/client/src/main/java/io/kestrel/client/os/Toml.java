@@ -58,7 +58,8 @@ final class Toml {
         } catch (CharacterCodingException e) {
             throw new KestrelException(file + " is not text in UTF-8; save it in that encoding.", e);
         } catch (IOException e) {
-            throw new KestrelException("Cannot read " + file + "; check that it is a text file in UTF-8 that you may read.", e);
+            throw new KestrelException(
+                    "Cannot read " + file + "; check that it is a text file in UTF-8 that you may read.", e);
         } catch (KestrelException e) {
             throw new KestrelException("In " + file + ", " + e.getMessage(), e);
         }

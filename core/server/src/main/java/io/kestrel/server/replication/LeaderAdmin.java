@@ -89,7 +89,8 @@ final class LeaderAdmin implements AdminService.Authority {
     private Verdict cap(AdminChange asked, long capsRevision, long askerKeyId) {
         KeyCaps caps = state.keyCaps();
         SharedCaps shared = new SharedCaps(node.key(), caps.inForce());
-        AdminChange change = shared.nextStep(asked, caps.isFull(), state::isRevokedForGood).orElse(null);
+        AdminChange change =
+                shared.nextStep(asked, caps.isFull(), state::isRevokedForGood).orElse(null);
         if (change == null) {
             return Verdict.DONE;
         }

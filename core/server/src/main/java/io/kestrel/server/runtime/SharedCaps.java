@@ -1,6 +1,5 @@
 package io.kestrel.server.runtime;
 
-import java.util.function.LongPredicate;
 import io.kestrel.client.status.AdminChange;
 import io.kestrel.consensus.KeyCaps;
 import io.kestrel.transport.Key;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -78,7 +78,8 @@ public record SharedCaps(Key nodeKey, KeyCaps.Table logged) {
     }
 
     private Optional<Long> needless(LongPredicate isRevoked) {
-        return firstEntry(id -> isRevoked.test(id) || (nodeKey.givesSuccessorTo(id) && logged.of(nodeKey.successorOf(id)) != 0));
+        return firstEntry(
+                id -> isRevoked.test(id) || (nodeKey.givesSuccessorTo(id) && logged.of(nodeKey.successorOf(id)) != 0));
     }
 
     private Optional<Long> firstEntry(Predicate<Long> condition) {
