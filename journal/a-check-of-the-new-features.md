@@ -59,3 +59,4 @@ Both replacements pass on the two builds on which the old tests were reported to
 
 A forgery with new checksums, in the longest log after a total power loss, holds the cluster up until the operator deletes that segment (hang-144).
 Its node sees what a true copy would see beside two old copies that have gone on. Dropping the segment by itself could therefore destroy the only copy of acknowledged messages.
+It was [fixed later](bugs/hang-144-a-forged-longest-log-held-the-cluster.md): the node gives way, and keeps the segment.

@@ -109,6 +109,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-560: a FIX Reject was lost at a reset](loss-560-a-fix-reject-was-lost-at-a-reset.md)
 - [loss-603: rolled-back voters ignore a standby that knows more](loss-603-voters-ignore-a-standby-that-knows-more.md)
 - [loss-610: rolled-back voters ignore a relay that knows more](loss-610-voters-ignore-a-relay-that-knows-more.md)
+- [loss-611: a dead node's `--accept-loss` still founded a history](loss-611-a-dead-nodes-offer-founded-a-history.md)
+- [loss-612: clones wrote to the store of a real node that had no leader](loss-612-clones-overlooked-a-running-node.md)
+- [loss-613: a drill on copies that were called moved named the real members](loss-613-moved-copies-named-the-real-members.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -424,6 +427,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-656: a running program can be left knowing no member](hang-656-a-program-knows-no-member.md)
 - [hang-657: a subscription that nobody read hid new members](hang-657-an-unread-subscription-hid-new-members.md)
 - [hang-658: a relay with a larger `segment` than the nodes' never started](hang-658-a-relay-with-large-segments-never-started.md)
+- [hang-144: a forged longest log held the cluster up](hang-144-a-forged-longest-log-held-the-cluster.md)
+- [hang-614: two formatted founders found no added voter](hang-614-two-formatted-founders-found-no-added-voter.md)
+- [hang-615: a new member inherited a removed one's size limit](hang-615-a-new-member-inherited-a-size-limit.md)
 - [slow-1: on thin links, readers raise the publishers' p99 by more than half](slow-1-readers-raise-the-p99.md)
 - [slow-3: on a saturated disk, publishers wait for seconds while a node catches up](slow-3-a-catch-up-on-a-saturated-disk.md)
 - [slow-4: at peak, small envelopes could keep the sequencer behind for seconds](slow-4-small-envelopes-kept-the-sequencer-behind.md)

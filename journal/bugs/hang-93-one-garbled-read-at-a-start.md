@@ -9,9 +9,10 @@ A checkpoint that passed its first reading and failed its second ended the start
 
 **Fix.** The log breaks off, and a checkpoint or a slot is damaged, only if a second read says so too.
 
-**Still open.** A block that is garbled twice in a row, or [fails 22 reads](loss-90-a-passing-read-error-taken-for-a-bad-sector.md) while other blocks are read, is damage to all appearances; any longer wait would only move that line.
-The mark on the disk cannot be taken back when the block returns, as the node may have voted or been written to meanwhile. No byte is deleted, so accepting the loss then loses nothing.
+**Second fix.** A block that fails throughout a start is damage to all appearances, so the disk must be marked. We first held that the mark could never be taken back, as the node may have been written to meanwhile.
+But the node knows whether it has. The mark is now provisional if a short log is its only cause, and comes with the position that the log had reached. A later start that reads that far, and finds no break, takes it back.
+It becomes final when the node hears a leader or stands for election, as its log could then pass that position and still lack an acknowledged tail.
 
-**Tests.** `PassingReadErrorTest.oneGarbledReadInEachNodesStart...`; `clusterComesBackOnceBlocks...` is expected to fail.
+**Tests.** `PassingReadErrorTest.oneGarbledReadInEachNodesStart...` and `clusterComesBack...`; `markOfALogThatBrokeOff...` in `StandingTest` and `ElectionTest`.
 
-**Cost.** A start reads one more stride at the log's end, and one for each spare file.
+**Cost.** A start reads one more stride at the log's end, and one for each spare file. `ballot` has one more byte. The position did not fit its sector, and has the file `unreadable-end`.

@@ -6,6 +6,8 @@
 
 **Cause.** An ID without an accepted root's label was taken for a retired one. The ID that `init` draws has no label.
 
-**Fix.** That one ID does not count as retired while the leader accepts the founders' root. Only `node.key` shows that, beside the cluster file or given with `--key` (which the first fix overlooked). Without it the command still revokes such a key and cannot confirm it, as in [access-251](../../docs/known-issues.md).
+**Fix.** That one ID does not count as retired while the leader accepts the founders' root. At first only `node.key` showed that, so away from it the command still failed. The leader now says so in `AdminState`.
 
-**Test.** The one that found it, and `KeyChangesIT.operatorsFirstKeyIsRevokedWithANodesKeyFromElsewhere`.
+**Test.** The one that found it, and `KeyChangesIT.operatorsFirstKeyIsRevoked...`, with and without `node.key`.
+
+**Cost.** One optional byte. A leader of 0.2.0 does not send it, so until that is upgraded the confirmation takes `node.key`.

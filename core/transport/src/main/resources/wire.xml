@@ -557,5 +557,6 @@
     <field name="verdict" id="13" type="uint8"/>
     <field name="sharedCap" id="14" type="int32" sinceVersion="8" description="With a verdict: the log's cap that holds for the subject, whichever of its IDs has it"/>
     <field name="fileCap" id="15" type="int64" sinceVersion="8" description="Likewise, that of the leader's key_rates"/>
+    <field name="hasFoundersRoot" id="16" type="int8" sinceVersion="8" description="1 if the node still accepts the root that init drew"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -272,6 +272,19 @@ class KeyChangesIT {
         }
     }
 
+    @Test
+    void operatorsFirstKeyIsRevokedAwayFromTheNodesKey() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path deputy = add(cluster, "deputy", "admin");
+            Files.delete(cluster.folder.resolve(KeyFile.NODE));
+
+            cluster.run("key", "revoke", cluster.folder.resolve(KeyFile.OPERATOR), "--key", deputy)
+                    .succeeds();
+
+            cluster.run("status").failsWith(1, "has been revoked");
+        }
+    }
+
     private static int capAfter(Operator operator, AdminChange change) {
         return operator.administer(change, it -> it.ruling().isPresent(), Run.PATIENCE)
                 .ruling()

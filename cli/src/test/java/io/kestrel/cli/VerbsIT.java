@@ -126,6 +126,21 @@ class VerbsIT {
     }
 
     @Test
+    void pubWithAClosedStdinPublishesNothingWithoutTheLauncherEither() {
+        ProcessBuilder shell = new ProcessBuilder(
+                "sh",
+                "-c",
+                "exec \"$0/bin/java\" -jar \"$KESTREL_JAR\" pub --client=4131 <&-",
+                System.getProperty("java.home"));
+        shell.environment().put("KESTREL_CLUSTER", cluster.file.toString());
+        try (Run pub = new Run(cluster.folder, shell)) {
+            pub.failsWith(1, "Cannot read stdin");
+        }
+
+        assertThat(cluster.replay("--client=4131")).isEmpty();
+    }
+
+    @Test
     void pubCarriesOnAfterTheLastNumberAndARetryGetsItsFirstPosition() {
         List<JsonNode> first = cluster.pub("a\nb\n", "--client=3").succeeds().json();
         List<JsonNode> again =

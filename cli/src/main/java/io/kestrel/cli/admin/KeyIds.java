@@ -60,9 +60,14 @@ record KeyIds(List<Long> all, boolean isFirstKnown, OptionalLong lastIssued) {
 
     /** The ID that {@code init} gives the operator's key has no label, but is not retired while the founders' root is accepted. */
     boolean isOperatorsUnderFoundersRoot(AdminClient.Report member, ClientOptions client) {
+        return "operator".equals(new KeyRegister(client.file()).names().get(all.getFirst()))
+                && (member.hasFoundersRoot() || showsFoundersRoot(member, client));
+    }
+
+    /** A node of 0.2.0 does not say so itself. */
+    private static boolean showsFoundersRoot(AdminClient.Report member, ClientOptions client) {
         Key nodeKey = client.key().roots() == null && client.hasNodeKey() ? client.nodeKey(null) : client.key();
         return nodeKey.roots() != null
-                && "operator".equals(new KeyRegister(client.file()).names().get(all.getFirst()))
                 && nodeKey.grant().keyId() == 0
                 && member.oldestRoot() == Roots.label(nodeKey.roots().oldest());
     }

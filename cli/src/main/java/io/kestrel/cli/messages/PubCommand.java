@@ -15,6 +15,8 @@ import io.kestrel.client.Via;
 import io.kestrel.log.Topic;
 import io.kestrel.transport.Request;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -141,12 +143,22 @@ public final class PubCommand implements Callable<Integer> {
     /** The printer cannot tell a reader that has died from one that waits, so a failure here ends the process. */
     private void readInput(Gateway gateway) {
         try {
+            requireOpenStdin();
             publishLines(gateway);
             unprinted.put(END);
         } catch (IOException e) {
             Termination.exit(Errors.report(new KestrelException("Cannot read stdin (" + e.getMessage() + ").", e)));
         } catch (InterruptedException | RuntimeException e) {
             Termination.exit(Errors.report(e));
+        }
+    }
+
+    /** If the JVM starts with no descriptor 0, its file of classes gets that number. The launcher prevents that, but {@code java -jar} does not. */
+    private static void requireOpenStdin() throws IOException {
+        Path stdin = Path.of("/proc/self/fd/0");
+        Path classes = Path.of(System.getProperty("java.home"), "lib", "modules");
+        if (Files.isRegularFile(stdin) && Files.isRegularFile(classes) && Files.isSameFile(stdin, classes)) {
+            throw new IOException("it is closed");
         }
     }
 

@@ -218,6 +218,7 @@ public final class Election {
             voter.markDisk(
                     voter.state().disk() == DiskState.FORMATTED && commit == 0 ? DiskState.INTACT : DiskState.LOST);
         }
+        voter.onLogMayGrow();
         learn(admissions, nowNs);
     }
 
@@ -386,6 +387,7 @@ public final class Election {
     private void begin(Phase next, long nowNs) {
         if (next == Phase.CANDIDATE) {
             counters.increment(Counter.ELECTIONS_STARTED);
+            voter.onLogMayGrow();
             enter(new Ballot(epoch() + 1, id, voter.incarnation()));
             mayStillWin = true;
         }

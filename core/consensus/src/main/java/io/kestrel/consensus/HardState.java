@@ -7,13 +7,15 @@ import io.kestrel.log.History;
  * All that a node must have on disk, besides its log, before it tells a peer anything that rests on it.
  *
  * @param droppedLog where a log ended that the node has dropped to copy it afresh; or empty. See {@link VoterState#mayDropLogOnceSaved}
+ * @param unreadableEnd if the disk is marked as lost only because its log broke off short of this position, and the node has followed no leader since; otherwise 0
  */
-public record HardState(Ballot ballot, CrashVector admissions, DiskState disk, History history, LogEnd droppedLog) {
+public record HardState(
+        Ballot ballot, CrashVector admissions, DiskState disk, History history, LogEnd droppedLog, long unreadableEnd) {
     /** Each history has so many epochs to itself, so that a log shows how many losses it has been through. */
     private static final int EPOCHS_PER_HISTORY = 100_000_000;
 
     public HardState(Ballot ballot, CrashVector admissions, DiskState disk, History history) {
-        this(ballot, admissions, disk, history, LogEnd.EMPTY);
+        this(ballot, admissions, disk, history, LogEnd.EMPTY, 0);
     }
 
     /** That of a folder that has not been used yet. */
@@ -22,19 +24,23 @@ public record HardState(Ballot ballot, CrashVector admissions, DiskState disk, H
     }
 
     public HardState with(Ballot other) {
-        return new HardState(other, admissions, disk, history, droppedLog);
+        return new HardState(other, admissions, disk, history, droppedLog, unreadableEnd);
     }
 
     public HardState with(CrashVector other) {
-        return new HardState(ballot, other, disk, history, droppedLog);
+        return new HardState(ballot, other, disk, history, droppedLog, unreadableEnd);
     }
 
     public HardState with(DiskState other) {
-        return new HardState(ballot, admissions, other, history, droppedLog);
+        return new HardState(ballot, admissions, other, history, droppedLog, 0);
     }
 
     public HardState withDroppedLog(LogEnd end) {
-        return new HardState(ballot, admissions, disk, history, end);
+        return new HardState(ballot, admissions, disk, history, end, unreadableEnd);
+    }
+
+    public HardState withUnreadableEnd(long position) {
+        return new HardState(ballot, admissions, disk, history, droppedLog, position);
     }
 
     /** The admissions and the dropped log of another history mean nothing in that one. */

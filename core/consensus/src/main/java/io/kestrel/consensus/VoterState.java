@@ -141,6 +141,13 @@ public final class VoterState {
                 && !log.isBehind(LogEnd.founding(state.history()));
     }
 
+    /** A log that grows past its break may still lack what the node had acknowledged, so the mark against the disk becomes final. */
+    void onLogMayGrow() {
+        if (state.unreadableEnd() > 0) {
+            save(state.withUnreadableEnd(0));
+        }
+    }
+
     void markDisk(DiskState disk) {
         if (disk != state.disk()) {
             save(state.with(disk));

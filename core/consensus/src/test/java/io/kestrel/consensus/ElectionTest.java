@@ -219,6 +219,19 @@ class ElectionTest {
     }
 
     @Test
+    void markOfALogThatBrokeOffBecomesFinalOnceALeaderIsHeard() {
+        Hall.Seat voter = hall.seat(
+                false,
+                LOG,
+                HardState.blank(DiskState.LOST).with(new Ballot(5, 1, 0)).withUnreadableEnd(900));
+
+        voter.election.onLeader(1, 0);
+        voter.election.onHeartbeat(CrashVector.NONE, 800, 0);
+
+        assertThat(voter.election.voter().state().unreadableEnd()).isZero();
+    }
+
+    @Test
     void recoveringNodeThatFollowsALeaderCastsNoFurtherVoteInThatEpoch() {
         Hall.Seat voter = hall.seat(false, LogEnd.EMPTY, new Ballot(5, 2, 102), false);
         voter.election.onLeader(1, 0);

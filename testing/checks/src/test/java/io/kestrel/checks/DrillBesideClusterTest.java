@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.status.NodeState.Role;
+import io.kestrel.log.DiskState;
 import io.kestrel.log.MemberChange;
 import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.replica.StartMode;
@@ -63,6 +64,22 @@ class DrillBesideClusterTest extends StandbyScenario {
         cluster.await("the drill has a leader", this::drillHasLeader);
         spares.forEach(site -> site.start(drillFile, StartMode.NORMAL));
         cluster.await("it has one after a restart", this::drillHasLeader);
+    }
+
+    @Test
+    void copiesOfFilesDoNotGoOnAsAfterAPowerLossThoughTheyAreCalledMoved() {
+        begin(false);
+        copyFoldersToSpares();
+        spares.forEach(site -> site.drive.replace(site.drive.folder().copyFiles()));
+        spares.forEach(site -> site.start(drillFile, StartMode.NORMAL));
+        cluster.world.runFor(World.SECOND);
+        assertThat(spares).allMatch(site -> site.runs() && site.state().disk() == DiskState.COPIED);
+
+        spares.forEach(site -> site.start(drillFile, StartMode.NORMAL.moved()));
+        cluster.world.runFor(3 * World.SECOND);
+
+        assertThat(membersToldTo(drillFile).ids()).containsExactly(0, 1, 2);
+        assertThat(spares).allSatisfy(site -> assertThat(site.lastWords).contains("other `nodes`", "--from-backup"));
     }
 
     @Test

@@ -124,13 +124,36 @@ class PassingReadErrorTest {
     }
 
     @Test
-    @KnownIssue("hang-93")
     void clusterComesBackOnceBlocksThatFailedThroughoutItsStartCanBeReadAgain() {
         Disaster cluster = new Disaster(1, 3, false);
-        startTwiceWithABlockThatFailsTheFirstTime(
-                cluster, cluster.writer(1).publish(100).acknowledged.lastKey());
+        Disaster.Writer writer = cluster.writer(1).publish(100);
+        startTwiceWithABlockThatFailsTheFirstTime(cluster, writer.acknowledged.lastKey());
 
         cluster.awaitHealthy();
+        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).delivered)
+                .isEqualTo(writer.acknowledged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clusterComesBackThoughItsNodesRanAndRestartedWhileTheBlocksFailed(boolean reboots) {
+        Disaster cluster = new Disaster(1, 3, false);
+        Disaster.Writer writer = cluster.writer(1).publish(100);
+        long last = writer.acknowledged.lastKey();
+        cluster.world.runFor(SECOND);
+        cluster.sites.forEach(reboots ? site -> site.host.losePower() : Site::kill);
+        cluster.sites.forEach(site -> site.drive.spoilSector(Segments.name(last & -Disaster.SEGMENT_BYTES), 0));
+        for (int starts = 0; starts < 2; starts++) {
+            cluster.sites.forEach(PassingReadErrorTest::startTillItRuns);
+            cluster.requireNoLeaderForAWhile();
+            cluster.sites.forEach(Site::kill);
+        }
+
+        cluster.sites.forEach(site -> site.drive.healSector());
+        cluster.sites.forEach(Site::start);
+
+        cluster.awaitHealthy();
+        assertThat(cluster.reader(From.START).awaitOrError(last).delivered).isEqualTo(writer.acknowledged);
     }
 
     @Test

@@ -350,11 +350,30 @@ class PeerComparisonTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("hang-144")
     void longestTailForgedWithNewChecksumsDoesNotHoldUpAStartAfterATotalPowerLoss() {
         startAfterAPowerLossWithTheLongestTailForged();
 
         cluster.await("node 0 gives way", () -> !site(0).is(NodeState.Role.LEADER));
+        requireOthersToGoOnWhileNodeZeroKeepsItsLog();
+    }
+
+    @Test
+    void longestTailForgedWithNewChecksumsGivesWayToOneProvenCopy() {
+        makeLead(site(0));
+        site(2).kill();
+        startAfterAPowerLossWithTheLongestTailForged();
+
+        requireOthersToGoOnWhileNodeZeroKeepsItsLog();
+    }
+
+    private void requireOthersToGoOnWhileNodeZeroKeepsItsLog() {
+        assertThat(cluster.writer(2).publish(10).acknowledged).hasSize(10);
+        Disaster.Reader ofForger = readerOf(0, last);
+        cluster.sites.subList(1, 3).forEach(site -> requireTrueMessage(readerOf(site.id, last), last));
+        cluster.world.runFor(5 * World.SECOND);
+        assertThat(ofForger.delivered).isEmpty();
+        assertThat(site(0).is(NodeState.Role.RECOVERING)).isTrue();
+        assertThat(site(0).counter(Counter.RESETS)).isZero();
     }
 
     @Test

@@ -313,6 +313,26 @@ class TakeOverTest extends StandbyScenario {
     }
 
     @Test
+    void twoFoundersThatAreFormattedAgainFindTheAddedVoters() {
+        beginWithoutStandby(false);
+        for (Site site : secondSite) {
+            addStandby(site);
+            make(MemberChange.promote(site.id));
+        }
+        cluster.sites.getFirst().kill();
+        make(MemberChange.remove(0));
+        List<Site> formatted = cluster.sites.subList(1, 3);
+
+        formatted.forEach(Site::wipe);
+        formatted.forEach(Site::format);
+        formatted.forEach(Site::start);
+
+        cluster.await(
+                "the founders catch up",
+                () -> formatted.stream().allMatch(site -> site.state().commit() > 0));
+    }
+
+    @Test
     void formattedFoundersIgnoreTheStandbyOfAnEarlierStream() {
         begin(false);
         cluster.sites.forEach(Site::wipe);

@@ -15,6 +15,7 @@ import io.kestrel.client.status.MemberChangeClient;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
+import io.kestrel.log.MemberList;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.ClusterAudit;
 import io.kestrel.server.audit.Finding;
@@ -336,6 +337,23 @@ class UnequalDisksTest extends ColdScenario {
     @KnownIssue("wrong-532")
     void votersWhoseBudgetsHaveAllGrownDoNotSpeakForASilentStandby() {
         requireReaderToWaitAfterEnlarging(3);
+    }
+
+    @Test
+    void newMemberThatHasNotStartedIsNotAwaitedForWhatItsSlotsLastMemberKept() {
+        publishBesideAStandbyThatKeepsAll().kill();
+        for (int id = 3;
+                id < 3 + MemberList.SLOTS;
+                id = members.memberList().standbyIds().getFirst()) {
+            changeMembers(MemberChange.remove(id));
+            cluster.world.runFor(SECOND);
+            changeMembers(MemberChange.add(
+                    Address.toString(cluster.fabric.addMachine().address(7000))));
+        }
+        assertThat(members.memberList().standbyIds()).containsExactly(3 + MemberList.SLOTS);
+
+        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).error)
+                .isNull();
     }
 
     private void requireReaderToWaitAfterEnlarging(int voters) {

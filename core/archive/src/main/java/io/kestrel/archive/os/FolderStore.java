@@ -74,7 +74,7 @@ public final class FolderStore implements Store {
     public int get(String name, long offset, UnsafeBuffer into, int length) {
         Objects.checkFromIndexSize(0, length, into.capacity());
         Path path = folder.resolve(name);
-        int descriptor = Shortage.open(path, O_RDONLY);
+        int descriptor = openUncached(path);
         if (descriptor == -Descriptors.ENOENT) {
             requireRoot();
             return MISSING;
@@ -139,6 +139,20 @@ public final class FolderStore implements Store {
     @Override
     public boolean isMounted() {
         return true;
+    }
+
+    /**
+     * NFS remembers that a name was absent until it next looks at the folder's attributes, which may take a minute. Opening the folder makes
+     * it look, by the protocol's close-to-open rule.
+     */
+    private static int openUncached(Path path) {
+        int descriptor = Shortage.open(path, O_RDONLY);
+        int parent = descriptor == -Descriptors.ENOENT ? Shortage.open(path.getParent(), O_RDONLY) : -1;
+        if (parent < 0) {
+            return descriptor;
+        }
+        Descriptors.close(parent);
+        return Shortage.open(path, O_RDONLY);
     }
 
     /** The cached pages are dropped, so that reading back asks the device. */

@@ -37,6 +37,7 @@ public final class AdminClient implements AutoCloseable {
      * @param cap that of the change's key, or 0 if the log has none
      * @param sharedCap in a ruling: as {@code cap}, but also one that only the key's old ID has
      * @param fileCap in a ruling: what the leader's {@code key_rates} gives either ID, or 0; negative from a leader of 0.2.0
+     * @param hasFoundersRoot whether the node says that it still accepts the root that {@code init} drew; one of 0.2.0 never does
      * @param isRevoked whether the change's key has been revoked
      */
     public record Report(
@@ -48,6 +49,7 @@ public final class AdminClient implements AutoCloseable {
             int cap,
             int sharedCap,
             long fileCap,
+            boolean hasFoundersRoot,
             boolean isRevoked,
             Verdict verdict) {}
 
@@ -167,6 +169,7 @@ public final class AdminClient implements AutoCloseable {
                 in.subjectCap(),
                 in.sharedCap() == AdminStateDecoder.sharedCapNullValue() ? in.subjectCap() : in.sharedCap(),
                 in.fileCap(),
+                in.hasFoundersRoot() > 0,
                 in.isSubjectRevoked() != 0,
                 in.verdict() < Verdict.values().length ? Verdict.values()[in.verdict()] : Verdict.NONE);
         reports.put(in.node(), report);

@@ -56,6 +56,11 @@ final class Announcer {
         return TICKS_UNTIL_ABSENT * tickNs;
     }
 
+    /** When the last announcement came from that peer, which must have sent one. */
+    long heardNs(int slot) {
+        return heard[slot].atNs;
+    }
+
     void announceSoon() {
         sentNs = Long.MIN_VALUE;
     }

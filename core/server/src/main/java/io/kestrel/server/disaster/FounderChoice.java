@@ -44,6 +44,7 @@ final class FounderChoice {
     private final long greetedByNs;
 
     private long stuckSinceNs = NOT_YET;
+    private long chosenNs = NOT_YET;
     private boolean hasToldOfForkChecks;
 
     FounderChoice(
@@ -70,6 +71,7 @@ final class FounderChoice {
     /** There is no loss to accept for now, so any later wait starts afresh. */
     void cancel() {
         stuckSinceNs = NOT_YET;
+        chosenNs = NOT_YET;
         forkCheck.request(LogEnd.EMPTY);
     }
 
@@ -123,6 +125,17 @@ final class FounderChoice {
                 && leftOut.isEmpty()
                 && longest.node() == node.id()
                 && replica.durable() == replica.end();
+    }
+
+    /**
+     * For the node on which the choice has fallen: whether an offer to accept the loss has come since. An operator may take the offer back
+     * during the wait by stopping its node, which then still counts as present for a while.
+     */
+    boolean isStillOffered(Survivors survivors, long nowNs) {
+        chosenNs = Math.min(chosenNs, nowNs);
+        return survivors.present().stream()
+                .anyMatch(
+                        it -> it.acceptsLoss() && (it.node() == node.id() || announcer.heardNs(it.slot()) > chosenNs));
     }
 
     /** Whether this node may let a peer found the history. That peer does not wait for members that only this node knows of, or hear them. */

@@ -229,11 +229,15 @@ public final class LossAcceptance {
         Announcement peer = decision.peer();
         switch (decision.action()) {
             case STAY -> {}
-            case TAKE_INVITATION -> join(peer.history(), peer.founding(), survivors, nowNs);
-            case JOIN -> join(peer.history(), Founding.UNSEEN, survivors, nowNs);
+            case TAKE_INVITATION -> joinAsFounder(peer.history(), peer.founding(), survivors, nowNs);
+            case JOIN -> joinUninvited(peer.history(), false, nowNs);
             case COMPLETE_FOUNDING -> {
                 isCompletingFounding = true;
-                join(peer.history(), Founding.UNSEEN, survivors, nowNs);
+                joinUninvited(peer.history(), false, nowNs);
+            }
+            case SUPPLY_FOUNDING_LOG -> {
+                isCompletingFounding = true;
+                joinUninvited(peer.history(), true, nowNs);
             }
             case STOP ->
                 stop.accept(
@@ -272,7 +276,7 @@ public final class LossAcceptance {
             return;
         }
         if (founderChoice.fallsOnThisNode(survivors, accepts, () -> announcement(nowNs), nowNs)
-                && survivors.anyAcceptsLoss()) {
+                && founderChoice.isStillOffered(survivors, nowNs)) {
             if (otherHistories.hasForgottenItsHistory()) {
                 throw new KestrelException(
                         "This log goes on past an earlier loss, and without its own file named ballot its"
@@ -280,7 +284,7 @@ public final class LossAcceptance {
             }
             survivors.present().forEach(refusals::requireNoEndInAHole);
             Founding how = new Founding(survivors.nonces(), survivors.longest().disk() == DiskState.RESTORED, null);
-            join(HistoryStart.after(replica, survivors, node), how, survivors, nowNs);
+            joinAsFounder(HistoryStart.after(replica, survivors, node), how, survivors, nowNs);
         }
     }
 
@@ -316,26 +320,33 @@ public final class LossAcceptance {
                         + " cluster's; name the next voters with --voters, or, to keep those, list them under `added`";
     }
 
-    private void join(History next, Founding how, Survivors survivors, long nowNs) {
+    private void joinAsFounder(History next, Founding how, Survivors survivors, long nowNs) {
         LogEnd log = replica.logEnd();
-        boolean isFounder = how.founder(node.slot()) == nonce;
-        if (isFounder) {
-            report(next, how, survivors.knownEnd());
-            MemberList list = namesVoters() ? members.proposed().nextVersionIn(next.id()) : null;
-            Founding withList = new Founding(how.founders(), how.fromStore(), list);
-            members.onFounding(withList);
-            setAccepts(false);
-            replica.saveFounding(next, withList);
-        } else {
-            members.onFounding(Founding.UNSEEN);
-            LOG.info("Node {} joins the history that starts at position {}", node.id(), next.id());
-        }
+        report(next, how, survivors.knownEnd());
+        MemberList list = namesVoters() ? members.proposed().nextVersionIn(next.id()) : null;
+        Founding withList = new Founding(how.founders(), how.fromStore(), list);
+        members.onFounding(withList);
+        setAccepts(false);
+        replica.saveFounding(next, withList);
         boolean hasTheCopy =
                 log.equals(LogEnd.founding(next)) && election.voter().state().disk() == DiskState.RESTORED;
         // An old copy that has held an election would outrank the founder's log.
-        boolean keepsLog = isFounder
-                && (!how.fromStore() || hasTheCopy)
-                && !LogEnd.founding(next).isBehind(log);
+        enter(
+                next,
+                how,
+                (!how.fromStore() || hasTheCopy) && !LogEnd.founding(next).isBehind(log),
+                nowNs);
+    }
+
+    private void joinUninvited(History next, boolean keepsLog, long nowNs) {
+        members.onFounding(Founding.UNSEEN);
+        LOG.info("Node {} joins the history that starts at position {}", node.id(), next.id());
+        enter(next, Founding.UNSEEN, keepsLog, nowNs);
+    }
+
+    private void enter(History next, Founding how, boolean keepsLog, long nowNs) {
+        LogEnd log = replica.logEnd();
+        boolean isFounder = how.founder(node.slot()) == nonce;
         founderChoice.cancel();
         replica.loseStanding();
         replica.eraseSealsFrom(next.startAfter(replica.history()));

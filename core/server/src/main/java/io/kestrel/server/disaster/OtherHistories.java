@@ -3,6 +3,7 @@ package io.kestrel.server.disaster;
 import io.kestrel.consensus.Election;
 import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.runtime.NodeContext;
 import java.util.Comparator;
@@ -20,6 +21,8 @@ final class OtherHistories {
         JOIN,
         /** Likewise, to give a majority to a history that has not begun. */
         COMPLETE_FOUNDING,
+        /** Likewise, but keep the log, on which that history was founded. */
+        SUPPLY_FOUNDING_LOG,
         STOP
     }
 
@@ -104,13 +107,23 @@ final class OtherHistories {
                     other.node());
             splitSinceNs = nowNs;
         }
-        boolean losesNothing = other.log().equals(LogEnd.founding(other.history()))
+        LogEnd founding = LogEnd.founding(other.history());
+        if (accepts && other.log().isBehind(founding) && hasFoundingLogOf(other.history())) {
+            return new Decision(Action.SUPPLY_FOUNDING_LOG, other);
+        }
+        boolean losesNothing = other.log().equals(founding)
                 && !other.log().isBehind(replica.logEnd())
                 && replica.commit()
                         <= other.history()
                                 .sharedEnd(replica.history(), replica.logEnd().epoch());
         boolean joins = accepts && losesNothing && nowNs - splitSinceNs >= FounderChoice.WAIT_FOR_ABSENT_NS;
         return joins ? new Decision(Action.COMPLETE_FOUNDING, other) : STAY;
+    }
+
+    /** As when the founder has lost its disk while the others copied from it, and has been restored from the same backup. */
+    private boolean hasFoundingLogOf(History history) {
+        return replica.logEnd().equals(LogEnd.founding(history))
+                && history.sharedEnd(replica.history(), history.epoch()) == history.end();
     }
 
     /**

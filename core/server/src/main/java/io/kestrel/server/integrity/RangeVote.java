@@ -76,6 +76,8 @@ final class RangeVote {
 
         private final long nonce = node.host().random().nextLong();
         private final RangeHasher.Digest own;
+        /** By slot, for each peer that has other bytes under the same epoch: whether it can prove them. */
+        private final Map<Integer, Boolean> rivals = new TreeMap<>();
         /** By slot, for each voter that has answered. */
         private final Map<Integer, Finding> findings = new TreeMap<>();
 
@@ -95,6 +97,7 @@ final class RangeVote {
         }
 
         private void restart() {
+            rivals.clear();
             findings.clear();
             isProvenByAPeer = false;
             questions = 0;
@@ -129,6 +132,12 @@ final class RangeVote {
                             >= node.members().voterCount();
         }
 
+        /** Whether another copy of the same epoch has the better claim: a majority has other bytes, or a peer can prove them. */
+        boolean isOutweighed() {
+            return verdict() == Verdict.DISPUTED
+                    && (rivals.size() >= node.members().majoritySize() || rivals.containsValue(true));
+        }
+
         boolean isUrgent() {
             return isUrgent;
         }
@@ -160,6 +169,10 @@ final class RangeVote {
 
         private void onAnswer() {
             Finding finding = judgeAnswer();
+            rivals.remove(MemberList.slotOf(answer.node()));
+            if (finding == Finding.DIFFERENT && answer.epoch() == own.epoch()) {
+                rivals.put(MemberList.slotOf(answer.node()), answer.isProven() != 0);
+            }
             isProvenByAPeer |= finding == Finding.SAME && answer.isProven() != 0;
             boolean isAlarming = finding == Finding.CONTRADICTS
                     || finding == Finding.DISPROVES

@@ -130,6 +130,9 @@ final class TailCheck {
                     + " was changed on this node's disk, as its peers' copies show; find out who can write there,"
                     + " and start the node again to copy it from them.");
         }
+        if (hasLed && tally.isOutweighed()) {
+            storage.clearance.onOutweighed(history);
+        }
         return false;
     }
 

@@ -176,6 +176,8 @@ public final class StoreGuard {
         }
         if (peer.isClearedToWrite() && peer.history() == history().id()) {
             resumeWriting();
+        } else if (peer.history() == history().id()) {
+            inUseCheck().onUnclearedPeer(peer.slot());
         }
     }
 

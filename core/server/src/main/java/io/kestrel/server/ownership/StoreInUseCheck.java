@@ -6,6 +6,7 @@ import io.kestrel.archive.cold.MirroredStore;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.server.runtime.NodeContext;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -20,6 +21,8 @@ import org.slf4j.LoggerFactory;
  * <p>A process that starts may only read the store. It is <i>cleared</i> to write by its witness, by a peer that is cleared, or by a roll call that
  * nobody answers. The call is a small object with a random number, and a cleared node that has a leader answers by deleting it.
  * So a running cluster writes nothing to show that it lives. A cluster that cannot reach the store for the whole call is not noticed.
+ *
+ * <p>A cleared node without a leader may only be cut off from the caller, so it leaves the call, and signs it: see {@link RollCallSignatures}.
  */
 public final class StoreInUseCheck {
     public static final String NAME = "roll-call";
@@ -42,6 +45,7 @@ public final class StoreInUseCheck {
     private final Failover<GuardedStore> stores;
     private final String name;
     private final UnsafeBuffer buffer;
+    private final RollCallSignatures signatures = new RollCallSignatures();
 
     private volatile boolean isCleared;
     private volatile boolean isUnopposed;
@@ -50,6 +54,9 @@ public final class StoreInUseCheck {
     private long call = NONE;
     /** Counted in looks that reached the store, as nobody can answer while that is down. */
     private long silenceNs;
+
+    /** Likewise, since the last signature that shows another copy of the cluster. */
+    private long unsignedNs;
 
     private long firstAnswerNs = NEVER;
     /** Silence must last as long as answers have kept coming, so that a forgotten drill does not take over in a short outage. */
@@ -63,7 +70,7 @@ public final class StoreInUseCheck {
         this.node = node;
         this.store = MirroredStore.of(List.copyOf(guarded));
         this.stores = new Failover<>(guarded);
-        this.buffer = node.host().memory().allocate(Long.BYTES);
+        this.buffer = node.host().memory().allocate(RollCallSignatures.CALL_BYTES);
     }
 
     /** For any thread. */
@@ -81,6 +88,11 @@ public final class StoreInUseCheck {
         isCleared = true;
     }
 
+    /** For any thread: the peer in that slot has said that it is not cleared. */
+    void onUnclearedPeer(int slot) {
+        signatures.onUnclearedPeer(slot, node.nowNs());
+    }
+
     /** For one thread, which may wait for the store. Failures are left to the cold tier's upkeep to report. */
     void review(boolean hasLeader) {
         if (node.nowNs() < dueNs) {
@@ -93,12 +105,14 @@ public final class StoreInUseCheck {
             if (!isCleared && isUnreadable) {
                 makeCall();
             } else if (!isCleared) {
-                gapNs = Math.max(gapNs, listen());
+                gapNs = Math.max(gapNs, listen(hasLeader));
             } else if (hasLeader && node.isVoter()) {
                 // Voters do not ask standbys whether they are cleared, so a standby's answer would shut its own cluster
                 // out.
 
                 answer(isUnreadable);
+            } else if (node.isVoter()) {
+                stores.each(copy -> sign(copy.forRollCall()));
             }
         } catch (UncheckedIOException e) {
             LOG.debug("The object {} will be tried again: {}", name, e.getMessage());
@@ -121,11 +135,19 @@ public final class StoreInUseCheck {
         failedLooks = 0;
     }
 
+    private void sign(Store copy) {
+        if (readFrom(copy) != NONE) {
+            RollCallSignatures.sign(buffer, node.slot());
+            copy.put(name, buffer, RollCallSignatures.CALL_BYTES);
+        }
+    }
+
     /** Returns how long to pause. */
-    private long listen() {
+    private long listen(boolean hasLeader) {
         long found = read();
         boolean isAnswered = found == NONE && call != NONE;
         silenceNs = found == call ? silenceNs + LOOK_GAP_NS : 0;
+        unsignedNs = signatures.takeObjection(node.slot(), hasLeader, node.nowNs()) ? 0 : unsignedNs + LOOK_GAP_NS;
         call = found;
         if (isAnswered) {
             onAnswer();
@@ -134,7 +156,11 @@ public final class StoreInUseCheck {
         boolean isSilent = silenceNs >= Math.max(LEAST_SILENCE_NS, answeredForNs);
         isUnopposed = isSilent && firstAnswerNs == NEVER;
         if (isSilent && found != NONE) {
-            clear();
+            if (unsignedNs >= LEAST_SILENCE_NS) {
+                clear();
+            } else if (hasLeader && unsignedNs == 0) {
+                warnOfUse("");
+            }
         } else if (found == NONE) {
             if (isUnopposed && isWarningDue()) {
                 LOG.warn(
@@ -161,12 +187,19 @@ public final class StoreInUseCheck {
         firstAnswerNs = Math.min(firstAnswerNs, nowNs);
         answeredForNs = nowNs - firstAnswerNs;
         // A node that has just started may be answered by its own peers before it hears from them.
-        if (answeredForNs >= LEAST_SILENCE_NS && isWarningDue()) {
+        if (answeredForNs >= LEAST_SILENCE_NS) {
+            warnOfUse(", and accepts no loss");
+        }
+    }
+
+    private void warnOfUse(String furtherEffect) {
+        if (isWarningDue()) {
             LOG.warn(
-                    "The cold store {} is in use by nodes of this cluster that node {} does not hear, so it only reads there, and accepts no loss;"
+                    "The cold store {} is in use by nodes of this cluster that node {} does not hear, so it only reads there{};"
                             + " give a drill a copy of the store, or, after a restore, stop the old hosts and restart this node",
                     store.location(),
-                    node.id());
+                    node.id(),
+                    furtherEffect);
         }
     }
 
@@ -179,13 +212,18 @@ public final class StoreInUseCheck {
     /** A call stands only while every store has it, as a drill may have copies of some stores and share the others. */
     private long read() {
         failedLooks++;
-        List<Long> calls = store.copies().stream().map(this::readFrom).toList();
+        List<Long> calls = new ArrayList<>();
+        for (Store copy : store.copies()) {
+            long number = readFrom(copy);
+            signatures.onRead(calls.size(), buffer);
+            calls.add(number);
+        }
         failedLooks = 0;
         return calls.contains(NONE) ? NONE : calls.getFirst();
     }
 
     private long readFrom(Store copy) {
-        buffer.putLong(0, NONE);
-        return copy.get(name, 0, buffer, Long.BYTES) == Store.MISSING ? NONE : buffer.getLong(0) | 1;
+        buffer.setMemory(0, RollCallSignatures.CALL_BYTES, (byte) 0);
+        return copy.get(name, 0, buffer, RollCallSignatures.CALL_BYTES) == Store.MISSING ? NONE : buffer.getLong(0) | 1;
     }
 }

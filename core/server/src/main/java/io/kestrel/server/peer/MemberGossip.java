@@ -59,7 +59,7 @@ public final class MemberGossip {
 
     /**
      * A node that is no member may be of a restored copy of the cluster, so it is believed only while there is no leader to ask. Beside
-     * a newly formatted founder, a node that is no founder is of an earlier stream, unless that founder alone was formatted in a
+     * a newly formatted founder, a node that is no founder is of an earlier stream, unless only some founders were formatted, in a
      * cluster that still runs.
      */
     private boolean believes(MemberList list, int senderId, long nowNs) {
@@ -67,8 +67,9 @@ public final class MemberGossip {
             return node.members().slotOfId(senderId) >= 0 || !election.hasLiveLeader(nowNs);
         }
         int founders = node.cluster().size();
-        boolean isAlone = node.greetedBy().stream().allMatch(id -> id >= founders);
-        return senderId < founders || (isAlone && withLeader.contains(senderId) && list.contains(node.id()));
+        boolean lacksAFounder =
+                node.greetedBy().stream().filter(id -> id < founders).count() < founders - 1;
+        return senderId < founders || (lacksAFounder && withLeader.contains(senderId) && list.contains(node.id()));
     }
 
     private History history() {

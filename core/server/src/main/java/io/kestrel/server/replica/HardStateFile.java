@@ -2,6 +2,7 @@ package io.kestrel.server.replica;
 
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Fields;
+import io.kestrel.archive.HintFile;
 import io.kestrel.archive.RecordType;
 import io.kestrel.archive.SmallFiles;
 import io.kestrel.archive.TwoSlotFile;
@@ -25,6 +26,11 @@ import java.util.stream.IntStream;
 public final class HardStateFile {
     public static final String FILE = "ballot";
     public static final RecordType<Contents> TYPE = new RecordType<>(FILE, Contents::read, Contents::write);
+
+    /** The ballot fills a sector, and has room only to say whether this file applies. */
+    private static final RecordType<Long> UNREADABLE_END = RecordType.ofLong("unreadable-end");
+
+    private static final long NEVER_REACHED = Long.MAX_VALUE;
 
     /**
      * What the file holds. The segment size and the number of members never change, and the state is durable before any peer hears
@@ -51,9 +57,15 @@ public final class HardStateFile {
             long[] admissions = Arrays.copyOf(in.nextLongs(), Membership.SLOTS);
             History history = Objects.requireNonNullElse(History.fromWords(in.nextLongs()), History.ORIGINAL);
             LogEnd droppedLog = new LogEnd(in.nextInt(), in.nextLong());
-            HardState state =
-                    new HardState(ballot, CrashVector.from(node -> admissions[node]), disk, history, droppedLog);
-            return new Contents(segmentBytes, members, isMigrating, state, in.nextInt());
+            int founders = in.nextInt();
+            HardState state = new HardState(
+                    ballot,
+                    CrashVector.from(node -> admissions[node]),
+                    disk,
+                    history,
+                    droppedLog,
+                    in.nextBoolean() ? NEVER_REACHED : 0);
+            return new Contents(segmentBytes, members, isMigrating, state, founders);
         }
 
         private void write(Fields out) {
@@ -70,20 +82,26 @@ public final class HardStateFile {
                     .putLongs(state.history().toWords())
                     .putInt(state.droppedLog().epoch())
                     .putLong(state.droppedLog().position())
-                    .putInt(founders);
+                    .putInt(founders)
+                    .putBoolean(state.unreadableEnd() > 0);
         }
     }
 
     private final TwoSlotFile<Contents> slots;
     private final Cluster cluster;
+    private final SmallFiles files;
     private final Contents found;
     private int founders;
+    private boolean adoptsFounders;
+    /** Null until it is needed, which few processes do. */
+    private HintFile<Long> unreadableEnd;
 
     /** Throws, before it writes anything, if the folder is not that node's in that cluster. */
     public HardStateFile(Cluster cluster, SmallFiles files) {
         this.slots = files.open(TYPE);
         this.cluster = cluster;
-        this.found = readOwn(cluster, files) == null ? null : slots.readAndRepair();
+        this.files = files;
+        this.found = readOwn(cluster, files) == null ? null : withUnreadableEnd(slots.readAndRepair());
         this.founders = found == null || found.founders == 0 ? (int) cluster.membersChecksum() : found.founders;
     }
 
@@ -115,7 +133,7 @@ public final class HardStateFile {
     }
 
     /**
-     * From the next save on, the folder is of the cluster file's founders. A disk that may be current and comes from other founders
+     * From the next save on, the folder is of the cluster file's founders, unless it has a mark that a later start may take back. A disk that may be current and comes from other founders
      * means either a founder's new address, or a snapshot of a cluster that still runs. Only in the first are the log's added members
      * this cluster's own, so this throws unless the cluster file lists them.
      *
@@ -135,7 +153,7 @@ public final class HardStateFile {
                                 + " has a new address, list them under `added` instead.");
             }
         }
-        founders = (int) cluster.membersChecksum();
+        adoptsFounders = true;
     }
 
     TwoSlotFile<?> file() {
@@ -143,7 +161,29 @@ public final class HardStateFile {
     }
 
     public void save(HardState state) {
-        slots.write(new Contents(cluster.settings().segmentBytes(), cluster.size(), false, state, founders));
+        if (adoptsFounders && state.disk() != DiskState.COPIED && state.unreadableEnd() == 0) {
+            founders = (int) cluster.membersChecksum();
+        }
+        HardState saved = state.unreadableEnd() == 0 || recordUnreadableEnd(state.unreadableEnd())
+                ? state
+                : state.withUnreadableEnd(0);
+        slots.write(new Contents(cluster.settings().segmentBytes(), cluster.size(), false, saved, founders));
+    }
+
+    private Contents withUnreadableEnd(Contents read) {
+        return read == null || read.state().unreadableEnd() == 0
+                ? read
+                : read.with(read.state().withUnreadableEnd(unreadableEnd().get()));
+    }
+
+    /** Returns whether it is on disk. */
+    private boolean recordUnreadableEnd(long position) {
+        return unreadableEnd().get() == position || unreadableEnd().save(position);
+    }
+
+    private HintFile<Long> unreadableEnd() {
+        unreadableEnd = unreadableEnd != null ? unreadableEnd : files.hintFile(UNREADABLE_END);
+        return unreadableEnd;
     }
 
     private static void requireSame(SmallFiles.Owner own, SmallFiles.Owner writer) {

@@ -298,6 +298,11 @@ public final class Replica {
         return storage.hasJoined();
     }
 
+    /** As {@link TailClearance#isOutweighedIn}. */
+    public boolean isOutweighed() {
+        return storage.clearance.isOutweighedIn(history().id());
+    }
+
     public boolean mayServe() {
         return standing && !storage.isWithheld();
     }

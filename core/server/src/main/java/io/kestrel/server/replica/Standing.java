@@ -17,7 +17,8 @@ import java.util.function.Supplier;
  *
  * <ol>
  *   <li>A disk that holds all that this boot's witness has seen is current, and its node counts at once.
- *   <li>A disk is <i>lost</i> if the witness, its own files or the operator show that the node once had more.
+ *   <li>A disk is <i>lost</i> if the witness, its own files or the operator show that the node once had more. If only a break in
+ *       the log showed that, and a later start reads past the break before any leader has written there, the mark is taken back.
  *   <li>Otherwise a folder that the file system shows to be a copy is <i>copied</i>, until the operator says that it was only moved.
  *       That word counts only after a start without it, so a flag that was left in a service file vouches for no later backup.
  *   <li>The operator may vouch for a disk against which nothing is known, and its node then counts at once too.
@@ -107,8 +108,11 @@ record Standing(
             knownEnd = Math.max(knownEnd, isSameHistory ? testimony.durable().position() : 0);
         }
 
-        DiskState disk =
-                isWitnessed ? state.disk() : mark(evidence, state.disk(), isContradicted || logBreak.isDamage());
+        boolean isReadableAgain = state.unreadableEnd() > 0
+                && evidence.log().position() >= state.unreadableEnd()
+                && logBreak.equals(LogBreak.NONE);
+        DiskState before = isReadableAgain ? DiskState.INTACT : state.disk();
+        DiskState disk = isWitnessed ? before : mark(evidence, before, isContradicted || logBreak.isDamage());
         disk = state.lacksHistoryOf(evidence.log()) ? DiskState.RESTORED : disk;
         if (disk == DiskState.COPIED && mode.wasMoved() && evidence.isCopy()) {
             remarks.add(Remark.EARLY_MOVED);
@@ -124,7 +128,11 @@ record Standing(
             remarks.add(answerToTrust(disk, evidence.log()));
             vouching = remarks.contains(Remark.TRUSTED) ? Vouching.UNNUMBERED : vouching;
         }
-        return new Standing(state.with(disk), isWitnessed, vouching, logBreak, knownEnd, remarks);
+        long unreadableEnd = disk == DiskState.LOST && isOnlyBrokenOff(evidence, state, knownEnd)
+                ? Math.max(knownEnd, state.unreadableEnd())
+                : 0;
+        return new Standing(
+                state.with(disk).withUnreadableEnd(unreadableEnd), isWitnessed, vouching, logBreak, knownEnd, remarks);
     }
 
     /** Whether the node counts toward majorities from its start. */
@@ -148,6 +156,15 @@ record Standing(
         }
         boolean isUnmarked = disk == DiskState.INTACT || disk == DiskState.FORMATTED;
         return evidence.isCopy() && isUnmarked ? DiskState.COPIED : disk;
+    }
+
+    /** Whether nothing counts against the disk that reads which fail for a time would not explain. */
+    private static boolean isOnlyBrokenOff(Evidence evidence, HardState state, long knownEnd) {
+        return (state.disk() == DiskState.INTACT || state.unreadableEnd() > 0)
+                && knownEnd > evidence.log().position()
+                && !evidence.isCopy()
+                && !evidence.mode().isFromBackup()
+                && (evidence.testimony() == null || !isBallotOld(evidence, state));
     }
 
     private static DiskState beforeItWasCopied(HardState state, LogEnd log) {
@@ -189,6 +206,13 @@ record Standing(
     /** Whether the disk is older than the witness. One that has gone on elsewhere is not, and then the witness proves nothing. */
     private static boolean contradicts(Evidence evidence, HardState state) {
         Testimony testimony = evidence.testimony();
+        return isBallotOld(evidence, state)
+                || (state.history().id() == testimony.history()
+                        && evidence.log().isBehind(testimony.durable()));
+    }
+
+    private static boolean isBallotOld(Evidence evidence, HardState state) {
+        Testimony testimony = evidence.testimony();
         if (state.history().id() != testimony.history()) {
             return state.history().id() < testimony.history();
         }
@@ -199,8 +223,6 @@ record Standing(
                 || state.droppedLog().isBehind(testimony.droppedLog());
         boolean wasAdmittedElsewhere =
                 state.admissions().of(evidence.node()) > testimony.admissions().of(evidence.node());
-        return lacksVote
-                || (lacksRecord && !wasAdmittedElsewhere)
-                || evidence.log().isBehind(testimony.durable());
+        return lacksVote || (lacksRecord && !wasAdmittedElsewhere);
     }
 }

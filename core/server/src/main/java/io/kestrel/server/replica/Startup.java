@@ -173,7 +173,7 @@ final class Startup implements Recovery.Listener {
             witness.withdraw();
             witness.setOwesComparison(true);
             witness.setClearedStore(0);
-            if (found != null && found.disk() != mark) {
+            if (found != null && !found.equals(standing.state())) {
                 hardStateFile.save(standing.state());
             }
             witness.setMayBeBackup(mark == DiskState.INTACT || mark == DiskState.COPIED);

@@ -9,6 +9,7 @@ public final class TailClearance {
     private volatile long confirmedEnd;
     private volatile boolean mayReplicate;
     private volatile boolean isReplicationWanted;
+    private volatile long outweighedInHistory = -1;
 
     TailClearance(long provenEnd) {
         this.servableEnd = provenEnd;
@@ -29,6 +30,18 @@ public final class TailClearance {
 
     public boolean isReplicationWanted() {
         return isReplicationWanted;
+    }
+
+    public void onOutweighed(long history) {
+        outweighedInHistory = history;
+    }
+
+    /**
+     * Whether the node has led in that history, and its peers' bytes have the better claim. Its own are then forged, or else the true ones beside
+     * old copies that have gone on. So it must let another node lead, but may not drop them.
+     */
+    boolean isOutweighedIn(long history) {
+        return outweighedInHistory == history && servableEnd != Long.MAX_VALUE;
     }
 
     /** Readers may be given what is committed before this position. */

@@ -166,6 +166,7 @@ public final class ConsensusWorker implements Worker {
                     : roles.follower().stopAcknowledging();
         }
         roles.followMembers();
+        roles.giveWayIfOutweighed();
         election.tick(nowNs);
         if (nowNs >= statusDueNs || election.leader() != leaderInStatus || !statusService.isEmpty()) {
             attendToOperator();

@@ -60,6 +60,8 @@ final class RoleSwitch implements Election.Member {
     /** Whether one of this epoch's voters in good standing has only the operator's word for its disk. */
     private boolean hasUnconfirmedVoter;
 
+    private boolean hasGivenWay;
+
     RoleSwitch(
             NodeContext node,
             PeerChannel peers,
@@ -166,6 +168,20 @@ final class RoleSwitch implements Election.Member {
         }
     }
 
+    /** A node whose log is {@linkplain Replica#isOutweighed outweighed} takes part in elections as one with an emptied disk does. */
+    void giveWayIfOutweighed() {
+        boolean isOutweighed = replica.isOutweighed();
+        if (isOutweighed && !hasGivenWay) {
+            LOG.error(
+                    "Node {} lets another node lead, as its peers have other bytes than its log, which was changed on this disk unless"
+                            + " theirs are old copies; keep this folder aside, and start the node on an empty one",
+                    node.id());
+            replica.loseStanding();
+            election.startOver(election.voter().state().with(DiskState.LOST), nowNs);
+        }
+        hasGivenWay = isOutweighed;
+    }
+
     /** Runs the present role for one cycle. */
     int doWork() {
         return leader != null ? leader.doWork(nowNs) : follower != null ? follower.doWork(nowNs) : 0;
@@ -209,7 +225,7 @@ final class RoleSwitch implements Election.Member {
 
     @Override
     public LogEnd logEnd() {
-        return replica.logEnd();
+        return hasGivenWay ? LogEnd.EMPTY : replica.logEnd();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.kestrel.archive.HintFile;
 import io.kestrel.consensus.Membership;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.ExpiredEnd;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
@@ -16,6 +17,7 @@ public final class PeerArchives {
     private static final long OVERDUE_NS = 3 * MAX_QUERY_GAP_NS;
 
     private static final int TICKS_UNTIL_SILENT = 20;
+    private static final int NO_MEMBER = -1;
 
     private final NodeContext node;
     private final ArchiveStatus[] statuses;
@@ -23,6 +25,10 @@ public final class PeerArchives {
     private final long[] retentionsNs;
     /** As {@link ArchiveStatus#sizeLimits}. */
     private final long[] sizeLimits;
+    /** By slot, the member's ID at the last review. */
+    private final int[] memberIds = new int[Membership.SLOTS];
+    /** The set of slots whose member has been removed. What a file or another peer says of them may be of that member. */
+    private int vacated;
 
     private final long startedNs;
 
@@ -39,6 +45,7 @@ public final class PeerArchives {
         this.retentionsNs = new long[statuses.length];
         this.sizeLimits = new long[statuses.length];
         this.startedNs = node.nowNs();
+        Arrays.fill(memberIds, NO_MEMBER);
     }
 
     public synchronized void onAccount(ArchiveStatus status) {
@@ -46,7 +53,7 @@ public final class PeerArchives {
         heardNs[status.slot()] = node.nowNs();
         for (int id = 0; id < status.sizeLimits().size(); id++) {
             // A node that was wiped may never hear from one that is down.
-            sizeLimits[id] = id == status.slot() || sizeLimits[id] == 0
+            sizeLimits[id] = id == status.slot() || takesHearsayOf(id)
                     ? status.sizeLimits().get(id)
                     : sizeLimits[id];
         }
@@ -63,7 +70,8 @@ public final class PeerArchives {
             sizeLimits[node.slot()] = ownBytes;
             boolean isChanged = false;
             for (int id = 0; id < sizeLimits.length; id++) {
-                sizeLimits[id] = sizeLimits[id] == 0 ? record.get().ofSlot(id) : sizeLimits[id];
+                forgetIfRemoved(id);
+                sizeLimits[id] = takesHearsayOf(id) ? record.get().ofSlot(id) : sizeLimits[id];
                 isChanged |= sizeLimits[id] != record.get().ofSlot(id);
             }
             changed = isChanged ? sizeLimits.clone() : null;
@@ -246,6 +254,20 @@ public final class PeerArchives {
         long filesEnd = node.geometry().segmentStart(commit)
                 + node.geometry().bytesOf(1 + node.settings().spareSegments());
         return Math.min(sizeLimits[id], filesEnd - oldest);
+    }
+
+    private void forgetIfRemoved(int slot) {
+        int id = node.members().isMember(slot) ? node.members().idAt(slot) : NO_MEMBER;
+        if (slot != node.slot() && memberIds[slot] != NO_MEMBER && memberIds[slot] != id) {
+            statuses[slot] = null;
+            sizeLimits[slot] = 0;
+            vacated |= Membership.setOf(slot);
+        }
+        memberIds[slot] = id;
+    }
+
+    private boolean takesHearsayOf(int slot) {
+        return sizeLimits[slot] == 0 && !Membership.contains(vacated, slot);
     }
 
     private boolean isSilentMember(int id) {

@@ -85,6 +85,7 @@ public final class AdminService {
                 .subjectCap(shared.of(change.keyId()))
                 .sharedCap(rules ? shared.inLog(change.keyId()) : 0)
                 .fileCap(rules ? shared.among(node.settings().keyBytesPerSecond(), change.keyId()) : 0)
+                .hasFoundersRoot(Wire.flag(node.key().grant().keyId() == 0))
                 .isSubjectRevoked(Wire.flag(state.isRevoked(change.keyId())))
                 .verdict((short) verdict.ordinal());
         if (in.skippedClients() >= 0) {

@@ -101,6 +101,36 @@ class StandingTest {
                 .isEqualTo(remarks);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # unreadable up to | log | folder | witness | flags | mark | unreadable up to
+            800 | whole   | own  | -        | -      | INTACT | 0
+            800 | whole   | own  | agrees   | -      | INTACT | 0
+            800 | whole   | copy | -        | -      | COPIED | 0
+            800 | whole   | own  | -        | backup | LOST   | 0
+            800 | whole   | own  | new vote | -      | LOST   | 0
+            800 | whole   | own  | more log | -      | LOST   | 900
+            880 | damaged | own  | -        | -      | LOST   | 880
+            880 | whole   | own  | -        | -      | LOST   | 0
+            0   | damaged | own  | -        | -      | LOST   | 0
+            """)
+    void markOfALogThatBrokeOffIsTakenBackOnlyOnceTheLogIsReadThatFar(
+            long before, String log, String folder, String witness, String flags, DiskState mark, long after) {
+        Standing verdict = Standing.decide(new Standing.Evidence(
+                0,
+                state("LOST", log).withUnreadableEnd(before),
+                END,
+                _ -> END.epoch(),
+                () -> logBreak(log),
+                folder.equals("copy"),
+                testimony(witness),
+                mode(flags)));
+
+        assertThat(verdict.state().disk()).isEqualTo(mark);
+        assertThat(verdict.state().unreadableEnd()).isEqualTo(after);
+        assertThat(verdict.isGood()).isFalse();
+    }
+
     private static HardState state(String ballot, String log) {
         if (ballot.equals("missing")) {
             return null;

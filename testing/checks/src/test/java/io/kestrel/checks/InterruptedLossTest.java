@@ -1,0 +1,91 @@
+package io.kestrel.checks;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.log.From;
+import io.kestrel.server.replica.StartMode;
+import io.kestrel.sim.world.Folder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A second fault strikes while a loss is being accepted. */
+class InterruptedLossTest {
+    private final Disaster cluster = new Disaster(1, 3, false);
+    private final Writer writer = cluster.writer(1).publish(2000);
+
+    @Test
+    void restoreGoesOnIfTheOnlyCopyIsLostWhileOthersCopyItAndIsRestoredAgain() {
+        Folder backup = backUp();
+        restoreUntilTheOthersHaveAPart(backup);
+
+        restore(backup);
+
+        cluster.awaitHealthy();
+        long next = cluster.writer(2).publish(1).acknowledged.lastKey();
+        assertThat(cluster.readersOnEveryPath(From.START))
+                .allSatisfy(reader ->
+                        assertThat(reader.awaitOrError(next).delivered).containsAllEntriesOf(writer.acknowledged));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherBackupDoesNotPassForTheOneThatOthersHadBegunToCopy(boolean isLonger) {
+        Folder shorter = backUp();
+        writer.publish(10);
+        Folder longer = backUp();
+        restoreUntilTheOthersHaveAPart(isLonger ? shorter : longer);
+
+        restore(isLonger ? longer : shorter);
+
+        assertThat(cluster.world.runUntil(cluster::hasLeader, 15 * SECOND)).isFalse();
+        assertThat(site(0).state().history()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {9000, 9600, 9900})
+    void noLossIsAcceptedOnceTheNodeWithTheFlagHasBeenKilled(int afterMs) {
+        cluster.sites.forEach(site -> site.host.losePower());
+        site(1).wipe();
+        site(0).start();
+        site(1).start(cluster.cluster, StartMode.ACCEPT_LOSS);
+        cluster.world.runFor(afterMs * MS);
+
+        site(1).kill();
+        cluster.world.runFor(3 * SECOND);
+
+        assertThat(site(0).state().history()).isZero();
+    }
+
+    private Folder backUp() {
+        cluster.world.runFor(SECOND);
+        return site(0).backUp();
+    }
+
+    private void restoreUntilTheOthersHaveAPart(Folder backup) {
+        cluster.sites.forEach(Site::wipe);
+        site(1).start();
+        site(2).start();
+        restore(backup);
+        cluster.await(
+                "both have a part",
+                () -> site(1).state().durable() > 0 && site(2).state().durable() > 0);
+        site(0).wipe();
+        cluster.world.runFor(SECOND);
+        assertThat(cluster.sites.subList(1, 3))
+                .allMatch(site -> site.state().durable() < writer.acknowledged.lastKey() / 2);
+    }
+
+    private void restore(Folder backup) {
+        site(0).comeBackWith(backup);
+        site(0).start(cluster.cluster, StartMode.ACCEPT_LOSS);
+    }
+
+    private Site site(int id) {
+        return cluster.sites.get(id);
+    }
+}
