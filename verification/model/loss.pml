@@ -28,6 +28,9 @@
 #ifndef STANDBY
 #define STANDBY 0    /* 1 adds node N, which has no vote, and which a log's first entry made a member */
 #endif
+#ifndef ADDED
+#define ADDED 0      /* with STANDBY and three nodes, 1 lets a log's second entry give node N a vote */
+#endif
 
 /* Stops when a history has committed a whole log after a loss, with every node in good standing. */
 #ifndef SEEK_RECOVERY
@@ -66,10 +69,15 @@
 #ifndef LISTED
 #define LISTED 1         /* A member that the cluster file lists is heard, though the founder's log lacks it. */
 #endif
+#ifndef ADDED_LONGEST
+#define ADDED_LONGEST 1  /* An added voter's log is compared like a founder's. */
+#endif
+#ifndef ADDED_UNKNOWN
+#define ADDED_UNKNOWN 1  /* A voter whose promotion the founder's log lacks is compared as a standby is. */
+#endif
 
 /* ---- State ---- */
 
-#define MAJORITY (N / 2 + 1)
 #define EVERYONE ((1 << N) - 1)
 #define IN(set, j) ((set) >> (j) & 1)
 
@@ -79,6 +87,16 @@
 /* An entry is known to the nodes only by its epoch. The checker also knows in which history it was written. */
 #define ENTRY(history, epoch) (16 * (history) + (epoch))
 #define EPOCH_OF(entry) ((entry) % 16)
+
+/* Each node counts majorities by its own log, whether or not the promotion is committed. */
+#define PROMOTION 128
+#if ADDED
+#define KNOWS_ADDED(i) (node[i].log[1] >= PROMOTION)
+#else
+#define KNOWS_ADDED(i) 0
+#endif
+#define VOTERS(i) (EVERYONE | KNOWS_ADDED(i) << N)
+#define MAJORITY(i) ((N + KNOWS_ADDED(i)) / 2 + 1)
 
 typedef Node {
     byte log[LOG];
@@ -117,14 +135,16 @@ byte chosen;
 
 hidden byte k, p, h, ok, shared, jump;
 
-#define EACH_NODE(index) for (index : 0 .. N - 1)
+#define EACH_NODE(index) for (index : 0 .. N - 1 + ADDED)
 #define EACH_ENTRY(index) for (index : 0 .. LOG - 1)
 #define WHEN(condition, action) if :: (condition) -> action :: else fi
 #define REQUIRE(condition, text) ok = (condition); WHEN(!ok, printf(text); printf("\n")); assert(ok)
 
-/* How many of the chosen nodes j have f(i, j). */
+/* How many of the chosen nodes j have f(i, j), among those that are voters by node i's log. */
 #define ONE(f, i, j) (IN(chosen, j) && (f(i, j)))
-#if N == 3
+#if ADDED
+#define COUNT(f, i) (ONE(f, i, 0) + ONE(f, i, 1) + ONE(f, i, 2) + (KNOWS_ADDED(i) && ONE(f, i, 3)))
+#elif N == 3
 #define COUNT(f, i) (ONE(f, i, 0) + ONE(f, i, 1) + ONE(f, i, 2))
 #else
 #define COUNT(f, i) (ONE(f, i, 0) + ONE(f, i, 1) + ONE(f, i, 2) + ONE(f, i, 3) + ONE(f, i, 4))
@@ -143,7 +163,7 @@ hidden byte k, p, h, ok, shared, jump;
 #define IS_AHEAD(i, j) IS_BEHIND(node[i], node[j])
 #define MAY_STAND(i, j) (!FOUNDING_LOG || !IS_BEHIND(node[j], OWN(j)))
 
-#define CAN_ELECT(i) (COUNT(HAS_STANDING, i) >= MAJORITY || ((chosen & EVERYONE) == EVERYONE && COUNT(IS_CREDIBLE, i) >= MAJORITY))
+#define CAN_ELECT(i) (COUNT(HAS_STANDING, i) >= MAJORITY(i) || ((chosen & VOTERS(i)) == VOTERS(i) && COUNT(IS_CREDIBLE, i) >= MAJORITY(i)))
 
 inline cutLog(i, newLength) {
     node[i].length = newLength;
@@ -164,7 +184,8 @@ inline hearLeader(j, i) {
 /* ---- Within one history ---- */
 
 #define REFUSES(i, j) (IS_STRANGER(i, j) || IS_AHEAD(i, j) || node[j].epoch > node[i].epoch)
-#define WINS(i) (IN(chosen, i) && COUNT(REFUSES, i) == 0 && CAN_ELECT(i) && (node[i].standing || chosen == EVERYONE))
+#define WINS(i) (IN(chosen, i) && (chosen & ~VOTERS(i)) == 0 && COUNT(REFUSES, i) == 0 && CAN_ELECT(i) \
+        && (node[i].standing || chosen == VOTERS(i)))
 
 inline append(i) {
     node[i].log[node[i].length] = ENTRY(node[i].history, node[i].epoch);
@@ -207,7 +228,7 @@ inline lead(i) {
     node[i].leads = 1;
     hearLeader(i, i);
     append(i);
-    WHEN(!node[i].standing || COUNT(HAS_STANDING, i) < MAJORITY, EACH_NODE(k) { admit(k, i) })
+    WHEN(!node[i].standing || COUNT(HAS_STANDING, i) < MAJORITY(i), EACH_NODE(k) { WHEN(IN(VOTERS(i), k), admit(k, i)) })
 }
 
 #define FOLLOWS(i, j) (!IS_STRANGER(i, j) && node[j].epoch == node[i].epoch && node[j].standing)
@@ -232,7 +253,7 @@ inline commitNext(i) {
 
 /* The operator may give the flag at any time, and give up whoever is absent. */
 #define IS_LEADER(i, j) node[j].leads
-#define ARE_STUCK(i) (IN(chosen, i) && COUNT(IS_STRANGER, i) == 0 && COUNT(ANY, i) >= MAJORITY && COUNT(IS_LEADER, i) == 0 \
+#define ARE_STUCK(i) (IN(chosen & VOTERS(i), i) && COUNT(IS_STRANGER, i) == 0 && COUNT(ANY, i) >= MAJORITY(i) && COUNT(IS_LEADER, i) == 0 \
         && !(CAN_ELECT(i) && COUNT(MAY_STAND, i) > 0))
 
 #define CONTRADICTS(i, j) (node[i].commit < node[i].length && node[i].commit < node[j].commit && \
@@ -242,12 +263,14 @@ inline commitNext(i) {
 #if STANDBY
 #define STANDBY_ANSWERS(i) (IN(chosen, N) && !IS_STRANGER(i, N))
 #define KNOWS_STANDBYS_END(i, j) (node[j].commit >= node[N].length)
-#define STANDBY_HAS_MORE(i) (STANDBY_ANSWERS(i) && (LISTED || node[i].length > 0) && (node[N].commit > node[i].length \
+#define IS_COMPARED_AS_STANDBY(i) (!KNOWS_ADDED(i) && (ADDED_UNKNOWN || !KNOWS_ADDED(N)))
+#define STANDBY_HAS_MORE(i) (STANDBY_ANSWERS(i) && IS_COMPARED_AS_STANDBY(i) && (LISTED || node[i].length > 0) && (node[N].commit > node[i].length \
         || (STANDBY_EPOCH && IS_AHEAD(i, N) && COUNT(KNOWS_STANDBYS_END, i) == 0)))
 #else
 #define STANDBY_HAS_MORE(i) 0
 #endif
-#define FOUNDS(i) (ARE_STUCK(i) && !STANDBY_HAS_MORE(i) && !IS_CONTRADICTED(i) && (!LONGEST || COUNT(IS_AHEAD, i) == 0))
+#define HAS_MORE(i, j) (IS_AHEAD(i, j) && (ADDED_LONGEST || j < N))
+#define FOUNDS(i) (ARE_STUCK(i) && !STANDBY_HAS_MORE(i) && !IS_CONTRADICTED(i) && (!LONGEST || COUNT(HAS_MORE, i) == 0))
 
 inline requireKept(j, next) {
     EACH_ENTRY(p) {
@@ -268,15 +291,15 @@ inline found(i) {
     history[latest].start = (BY_CLOCK -> latest : OWN(i).start + 1);
     history[latest].lossesBefore = LAST_EPOCH(node[i]) / RANGE + 1;
     history[latest].parent = node[i].history;
-    history[latest].invited = chosen & EVERYONE;
+    history[latest].invited = chosen & VOTERS(i);
     history[latest].length = node[i].length;
     jump = (JUMP_AT_COMMIT -> 0 : node[i].length);
-    EACH_NODE(k) { WHEN(IN(chosen, k) && HOLDS(node[i], node[k], node[k].commit) && node[k].commit > jump, jump = node[k].commit) }
+    EACH_NODE(k) { WHEN(IN(chosen & VOTERS(i), k) && HOLDS(node[i], node[k], node[k].commit) && node[k].commit > jump, jump = node[k].commit) }
     EACH_ENTRY(p) {
         history[latest].log[p] = node[i].log[p];
         history[latest].shiftedBy[p] = (p < jump -> OWN(i).shiftedBy[p] : history[latest].start)
     }
-    EACH_NODE(k) { WHEN(IN(chosen, k), requireKept(k, latest)) }
+    EACH_NODE(k) { WHEN(IN(chosen & VOTERS(i), k), requireKept(k, latest)) }
 #if STANDBY
     WHEN(STANDBY_ANSWERS(i), requireKept(N, latest));
 #endif
@@ -323,17 +346,19 @@ inline endStep() {
         if :: d_step { (guard) -> printf(text, I, chosen); printf("\n"); action; endStep() } :: else -> chosen = 0 fi }
 
 #define REACHES(i, j) (j != i && !IS_STRANGER(i, j) && node[j].epoch <= node[i].epoch)
-#if N == 3
-#define IS_CONFIRMED(i) (FOLLOWS(i, 0) + FOLLOWS(i, 1) + FOLLOWS(i, 2) >= MAJORITY)
+#if ADDED
+#define IS_CONFIRMED(i) (FOLLOWS(i, 0) + FOLLOWS(i, 1) + FOLLOWS(i, 2) + (KNOWS_ADDED(i) && FOLLOWS(i, 3)) >= MAJORITY(i))
+#elif N == 3
+#define IS_CONFIRMED(i) (FOLLOWS(i, 0) + FOLLOWS(i, 1) + FOLLOWS(i, 2) >= MAJORITY(i))
 #else
-#define IS_CONFIRMED(i) (FOLLOWS(i, 0) + FOLLOWS(i, 1) + FOLLOWS(i, 2) + FOLLOWS(i, 3) + FOLLOWS(i, 4) >= MAJORITY)
+#define IS_CONFIRMED(i) (FOLLOWS(i, 0) + FOLLOWS(i, 1) + FOLLOWS(i, 2) + FOLLOWS(i, 3) + FOLLOWS(i, 4) >= MAJORITY(i))
 #endif
 
 init {
     atomic {
         d_step { EACH_NODE(k) { node[k].standing = 1 } skip }
         do
-        :: _nr_pr <= N -> run Member()
+        :: _nr_pr <= N + ADDED -> run Member()
         :: else -> break
         od
     }
@@ -342,13 +367,18 @@ init {
 proctype Member() {
 end:
     do
-    :: CHOICE(node[I].epoch % RANGE < EPOCHS && node[I].length < LOG && MAY_STAND(I, I), EVERYONE, WINS(I), "node %d is elected by set %d", lead(I))
+    :: CHOICE(node[I].epoch % RANGE < EPOCHS && node[I].length < LOG && MAY_STAND(I, I), (EVERYONE + (ADDED << N)),
+            WINS(I), "node %d is elected by set %d", lead(I))
     :: STEP(node[I].leads && node[I].length < LOG, "node %d appends", append(I))
+#if ADDED
+    :: STEP(node[I].leads && node[I].length == 1 && node[I].commit == 1, "node %d promotes the standby",
+            append(I); node[I].log[1] = node[I].log[1] + PROMOTION)
+#endif
     :: CHOICE(node[I].leads, N - 1 + STANDBY, REACHES(I, chosen), "node %d replicates to node %d", replicate(chosen, I))
-    :: CHOICE(node[I].leads, EVERYONE, COUNT(HAS_NEXT, I) >= MAJORITY, "node %d commits with set %d", commitNext(I))
+    :: CHOICE(node[I].leads, (EVERYONE + (ADDED << N)), COUNT(HAS_NEXT, I) >= MAJORITY(I), "node %d commits with set %d", commitNext(I))
     :: CHOICE(node[I].leads, N - 1 + STANDBY, REACHES(I, chosen) && node[chosen].commit < node[I].commit && HOLDS(node[chosen], node[I], node[chosen].commit + 1),
             "node %d tells node %d of a commit", hearLeader(chosen, I); node[chosen].commit++)
-    :: CHOICE(node[I].leads, N - 1, REACHES(I, chosen) && !node[chosen].standing && node[I].commit == node[I].length && IS_CONFIRMED(I),
+    :: CHOICE(node[I].leads, N - 1 + ADDED, REACHES(I, chosen) && !node[chosen].standing && node[I].commit == node[I].length && IS_CONFIRMED(I),
             "node %d admits node %d", hearLeader(chosen, I); admit(chosen, I))
     :: STEP(node[I].leads, "node %d resigns", node[I].leads = 0)
 
