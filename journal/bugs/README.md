@@ -247,7 +247,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-552: live gateways were reported as silent after the nodes had restarted](wrong-552-a-restart-silenced-live-gateways.md)
 - [wrong-563: a service's copy whose twin opened during an accepted loss carried on](wrong-563-a-copy-published-across-a-loss.md)
 - [wrong-600: a node that was cut off served its altered disk](wrong-600-a-cut-off-node-served-its-altered-disk.md)
-- [wrong-604: slow peers pass for absent ones](wrong-604-slow-peers-pass-for-absent-ones.md)
+- [wrong-604: slow peers passed for absent ones](wrong-604-slow-peers-pass-for-absent-ones.md)
 - [wrong-605: a reader that had been cut off was called level](wrong-605-a-cut-off-reader-was-called-level.md)
 - [wrong-606: a long outage silenced gateways that poll slowly](wrong-606-a-long-outage-silenced-slow-pollers.md)
 - [wrong-607: a renewal took a stale cap](wrong-607-a-renewal-took-a-stale-cap.md)

@@ -12,7 +12,7 @@
 
 **A wrong guess.** The first test cut the node off before its start, and passed without the fix: such a node lets no reader in. A control without the forgery showed that.
 
-**What remains.** [wrong-604](wrong-604-slow-peers-pass-for-absent-ones.md). By reading, an `election_timeout` above half a second also lets a cut-off node think for too long that it has a leader.
+**What remained.** Slow peers, and an `election_timeout` above half a second: see [wrong-604](wrong-604-slow-peers-pass-for-absent-ones.md).
 
 **Cost.** Without a leader, a node serves bytes that it cannot prove only if a majority has the same, or every voter has answered. That touches segments from before an upgrade to file format 2, or a new `node.key`, until a reader or the scrub has proven them.
 

@@ -1,11 +1,22 @@
-# wrong-604: slow peers pass for absent ones
+# wrong-604: slow peers passed for absent ones
 
 **Found by** an independent check of the assumption "No forgery of the only copy", in the simulator.
 
 **How it showed.** A node served a forged message while both peers ran, with only their answering threads held, and the cold tier had the segment.
 
-**Cause.** Under a leader, `DigestVote` needs no peer's answer, and it never reads the signed index. [wrong-600](wrong-600-a-cut-off-node-served-its-altered-disk.md) mended only a node that is cut off.
+**Cause.** Under a leader, a comparison needed no peer's answer, and never asked the store. [wrong-600](wrong-600-a-cut-off-node-served-its-altered-disk.md) mended only a node that knows itself to be cut off, which takes an `election_timeout`.
 
-**Fix.** None has been tried yet. Waiting for a majority's answers needs an answer from peers that are recovering.
+**Fix.** `SilenceRule`: silent voters are passed over only once the leader and a majority have replied. A peer that is recovering, or cannot read the range yet, now says so, or it and the node that it copies from would wait for each other.
+If that leaves no majority for the bytes, `StoredRanges` hashes the cold tier's copy, which counts as one more vote against. All this holds for segments, single strides and the log's end.
 
-**Test.** `ForgedSegmentTest.resealedSegmentWithoutHashesIsNotServedWhileNoPeerAnswers`, which is expected to fail.
+**A wrong step.** At first a recovering peer also gave seals that lay ahead of its log. `OldCopiesTest` showed that those may be a fork's, and then hold up the very copy that replaces it.
+
+**Rejected.** Waiting for a store that is down. A leader's unproven tail would then stop the cluster for the length of the outage.
+
+**Cost.** Bytes without keyed hashes wait for as long as a needed peer's answering thread hangs. A restarted leader whose tail only a silent peer shares waits for the store, for up to 3 s.
+`Query` has a new optional field. A recovering node of the last release does not answer it, so where such nodes are needed for a majority, and must copy unproven segments, upgrade them too.
+
+**Tests.** `ForgedSegmentTest.resealedSegmentWithoutHashesIsNotServedWhileNoPeerAnswers`, `CopiesInReachTest`, and `UnprovenSegmentTest.onlyCopyIsServedToPeersThatCannotRecoverWithoutIt`.
+
+**Changed tests.** Three demanded this very bug: that a node serve unproven bytes while its running peers' answers were held.
+`unprovenTailIsServedOnlyOnceAPeerAnswers` now demands a wait and then the message. In `restOfADamagedSegmentIsServed...` and `onlyCopyIsServedThoughNoPeerCanConfirmIt`, one peer now truly lacks the bytes, and the other is down.

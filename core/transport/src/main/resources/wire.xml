@@ -456,6 +456,7 @@
     <field name="orderedEnd" id="9" type="int64" description="From an admin key: all before this offset is to expire. Otherwise 0"/>
     <field name="orderedHistory" id="10" type="int64"/>
     <field name="storeBefore" id="11" type="int64" description="From an admin key: the cold tier is to get all before this offset now. Otherwise 0"/>
+    <field name="wantsOnlySeal" id="12" type="int8" sinceVersion="8" description="From a peer: 1 if a node that is recovering is to answer too"/>
   </sbe:message>
   <sbe:message name="Account" id="51">
     <field name="nonce" id="1" type="int64"/>
@@ -497,7 +498,7 @@
   <sbe:message name="RangeDigest" id="53">
     <field name="nonce" id="1" type="int64"/>
     <field name="hash" id="2" type="sha256"/>
-    <field name="end" id="3" type="int64" description="Where the node's copy of the range ends; 0 if it has none that it can read"/>
+    <field name="end" id="3" type="int64" description="Where the node's copy of the range ends; 0 if it has none that it can read, and -1 if it cannot tell yet"/>
     <field name="checksum" id="4" type="int32" description="Of the copy's last batch"/>
     <field name="epoch" id="5" type="int32" description="Of the copy's last batch"/>
     <field name="node" id="6" type="int32"/>

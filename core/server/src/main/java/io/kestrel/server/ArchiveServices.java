@@ -36,6 +36,7 @@ import io.kestrel.server.tiering.SetAsideRelease;
 import io.kestrel.server.tiering.StartWithinReach;
 import io.kestrel.server.tiering.StoreScrubber;
 import io.kestrel.server.tiering.StoreSurvey;
+import io.kestrel.server.tiering.StoredRanges;
 import io.kestrel.server.tiering.StoredRevocations;
 import io.kestrel.server.tiering.StoredSeals;
 import io.kestrel.server.tiering.TailSchedule;
@@ -58,6 +59,7 @@ final class ArchiveServices implements Retention.Custody {
     final SegmentDigester digester;
     final ClusterExpiryRule expiryRule;
     final ColdTierCheck coldTierCheck;
+    final StoredRanges storedRanges;
     final DiskRereads rereads = new DiskRereads();
     /** Null without a cold tier. */
     final ColdReaderPool coldReaders;
@@ -93,6 +95,7 @@ final class ArchiveServices implements Retention.Custody {
         this.peers = peers;
         this.leads = leads;
         this.store = storage.store;
+        this.storedRanges = new StoredRanges(node, store, storage::history);
         this.coldTierCheck = new ColdTierCheck(node, storage);
         this.skip = new CatchUpSkip(node.geometry().segmentBytes());
         this.schedule = new ScrubSchedule(node, storage.segments.smallFiles());
@@ -197,7 +200,11 @@ final class ArchiveServices implements Retention.Custody {
                 workers.addAll(workersOfAList(tiering));
             }
             workers.add(worker("disk-cold-damage", _ -> tiering::reviewScrub));
-            workers.add(worker("disk-cold-survey", _ -> new StoreSurvey(node, tiering)::advance));
+            workers.add(worker("disk-cold-survey", network -> {
+                StoreSurvey survey = new StoreSurvey(node, tiering);
+                BooleanSupplier ranges = storedRanges.fetcher(network);
+                return () -> ranges.getAsBoolean() || survey.advance();
+            }));
             for (int i = 0; i < Math.ceilDiv(node.settings().cold().streams(), 2); i++) {
                 workers.add(
                         worker("disk-cold-scrub-" + i, network -> new StoreScrubber(node, network, tiering)::advance));

@@ -353,8 +353,13 @@ public final class Node implements AutoCloseable {
         workers.add(new TailCopyWorker(tail, tailNetwork));
         workers.add(new CommitRecorder(host.clock(), resources.network(), storage, writer));
         Collections.addAll(workers, feeds);
-        workers.add(
-                new SegmentProver(node, resources.network(), storage, archiveServices.digester, nodeStatus::hasLeader));
+        workers.add(new SegmentProver(
+                node,
+                resources.network(),
+                storage,
+                archiveServices.digester,
+                archiveServices.storedRanges,
+                nodeStatus::leader));
     }
 
     private Retention addHousekeeping(

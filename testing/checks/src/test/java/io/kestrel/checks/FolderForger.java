@@ -78,4 +78,12 @@ record FolderForger(Disaster.Site site) {
         disk.syncFolder();
         return this;
     }
+
+    /** Leaves the node with nothing to say about the segment that holds the position. */
+    void removeSegmentAndSeals(long position) {
+        var disk = site.smallFiles(site.host.start("forger")).disk();
+        disk.list().stream().filter(name -> name.endsWith(".imprints")).forEach(disk::delete);
+        disk.delete(Segments.name(position & -SEGMENT_BYTES));
+        disk.syncFolder();
+    }
 }

@@ -139,7 +139,6 @@ class ForgedSegmentTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("wrong-604")
     void resealedSegmentWithoutHashesIsNotServedWhileNoPeerAnswers() {
         cluster.world.runFor(World.SECOND);
         site(0).kill();

@@ -101,14 +101,16 @@ class PeerComparisonTest extends LossScenario {
     }
 
     @Test
-    void unprovenTailIsServedIfNoPeerAnswers() {
+    void unprovenTailIsServedOnlyOnceAPeerAnswers() {
         site(0).kill();
         new FolderForger(site(0)).removeHashes();
         cluster.sites.subList(1, 3).forEach(peer -> peer.hold("disk-notary", 60 * World.SECOND));
-
         site(0).start();
+        Disaster.Reader reader = readerOf(0, last);
+        cluster.world.runFor(59 * World.SECOND);
+        assertThat(reader.delivered).isEmpty();
 
-        requireTrueMessage(readerOf(0, last), last);
+        requireTrueMessage(reader, last);
     }
 
     @Test
@@ -158,11 +160,10 @@ class PeerComparisonTest extends LossScenario {
     }
 
     @Test
-    void restOfADamagedSegmentIsServedIfNoPeerAnswers() {
+    void restOfADamagedSegmentIsServedIfOnePeerLacksItAndTheOtherIsSilent() {
         stopAllAndSpoilTheOldSegment();
-
-        cluster.sites.forEach(Site::start);
-        cluster.sites.subList(1, 3).forEach(peer -> peer.hold("disk-notary", 60 * World.SECOND));
+        damage(site(1), old);
+        cluster.sites.subList(0, 2).forEach(Site::start);
         cluster.world.runFor(10 * World.SECOND);
 
         requireTrueMessage(readerOf(0, old), old);

@@ -115,11 +115,22 @@ class UnprovenSegmentTest extends LossScenario {
     void onlyCopyIsServedThoughNoPeerCanConfirmIt() {
         cluster.sites.forEach(Site::kill);
         new FolderForger(site(0)).removeHashes();
+        new FolderForger(site(1)).removeSegmentAndSeals(old);
         startAllWithoutScrub();
-        site(1).hold("disk-notary", 60 * World.SECOND);
         site(2).kill();
 
         requireWholeStream(readerOf(0));
+    }
+
+    @Test
+    void onlyCopyIsServedToPeersThatCannotRecoverWithoutIt() {
+        cluster.sites.forEach(Site::kill);
+        new FolderForger(site(0)).removeHashes();
+        cluster.sites.subList(1, 3).forEach(Site::wipe);
+        cluster.sites.subList(1, 3).forEach(Site::start);
+        flag(0);
+
+        requireWholeStream(readerOf(1));
     }
 
     @Test

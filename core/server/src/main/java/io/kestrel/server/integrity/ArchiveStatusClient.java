@@ -42,6 +42,7 @@ public final class ArchiveStatusClient {
     private final long lifeNs;
 
     private boolean asksStandbys;
+    private boolean wantsOnlySeals;
     private long nonce;
     /** Queries up to this one expire at that time. */
     private long expiringNonce;
@@ -109,6 +110,7 @@ public final class ArchiveStatusClient {
                 .orderedHistory(order.history())
                 .orderedEnd(order.end())
                 .storeBefore(storeBefore)
+                .wantsOnlySeal(Wire.flag(wantsOnlySeals))
                 .role(grant.role().ordinal())
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient());
@@ -128,6 +130,11 @@ public final class ArchiveStatusClient {
 
     public void includeStandbys() {
         asksStandbys = true;
+    }
+
+    /** Peers that are recovering answer too, although their seals are all that they can speak for. */
+    void askOnlyForSeals() {
+        wantsOnlySeals = true;
     }
 
     private List<Integer> askedIds() {

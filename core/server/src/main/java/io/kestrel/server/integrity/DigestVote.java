@@ -7,21 +7,21 @@ import io.kestrel.consensus.Membership;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.tiering.StoredRanges;
 import io.kestrel.transport.Network;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether the digest of an unproven segment is the true one. Seals have no key, so whoever rewrote a segment may have rewritten
- * this node's seal too, and each node's seal is only one vote. A majority settles it at once. If the others are silent under a leader,
- * and a reader waits, the digest is taken unless as many seals are against it as for it, since this may be the only copy.
+ * this node's seal too, and each node's seal is only one vote. A majority settles it at once. Otherwise, if a reader waits and the {@link SilenceRule} is met,
+ * the digest is taken unless as many seals are against it as for it, since this may be the only copy. The cold tier's seal then counts too.
  */
 final class DigestVote {
     private static final Logger LOG = LoggerFactory.getLogger(DigestVote.class);
@@ -35,11 +35,15 @@ final class DigestVote {
 
     private static final class Tally {
         final HashedSegment subject;
+        /** Those that have replied at all, if only that their seals have not got so far. */
+        final BitSet replied = new BitSet();
+
         final BitSet answered = new BitSet();
         final BitSet ayes = new BitSet();
         final BitSet noes = new BitSet();
         long askDueNs = Long.MIN_VALUE;
         boolean wasReported;
+        StoredRanges.Lookup stored;
 
         Tally(HashedSegment subject, int self) {
             this.subject = subject;
@@ -52,7 +56,8 @@ final class DigestVote {
     private final NodeStorage storage;
     private final SegmentDigester digester;
     private final ArchiveStatusClient statusClient;
-    private final BooleanSupplier hasLeader;
+    private final SilenceRule silence;
+    private final StoredRanges storedRanges;
     /** Whether a reader waits for a segment. */
     private final LongPredicate hasReader;
 
@@ -68,8 +73,10 @@ final class DigestVote {
             NodeStorage storage,
             SegmentDigester digester,
             LongPredicate hasReader,
-            BooleanSupplier hasLeader) {
-        this.hasLeader = hasLeader;
+            SilenceRule silence,
+            StoredRanges storedRanges) {
+        this.silence = silence;
+        this.storedRanges = storedRanges;
         this.hasReader = hasReader;
         this.node = node;
         this.storage = storage;
@@ -77,6 +84,7 @@ final class DigestVote {
         this.unanswered = new int[Membership.SLOTS];
         this.statusClient =
                 new ArchiveStatusClient(node.host(), network, node.directory(), node.key(), this::onAccount);
+        statusClient.askOnlyForSeals();
     }
 
     void poll(long nowNs) {
@@ -86,7 +94,7 @@ final class DigestVote {
                 tallies.put(hashed.segment(), new Tally(hashed, node.slot()));
             }
         }
-        if (nowNs > countedNs + SILENCE_IS_REMEMBERED_NS || !hasLeader.getAsBoolean()) {
+        if (nowNs > countedNs + SILENCE_IS_REMEMBERED_NS || !silence.countsSilence()) {
             Arrays.fill(unanswered, 0);
         }
         statusClient.poll();
@@ -115,14 +123,17 @@ final class DigestVote {
         boolean isAwaited = hasReader.test(segment);
         int ayes = tally.ayes.cardinality();
         boolean isClosed = node.members().allVoters(id -> tally.answered.get(id) || unanswered[id] > QUESTIONS);
-        boolean isDisputed = !tally.noes.isEmpty() && tally.noes.cardinality() >= ayes;
-        boolean isCarried = node.members().hasMajorityThat(tally.ayes::get) || (isClosed && isAwaited && !isDisputed);
+        boolean hasMajority = node.members().hasMajorityThat(tally.ayes::get);
+        boolean mustDecide = !hasMajority && isClosed && isAwaited && hasHeardAllInReach(tally);
+        int noes = tally.noes.cardinality() + (isContradictedByStore(tally) ? 1 : 0);
+        boolean isDisputed = noes > 0 && noes >= ayes;
+        boolean isCarried = hasMajority || (mustDecide && !isDisputed);
         if (isCarried) {
             storage.segments.unproven().accept(tally.subject);
-        } else if (isClosed && isAwaited && !tally.wasReported) {
+        } else if (mustDecide && !tally.wasReported) {
             tally.wasReported = true;
             LOG.warn(
-                    "The segment at position {} is not served, as a peer has another hash for it; start every node, and run `kestrel verify`",
+                    "The segment at position {} is not served, as a peer or the cold tier has another hash for it; start every node, and run `kestrel verify`",
                     segment);
         }
         if (nowNs >= tally.askDueNs) {
@@ -136,6 +147,24 @@ final class DigestVote {
         return isCarried || (isClosed && !isAwaited);
     }
 
+    /** The store is asked last, once the peers have left the question open. */
+    private boolean hasHeardAllInReach(Tally tally) {
+        if (!node.members().allVoters(tally.answered::get) && !silence.areEnough(tally.replied::get)) {
+            return false;
+        }
+        if (tally.stored == null) {
+            long segment = tally.subject.segment();
+            tally.stored =
+                    storedRanges.lookUp(segment, segment + node.geometry().segmentBytes());
+        }
+        return tally.stored.isOver();
+    }
+
+    private static boolean isContradictedByStore(Tally tally) {
+        StoredRanges.Digest stored = tally.stored == null ? null : tally.stored.digest();
+        return stored != null && !stored.hash().equals(tally.subject.digest());
+    }
+
     private void ask(long segment, long nowNs) {
         if (nowNs >= countedNs + ASK_GAP_NS) {
             countedNs = nowNs;
@@ -147,18 +176,20 @@ final class DigestVote {
     /** A peer whose seals have not got that far has not answered, as it may have one in a moment. */
     private void onAccount(ArchiveStatus heard) {
         SegmentDigest seal = heard.imprint();
-        if (seal == null
-                || seal.segment() < heard.asked()
-                || !node.greetedBy().contains(heard.node())
+        if (!node.greetedBy().contains(heard.node())
                 || heard.history() != storage.history().id()) {
             return;
         }
-        unanswered[heard.slot()] = 0;
+        boolean isAnswer = seal != null && seal.segment() >= heard.asked();
+        if (isAnswer) {
+            unanswered[heard.slot()] = 0;
+        }
         Tally tally = tallies.get(heard.asked());
         if (tally != null) {
-            boolean hasSeal = seal.segment() == heard.asked();
+            boolean hasSeal = isAnswer && seal.segment() == heard.asked();
             boolean agrees = hasSeal && seal.digest().equals(tally.subject.digest());
-            tally.answered.set(heard.slot());
+            tally.replied.set(heard.slot());
+            tally.answered.set(heard.slot(), isAnswer);
             tally.ayes.set(heard.slot(), agrees);
             tally.noes.set(heard.slot(), hasSeal && !agrees);
         }

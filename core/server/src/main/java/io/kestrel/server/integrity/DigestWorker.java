@@ -256,7 +256,7 @@ public final class DigestWorker implements Worker {
         if (mac == null || !wire.bears(mac)) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
 
-        } else if (parts.storage.terms.commit() > 0 // nothing is published while the node recovers
+        } else if ((!isRecovering() || (mac == peerMac && query.wantsOnlySeal() > 0))
                 && !StreamId.differ(query.streamId(), parts.storage.terms.streamId())) {
             takeOrder(grant);
             if (!DiskRereads.isTicket(query.segment())
@@ -264,6 +264,10 @@ public final class DigestWorker implements Worker {
                 answer(from, mac);
             }
         }
+    }
+
+    private boolean isRecovering() {
+        return parts.storage.terms.commit() <= 0;
     }
 
     /** A node that has not committed that far leaves the order to its peers, and then takes it from them. */
@@ -305,6 +309,8 @@ public final class DigestWorker implements Worker {
             imprint = parts.storedSeals.take(query.segment());
         }
         imprint = imprint == null ? digester.last() : imprint;
+        // A seal that lies ahead of the log may be left from a fork that was set aside.
+        imprint = imprint != null && isRecovering() && imprint.end() > parts.writer.durable() ? null : imprint;
         ExpiryOrder order = parts.expiryRule.order();
         ArchiveStatus.Confirmation confirmation = parts.tail.confirmation();
         wire.begin(account)

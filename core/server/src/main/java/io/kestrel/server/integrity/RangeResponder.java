@@ -15,6 +15,9 @@ import java.util.function.LongSupplier;
  * withhold the same range do not wait for each other. It belongs to the thread that answers for the seals.
  */
 final class RangeResponder {
+    /** The end in an answer from a node that may have the range, but cannot read it yet. */
+    static final long NOT_YET = -1;
+
     /** A fifth of a core. The limit keeps a flood of replayed questions from stopping the thread's other work. */
     private static final long BYTES_PER_SECOND = 256 << 20;
 
@@ -35,7 +38,7 @@ final class RangeResponder {
 
     /**
      * Begins the answer in the wire, or returns false if there is none for now. A range that has left memory can be read only once
-     * it is known to be committed. Until then the node stays silent, as it may learn that in a moment.
+     * it is known to be committed. Until then the answer is {@link #NOT_YET}.
      */
     boolean answer(RangeQueryDecoder query, Wire wire) {
         long from = query.from();
@@ -46,8 +49,12 @@ final class RangeResponder {
                 from >= 0 && from < end && end <= node.geometry().strideEnd(from);
         boolean awaitsCommit =
                 from < storage.terms.floor() && from >= storage.segments.oldest() && end > storage.knownCommit();
-        if (!isOfThisLog || !isInOneStride || awaitsCommit || budget.available(node.nowNs()) == 0) {
+        if (!isOfThisLog || !isInOneStride || budget.available(node.nowNs()) == 0) {
             return false;
+        }
+        if (awaitsCommit) {
+            wire.begin(answer).nonce(query.nonce()).node(node.id()).end(NOT_YET);
+            return true;
         }
         budget.spend(node.geometry().strideBytes());
         // The commit is read first, as a tail may be replaced by committed bytes after it has been hashed.

@@ -5,6 +5,7 @@ import io.kestrel.consensus.Membership;
 import io.kestrel.log.MemberList;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.tiering.StoredRanges;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Socket;
@@ -16,7 +17,6 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +46,7 @@ final class RangeVote {
         PENDING,
         /** A majority has this node's bytes, or no peer that answers has others, or a peer can prove them and none can prove others. */
         ACCEPTED,
-        /** Some peer has other bytes, and no copy has a majority. The peers are asked until that changes. */
+        /** Some peer or the cold tier has other bytes, and no copy has a majority. The peers are asked until that changes. */
         DISPUTED,
         /** As {@link #DISPUTED}, but a peer that has other bytes can prove its copy. */
         DISPROVED,
@@ -59,8 +59,8 @@ final class RangeVote {
         SAME,
         /** The peer has none of the range, or has the same bytes but not all of them. */
         LACKING,
-        /** The peer has an uncommitted tail of another epoch. It is waited for like a silent peer, as one of the two tails will be cut. */
-        OTHER_TAIL,
+        /** The peer cannot read the range yet, or has an uncommitted tail of another epoch, so that one of the two will be cut. It is waited for a little. */
+        UNDECIDED,
         /** The peer has other bytes, but this node's tail may be outdated, or one of the two may be an old copy that has gone on. */
         DIFFERENT,
         /** The peer has other bytes of the same stream, so one of the two copies is forged. */
@@ -84,6 +84,14 @@ final class RangeVote {
         /** Whether a peer has the same bytes, and can prove its copy. */
         private boolean isProvenByAPeer;
 
+        /** Whether the {@link SilenceRule} has been met. A later change of leader takes no verdict back. */
+        private boolean hasHeardEnough;
+
+        private StoredRanges.Lookup stored;
+
+        /** Null until the store's copy has been compared. */
+        private Finding ofStore;
+
         private boolean isUrgent;
         private int questions;
         private long askDueNs = Long.MIN_VALUE;
@@ -100,6 +108,9 @@ final class RangeVote {
             rivals.clear();
             findings.clear();
             isProvenByAPeer = false;
+            hasHeardEnough = false;
+            stored = null;
+            ofStore = null;
             questions = 0;
             askDueNs = Long.MIN_VALUE;
             if (node.isVoter()) {
@@ -116,13 +127,52 @@ final class RangeVote {
             if (against >= majority) {
                 return Verdict.FORGED;
             }
-            if (!node.members().allVoters(peer -> !awaits(peer))) {
+            hasHeardEnough |=
+                    node.members().allVoters(findings::containsKey) || silence.areEnough(findings::containsKey);
+            if (!hasHeardEnough || !node.members().allVoters(peer -> !awaits(peer))) {
                 return Verdict.PENDING;
             }
             if (count(Finding.DISPROVES) > 0) {
                 return Verdict.DISPROVED;
             }
-            return isProvenByAPeer || against + count(Finding.DIFFERENT) == 0 ? Verdict.ACCEPTED : Verdict.DISPUTED;
+            if (isProvenByAPeer) {
+                return Verdict.ACCEPTED;
+            }
+            if (against + count(Finding.DIFFERENT) > 0) {
+                return Verdict.DISPUTED;
+            }
+            // A tail that all the other voters lack was never committed, so the store cannot have it.
+            return isConfirmed() && from >= storage.terms.floor() ? Verdict.ACCEPTED : verdictOfStore();
+        }
+
+        private Verdict verdictOfStore() {
+            stored = stored != null ? stored : storedRanges.lookUp(from, end);
+            if (ofStore == null && stored.isOver()) {
+                ofStore = judgeStored(stored.digest());
+            }
+            return ofStore == null
+                    ? Verdict.PENDING
+                    : ofStore == Finding.CONTRADICTS ? Verdict.DISPUTED : Verdict.ACCEPTED;
+        }
+
+        private Finding judgeStored(StoredRanges.Digest theirs) {
+            RangeHasher.Digest shared = theirs == null ? null : hasher.digest(from, theirs.end(), false);
+            if (shared == null || shared.end() != theirs.end() || shared.firstEpoch() != theirs.firstEpoch()) {
+                return Finding.LACKING;
+            }
+            if (shared.hash().equals(theirs.hash())) {
+                return Finding.SAME;
+            }
+            warnOfOtherBytes("The cold tier");
+            return Finding.CONTRADICTS;
+        }
+
+        private void warnOfOtherBytes(String holder) {
+            LOG.warn(
+                    "{} has other bytes between positions {} and {}; start every node, and run `kestrel verify`",
+                    holder,
+                    from,
+                    end);
         }
 
         /** Whether the range is accepted without resting on any peer's silence. */
@@ -160,7 +210,7 @@ final class RangeVote {
         }
 
         private boolean isUndecided(int peer) {
-            return peer != node.slot() && (!findings.containsKey(peer) || findings.get(peer) == Finding.OTHER_TAIL);
+            return peer != node.slot() && (!findings.containsKey(peer) || findings.get(peer) == Finding.UNDECIDED);
         }
 
         private boolean awaits(int peer) {
@@ -178,22 +228,21 @@ final class RangeVote {
                     || finding == Finding.DISPROVES
                     || (finding == Finding.DIFFERENT && answer.epoch() <= own.epoch());
             if (findings.put(MemberList.slotOf(answer.node()), finding) != finding && isAlarming) {
-                LOG.warn(
-                        "Node {} has other bytes between positions {} and {}; start every node, and run `kestrel verify`",
-                        answer.node(),
-                        from,
-                        end);
+                warnOfOtherBytes("Node " + answer.node());
             }
         }
 
         private Finding judgeAnswer() {
+            if (answer.end() == RangeResponder.NOT_YET) {
+                return Finding.UNDECIDED;
+            }
             if (answer.end() <= from || answer.end() > end) {
                 return Finding.LACKING;
             }
             RangeHasher.Digest shared = answer.end() == end ? own : hasher.digest(from, answer.end(), false);
             if (shared == null || shared.end() != answer.end()) {
                 // This node's own tail has just been cut.
-                return Finding.OTHER_TAIL;
+                return Finding.UNDECIDED;
             }
             Hash hash = Hash.read(answer.buffer(), answer.offset() + RangeDigestDecoder.hashEncodingOffset());
             if (hash.equals(shared.hash())) {
@@ -208,14 +257,15 @@ final class RangeVote {
             boolean startsOtherwise = answer.isStartCommitted() != 0 && answer.epoch() != shared.firstEpoch();
             return isCommitted || startsOtherwise || answer.epoch() == shared.epoch()
                     ? Finding.DIFFERENT
-                    : Finding.OTHER_TAIL;
+                    : Finding.UNDECIDED;
         }
     }
 
     private final NodeContext node;
     private final Network network;
     private final NodeStorage storage;
-    private final BooleanSupplier hasLeader;
+    private final SilenceRule silence;
+    private final StoredRanges storedRanges;
     private final RangeHasher hasher;
     private final Wire wire;
     private final PacketMac mac;
@@ -232,8 +282,9 @@ final class RangeVote {
 
     private long askedNs = Long.MIN_VALUE;
 
-    RangeVote(NodeContext node, Network network, NodeStorage storage, BooleanSupplier hasLeader) {
-        this.hasLeader = hasLeader;
+    RangeVote(NodeContext node, Network network, NodeStorage storage, SilenceRule silence, StoredRanges storedRanges) {
+        this.silence = silence;
+        this.storedRanges = storedRanges;
         this.node = node;
         this.network = network;
         this.storage = storage;
@@ -293,7 +344,7 @@ final class RangeVote {
 
     private void ask(Tally tally, long nowNs) {
         askedNs = nowNs;
-        boolean countsSilence = hasLeader.getAsBoolean();
+        boolean countsSilence = silence.countsSilence();
         if (!countsSilence) {
             silent.clear();
         }

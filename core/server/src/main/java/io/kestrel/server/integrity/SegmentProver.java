@@ -11,12 +11,13 @@ import io.kestrel.server.disk.DiskScheduler;
 import io.kestrel.server.disk.ReadClass;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.tiering.StoredRanges;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -67,13 +68,14 @@ public final class SegmentProver implements Worker {
 
     private Job current;
 
-    /** @param hasLeader a peer's silence counts only while this holds, as otherwise this node may be the one that is cut off */
+    /** @param leader as for {@link SilenceRule} */
     public SegmentProver(
             NodeContext node,
             Network network,
             NodeStorage storage,
             SegmentDigester digester,
-            BooleanSupplier hasLeader) {
+            StoredRanges storedRanges,
+            IntSupplier leader) {
         this.node = node;
         this.network = network;
         this.segments = storage.segments;
@@ -81,8 +83,9 @@ public final class SegmentProver implements Worker {
         this.gate = storage.scheduler.gate(ReadClass.LOOKUP, network);
         this.reader = storage.ownReader(ReadGate.OPEN);
         this.digestVerifier = new DigestVerifier(segments, digester, node.host().memory(), network::giveWay);
-        this.vote = new DigestVote(node, network, storage, digester, jobs::containsKey, hasLeader);
-        this.rangeVote = new RangeVote(node, network, storage, hasLeader);
+        SilenceRule silence = new SilenceRule(node, leader);
+        this.vote = new DigestVote(node, network, storage, digester, jobs::containsKey, silence, storedRanges);
+        this.rangeVote = new RangeVote(node, network, storage, silence, storedRanges);
         this.tailCheck = new TailCheck(node, storage, rangeVote);
         this.strideCheck = new StrideCheck(storage, rangeVote);
         this.terms = storage.terms;

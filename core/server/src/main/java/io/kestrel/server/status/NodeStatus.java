@@ -81,9 +81,9 @@ public final class NodeStatus {
         return role == NodeState.Role.LEADER;
     }
 
-    /** Whether the node leads, or hears a leader. */
-    public boolean hasLeader() {
-        return leader != Ballot.NOBODY;
+    /** The ID of this node if it leads, or of the leader that it hears; otherwise {@link Ballot#NOBODY}. */
+    public int leader() {
+        return leader;
     }
 
     /** Whether the node has had a leader since its start, or has heard a majority in good standing in its own stream and history. */

@@ -1,0 +1,149 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.Hash;
+import io.kestrel.archive.Hasher;
+import io.kestrel.archive.cold.ColdReader;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoredTail;
+import io.kestrel.log.Batch;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.History;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Hashes the cold tier's copy of a range, for a thread that must not wait for the store. A store that fails or hangs has no copy. */
+public final class StoredRanges {
+    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Of as much of a range as the store has. The epoch is that of its first batch, or 0 for a whole segment. */
+    public record Digest(long end, Hash hash, int firstEpoch) {}
+
+    /** One question to the store. */
+    public final class Lookup {
+        private final long from;
+        private final long end;
+        private final long askedNs = node.nowNs();
+        private volatile Digest digest;
+        private volatile boolean isDone;
+
+        private Lookup(long from, long end) {
+            this.from = from;
+            this.end = end;
+        }
+
+        public boolean isOver() {
+            return isDone || hangs();
+        }
+
+        /** Null if the store has supplied none of the range. */
+        public Digest digest() {
+            return digest;
+        }
+    }
+
+    private final NodeContext node;
+    private final Geometry geometry;
+    private final Store store;
+    private final Supplier<History> history;
+
+    /** The first stays here until the store has answered. */
+    private final Queue<Lookup> open = new ConcurrentLinkedQueue<>();
+
+    private volatile Runnable wake = () -> {};
+
+    /** @param store null without a cold tier */
+    public StoredRanges(NodeContext node, Store store, Supplier<History> history) {
+        this.node = node;
+        this.geometry = node.geometry();
+        this.store = store;
+        this.history = history;
+    }
+
+    /** For any thread. The range is a whole segment, or lies within one stride. */
+    public Lookup lookUp(long from, long end) {
+        Lookup lookup = new Lookup(from, end);
+        lookup.isDone = store == null || hangs();
+        if (!lookup.isDone) {
+            open.add(lookup);
+            wake.run();
+        }
+        return lookup;
+    }
+
+    /** The step of a thread that may wait for the store, and that sleeps on that network. */
+    public BooleanSupplier fetcher(Network network) {
+        wake = network::wake;
+        return new Fetcher()::advance;
+    }
+
+    private boolean hangs() {
+        Lookup first = open.peek();
+        return first != null && node.nowNs() - first.askedNs > PATIENCE_NS;
+    }
+
+    /** It goes by checksums alone, as this node's own seal is what is in doubt. */
+    private final class Fetcher {
+        private final Hasher hasher = new Hasher();
+
+        /** These are null until the first question, as most processes ask none. */
+        private ColdReader cold;
+
+        private StoredTail tail;
+        private UnsafeBuffer bytes;
+
+        boolean advance() {
+            Lookup lookup = open.peek();
+            if (lookup == null) {
+                return false;
+            }
+            if (cold == null) {
+                cold = new ColdReader(store, geometry, node.host().memory());
+                tail = new StoredTail(
+                        store, StoredTail.FOLDER, geometry, node.host().memory(), null);
+                bytes = node.host().memory().allocate(geometry.strideBytes());
+            }
+            try {
+                boolean isSegment = lookup.end - lookup.from == geometry.segmentBytes();
+                lookup.digest = isSegment ? ofSegment(lookup.from) : withinStride(lookup.from, lookup.end);
+            } catch (UncheckedIOException _) {
+                // The rest of the cold tier's upkeep reports an outage.
+            }
+            lookup.isDone = true;
+            open.remove();
+            return true;
+        }
+
+        private Digest ofSegment(long segment) {
+            Index index = cold.index(segment);
+            return index == null
+                    ? null
+                    : new Digest(index.imprint().end(), index.imprint().digest(), 0);
+        }
+
+        private Digest withinStride(long from, long wantedEnd) {
+            long stride = geometry.strideStart(from);
+            long end = wantedEnd;
+            if (!cold.read(stride, bytes)) {
+                List<StoredTail.Piece> pieces = tail.list(history.get()).piecesOf(stride);
+                end = pieces.isEmpty() ? from : Math.min(end, pieces.getFirst().end());
+                if (end <= from || !tail.read(stride, end, bytes, cold)) {
+                    return null;
+                }
+            }
+            Batch first = new Batch().wrap(bytes, 0);
+            while (first.end() <= from) {
+                first.wrap(bytes, (int) (first.end() - stride));
+            }
+            return new Digest(end, hasher.hash(bytes, (int) (from - stride), (int) (end - from)), first.epoch());
+        }
+    }
+}
