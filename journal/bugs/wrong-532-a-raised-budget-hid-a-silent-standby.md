@@ -2,14 +2,15 @@
 
 **Found by** an independent check.
 
-**How it showed.** One voter was given a budget as large as the standby's. While the standby was down, a first `backup` and a replay then left out what only it had.
+**How it showed.** One voter, or every voter, was given a budget as large as the standby's. While the standby was down, a first `backup` and a replay then left out what only it had.
 
 **Cause.** A voter was taken to keep as much as its budget allows.
 
-**Fix.** A budget above the other voters' counts only as far as it is filled.
+**Fix.** A node trusts its own budget only once it has let a segment go under it. Until then, every voter counts only for what it holds. A wiped node learns from a peer whether its budget is a raised one. The file `size-limits` records that state.
+It also records where the peers' disks start meanwhile, or a restarted node would wait for any equal that is down.
 
-**Test.** `UnequalDisksTest.voterWhoseBudgetHasJustGrownDoesNotSpeakForASilentStandby`.
+**Tried first.** Distrusting only a budget above the other voters'. That failed once all had been raised.
 
-**Cost.** None.
+**Tests.** In `UnequalDisksTest`: `voterWhoseBudgetHasJustGrown...`, `votersWhoseBudgetsHaveAllGrown...`, `grownBudgetsDoNotSpeak...`, and, against needless waits, `voterThatIsDownHoldsUpNoReplay...`.
 
-**Still open** if the budgets of all voters that answer have been raised (`votersWhoseBudgetsHaveAllGrown...`). Going only by what the silent member last kept would stop every replay from the start while any node is down. The preview of `expire` still goes by the budgets alone.
+**Cost.** Two optional fields in that file. A budget that was raised under the last release passes for filled. The preview of `expire` still goes by the budgets alone.

@@ -6,10 +6,10 @@
 
 **Cause.** Its last whole segment was still the backup's, which no node had signed.
 
-**Fix.** Once the store has been handed over, the node that uploads the unfinished segment also uploads that one again.
+**Fix.** Before a new history uploads any of the unfinished segment, it writes a *voucher* beside it: its signature of the last whole segment's head. A restore takes that for a signed index.
 
-**Test.** `BackupAfterMishapsTest.storeThatWasMadeFromABackupIsBelievedAtTheNextLoss`.
+**Tried first.** Uploading that segment again. A new history may not change inherited objects until `claim-store`, so that left a window. A voucher has the history's own ID in its name.
 
-**Cost.** One more upload.
+**Tests.** In `BackupAfterMishapsTest`: the three `storeThatWasMadeFromABackup...`, and `voucherDoesNotCoverAForgedSegment`.
 
-**Still open** between the accepted loss and `claim-store`, as a new history may not change inherited objects until then (`...IsBelievedBeforeItIsHandedOver`).
+**Cost.** A new kind of object, of 32 bytes, which the last release ignores and later deletes. Until a segment fills after a restore, each upload of the tail reads up to two more small objects.

@@ -106,6 +106,7 @@ public final class Retention {
 
     private volatile long soonDueEnd;
     private long agedEnd;
+    private long letGoEnd;
 
     public Retention(
             Segments segments,
@@ -199,6 +200,11 @@ public final class Retention {
         return ages.startOf(segments.oldest() + geometry.bytesOf(1));
     }
 
+    /** Where the last segment ends that this process has let go; 0 if there is none. */
+    public long letGoEnd() {
+        return letGoEnd;
+    }
+
     /** All before this has gone and was found too old, and a majority's settings have not gone back on that. */
     public long agedEnd() {
         return agedEnd > 0 && startAges.mayExpireBefore(agedEnd) ? agedEnd : 0;
@@ -254,6 +260,7 @@ public final class Retention {
         if (expires) {
             segments.expireBefore(next, resets);
             recycledNs.add(nowNs);
+            letGoEnd = next;
             agedEnd = makesRoom ? agedEnd : next;
 
         } else if (isSpoilt

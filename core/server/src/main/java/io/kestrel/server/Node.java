@@ -397,7 +397,8 @@ public final class Node implements AutoCloseable {
             delay.review(() -> archiveServices.secondSegmentStart(retention));
             grace.review();
             archives.setAgedEnd(retention.agedEnd());
-            archives.reviewSizeLimits(retention.sizeLimitBytes(), sizeLimits);
+            archives.reviewSizeLimits(
+                    retention.sizeLimitBytes(), retention.letGoEnd(), storage.segments.oldest(), sizeLimits);
         };
         reviewRecords.run();
         SegmentPreallocator preallocator = new SegmentPreallocator(

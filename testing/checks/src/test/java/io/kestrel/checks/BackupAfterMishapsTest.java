@@ -206,12 +206,32 @@ class BackupAfterMishapsTest extends ColdScenario {
     }
 
     @Test
-    @KnownIssue("wrong-534")
     void storeThatWasMadeFromABackupIsBelievedBeforeItIsHandedOver() {
         goOnWithTheBackupAsTheStore();
         cluster.sites.forEach(Site::kill);
         cluster.storeCommands().claim(false, new StoreClaims.Heir(cluster.historyId(), true));
         assertThatCode(() -> prove(cluster.nodeKey())).doesNotThrowAnyException();
+    }
+
+    @Test
+    void storeThatWasMadeFromABackupRestoresWholeAfterTwoMoreLosses() {
+        goOnWithTheBackupAsTheStore();
+
+        operator.loseEveryDiskAndGoOn();
+        operator.loseEveryDiskAndGoOn();
+
+        assertThat(operator.replay(9)).isEqualTo(writer.acknowledged);
+    }
+
+    @Test
+    void voucherDoesNotCoverAForgedSegment() {
+        goOnWithTheBackupAsTheStore();
+        cluster.sites.forEach(Site::kill);
+        cluster.storeCommands().claim(false, new StoreClaims.Heir(cluster.historyId(), true));
+
+        damage(cluster.bucket, segmentsIn(cluster.bucket).size() - 1, ObjectDamage.FORGED_AND_RESEALED);
+
+        assertThatThrownBy(() -> prove(cluster.nodeKey())).isInstanceOf(UnsignedException.class);
     }
 
     private void goOnWithTheBackupAsTheStore() {

@@ -334,7 +334,6 @@ class UnequalDisksTest extends ColdScenario {
     }
 
     @Test
-    @KnownIssue("wrong-532")
     void votersWhoseBudgetsHaveAllGrownDoNotSpeakForASilentStandby() {
         requireReaderToWaitAfterEnlarging(3);
     }
@@ -351,6 +350,40 @@ class UnequalDisksTest extends ColdScenario {
                     Address.toString(cluster.fabric.addMachine().address(7000))));
         }
         assertThat(members.memberList().standbyIds()).containsExactly(3 + MemberList.SLOTS);
+
+        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).error)
+                .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void grownBudgetsDoNotSpeakForASilentStandbyAfterARestartOrOnNewDisks(boolean areDisksNew) {
+        Site standby = publishBesideAStandbyThatKeepsAll();
+        standby.hold("disk-reader", 20 * SECOND);
+        for (Site site : cluster.sites) {
+            if (areDisksNew) {
+                site.wipe();
+            }
+            site.start();
+            cluster.awaitHealthy();
+            standby.pause();
+        }
+        cluster.sites.forEach(Site::start);
+        cluster.world.runFor(2 * SECOND);
+
+        requireReaderToWaitFor(20, standby::resume);
+    }
+
+    @Test
+    void voterThatIsDownHoldsUpNoReplayAfterAllBudgetsHaveGrownAlike() {
+        begin(new Disaster(6, 3, false));
+        limitBySize(cluster.sites);
+        publish(900);
+        cluster.sites.forEach(Site::start);
+        cluster.world.runFor(2 * SECOND);
+
+        cluster.sites.getLast().kill();
+        cluster.sites.subList(0, 2).forEach(Site::start);
 
         assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).error)
                 .isNull();

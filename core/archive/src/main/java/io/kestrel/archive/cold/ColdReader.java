@@ -198,9 +198,14 @@ public final class ColdReader implements ColdSource {
      * on. Not for a reader that goes by checksums.
      */
     boolean proveSeal(long segment, List<IndexSigner> signers) {
+        return proveSeal(segment, index -> signers.stream().anyMatch(signer -> signer.hasSigned(index)));
+    }
+
+    /** As the other {@link #proveSeal}, by that test. */
+    boolean proveSeal(long segment, Predicate<Index> isTrue) {
         Index signed = failover.first(copy -> {
             Index index = copy.index(segment);
-            return index != null && signers.stream().anyMatch(signer -> signer.hasSigned(index)) ? index : null;
+            return index != null && isTrue.test(index) ? index : null;
         });
         if (signed != null) {
             seals.proven.seals.put(segment, signed.imprint());

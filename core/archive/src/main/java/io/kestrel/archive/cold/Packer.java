@@ -43,7 +43,7 @@ public final class Packer {
         this.indexBytes = memory.allocate(Index.signedBytes(pieces));
     }
 
-    public static boolean isOfBackup(Index index) {
+    static boolean isOfBackup(Index index) {
         return index.uploader() % SECOND_NAME == BACKUP;
     }
 

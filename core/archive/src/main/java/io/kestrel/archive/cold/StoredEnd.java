@@ -77,12 +77,14 @@ public final class StoredEnd {
     }
 
     /**
-     * Throws unless one of those has signed the last whole segment, and each piece after it. The hash chain ties earlier segments
+     * Throws unless one of those has signed or vouched for the last whole segment, and each piece after it. The hash chain ties earlier segments
      * to that one. Later reads are held to the same signatures, in case the store is changed meanwhile.
      */
     public void requireSignatures(List<IndexSigner> signers, Memory memory) {
         long last = segmentsEnd - geometry.segmentBytes();
-        if (segmentsEnd > 0 && !cold.proveSeal(last, signers)) {
+        if (segmentsEnd > 0
+                && !cold.proveSeal(last, signers)
+                && !cold.proveSeal(last, index -> tail.isVouchedFor(index.imprint(), signers))) {
             throw new UnsignedException("The cold tier's " + Index.name(last));
         }
         UnsafeBuffer buffer = memory.allocate(geometry.strideBytes());

@@ -1,6 +1,7 @@
 package io.kestrel.archive.cold;
 
 import io.kestrel.archive.Hash;
+import io.kestrel.archive.SegmentDigest;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
@@ -44,6 +45,9 @@ public final class StoredTail {
     private static final int MAC = KEY_ID + Long.BYTES;
     private static final int TRAILER_BYTES = MAC + Hash.BYTES;
 
+    /** Ends the name of a voucher. Earlier releases take one for the remains of an upload, and delete it with its segment's pieces. */
+    private static final String VOUCHER_SUFFIX = ".voucher";
+
     /** One object, or what a crash has left of its upload. {@code history} is the ID of the history that wrote it. */
     public record Piece(String name, long history, long end) {
         public boolean isFinished() {
@@ -63,6 +67,9 @@ public final class StoredTail {
     private long streamId;
     private History history = History.ORIGINAL;
     private List<Piece> pieces = List.of();
+
+    /** An ancestor's count too, though they are named for an end that it never reached. */
+    private List<String> vouchers = List.of();
     /** Empty until {@link #requireSignatures} is called. */
     private List<IndexSigner> requiredSigners = List.of();
 
@@ -91,11 +98,17 @@ public final class StoredTail {
     public StoredTail list(long stream, History wanted) {
         streamId = stream;
         history = wanted;
-        pieces = HistoryStore.namesAfter(store, folder)
+        List<Piece> listed = HistoryStore.namesAfter(store, folder)
                 .takeWhile(name -> name.startsWith(folder))
                 .map(NAME::matcher)
                 .filter(name -> name.matches() && !StreamId.differ(number(name, 1), stream))
                 .map(name -> new Piece(name.group(), number(name, 2), number(name, 3)))
+                .toList();
+        vouchers = listed.stream()
+                .filter(piece -> piece.name.endsWith(VOUCHER_SUFFIX) && isOfLineage(piece))
+                .map(Piece::name)
+                .toList();
+        pieces = listed.stream()
                 .filter(this::isOfHistory)
                 .sorted(Comparator.comparingLong(Piece::end).reversed())
                 .toList();
@@ -158,7 +171,7 @@ public final class StoredTail {
 
     /** Uploads the buffer's stride up to that end, for the stream and history of the last listing, and reads it back. */
     public Piece write(long end, UnsafeBuffer stride) {
-        String name = "%s%016x_%016x_%016x%s".formatted(folder, streamId, history.id(), end, Index.OBJECT_SUFFIX);
+        String name = nameOf(end, Index.OBJECT_SUFFIX);
         Piece piece = new Piece(name, history.id(), end);
         zeroFrom((int) (end - strideOf(piece)), stride);
         int frameBytes = codec.compress(stride, object(), 0);
@@ -177,6 +190,41 @@ public final class StoredTail {
             throw new UncheckedIOException(message, new IOException(message));
         }
         return piece;
+    }
+
+    /**
+     * Sees to a <i>voucher</i> for the seal of the last whole segment: a signature, for when that segment's index has none of the nodes'.
+     * It is named for the end of the unfinished segment, and so goes once that is stored.
+     */
+    public void vouchFor(SegmentDigest seal) {
+        if (!isVouchedFor(seal, List.of(signer))) {
+            String name = nameOf(seal.end() + geometry.segmentBytes(), VOUCHER_SUFFIX);
+            object().putBytes(0, voucher(name, seal, signer).bytes());
+            store.put(name, object, Hash.BYTES);
+        }
+    }
+
+    /** Whether the last listing had a voucher for that seal by one of those. */
+    boolean isVouchedFor(SegmentDigest seal, List<IndexSigner> signers) {
+        return vouchers.stream()
+                .anyMatch(name -> null
+                        != new Failover<>(store.copies()).first(copy -> {
+                            Hash found =
+                                    copy.get(name, 0, object(), Hash.BYTES) == Hash.BYTES ? Hash.read(object, 0) : null;
+                            return signers.stream()
+                                            .anyMatch(known ->
+                                                    voucher(name, seal, known).equals(found))
+                                    ? copy
+                                    : null;
+                        }));
+    }
+
+    private static Hash voucher(String name, SegmentDigest seal, IndexSigner by) {
+        return by.signObject(name, new UnsafeBuffer(seal.head().bytes()), Hash.BYTES);
+    }
+
+    private String nameOf(long end, String suffix) {
+        return "%s%016x_%016x_%016x%s".formatted(folder, streamId, history.id(), end, suffix);
     }
 
     /**
@@ -236,9 +284,11 @@ public final class StoredTail {
     }
 
     private boolean isOfHistory(Piece piece) {
-        boolean isOfLineage =
-                piece.history == 0 || history.jumps().stream().anyMatch(jump -> jump.position() == piece.history);
-        return isOfLineage && piece.end > 0 && history.idAt(piece.end - 1) <= piece.history;
+        return isOfLineage(piece) && piece.end > 0 && history.idAt(piece.end - 1) <= piece.history;
+    }
+
+    private boolean isOfLineage(Piece piece) {
+        return piece.history == 0 || history.jumps().stream().anyMatch(jump -> jump.position() == piece.history);
     }
 
     private long segmentOf(Piece piece) {

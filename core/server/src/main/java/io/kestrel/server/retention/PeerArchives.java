@@ -38,6 +38,14 @@ public final class PeerArchives {
     private volatile boolean hasSeenLoss;
     private long keptAtListing = Long.MAX_VALUE;
 
+    /** Null until the first {@link #reviewSizeLimits}. */
+    private SizeLimits known;
+
+    /** How far this process had let the log expire when its limit last rose; -1 if an earlier process reached that limit. */
+    private long raisedAt;
+
+    private boolean lacksOwnRecord;
+
     public PeerArchives(NodeContext node) {
         this.node = node;
         this.statuses = new ArchiveStatus[Membership.SLOTS];
@@ -49,6 +57,12 @@ public final class PeerArchives {
     }
 
     public synchronized void onAccount(ArchiveStatus status) {
+        // A peer's first account tells a wiped node what its limit was before.
+        if (lacksOwnRecord
+                && status.sizeLimits().get(node.slot()) >= node.geometry().segmentStart(sizeLimits[node.slot()])) {
+            raisedAt = -1;
+        }
+        lacksOwnRecord = false;
         statuses[status.slot()] = status;
         heardNs[status.slot()] = node.nowNs();
         for (int id = 0; id < status.sizeLimits().size(); id++) {
@@ -63,21 +77,37 @@ public final class PeerArchives {
         return sizeLimits[id];
     }
 
-    /** For a thread that may wait for the disk: takes this node's size limit, and makes the peers' outlast a restart. */
-    public void reviewSizeLimits(long ownBytes, HintFile<SizeLimits> record) {
-        long[] changed;
+    /**
+     * For one thread, which may wait for the disk: takes this node's size limit, and makes the peers' outlast a restart.
+     *
+     * @param letGoEnd where the last segment ends that this process has let expire, or 0
+     * @param oldest the start of this node's disk
+     */
+    public void reviewSizeLimits(long ownBytes, long letGoEnd, long oldest, HintFile<SizeLimits> record) {
+        SizeLimits saved = record.get();
+        SizeLimits present;
         synchronized (this) {
             sizeLimits[node.slot()] = ownBytes;
-            boolean isChanged = false;
             for (int id = 0; id < sizeLimits.length; id++) {
                 forgetIfRemoved(id);
-                sizeLimits[id] = takesHearsayOf(id) ? record.get().ofSlot(id) : sizeLimits[id];
-                isChanged |= sizeLimits[id] != record.get().ofSlot(id);
+                sizeLimits[id] = takesHearsayOf(id) ? saved.ofSlot(id) : sizeLimits[id];
             }
-            changed = isChanged ? sizeLimits.clone() : null;
+            if (node.geometry().segmentStart(ownBytes) > (known == null ? saved : known).ofSlot(node.slot())) {
+                raisedAt = letGoEnd;
+                lacksOwnRecord = saved.ofSlot(node.slot()) == 0;
+            } else if (known == null && !saved.isOwnUnreached()) {
+                raisedAt = -1;
+            }
+            boolean isUnreached = letGoEnd == raisedAt;
+            long[] starts = new long[isUnreached ? statuses.length : 0];
+            Arrays.setAll(
+                    starts,
+                    id -> statuses[id] == null ? saved.oldestOfSlot(id) : Math.min(oldest, statuses[id].oldest()));
+            present = new SizeLimits(sizeLimits.clone(), isUnreached, starts);
+            known = present;
         }
-        if (changed != null) {
-            record.save(new SizeLimits(changed));
+        if (!present.isSameAs(saved)) {
+            record.save(present);
         }
     }
 
@@ -236,9 +266,9 @@ public final class PeerArchives {
         return from;
     }
 
-    /** The greatest limit of a voter that answers. One above the least counts only as far as it is filled, as it may just have been raised. */
+    /** The greatest limit of a voter that answers. One that may just have been raised counts only as far as it is filled. */
     private long mostKeptBytes(long oldest) {
-        long least = sizeLimits[node.slot()];
+        long least = known == null || known.isOwnUnreached() ? 0 : sizeLimits[node.slot()];
         long most = filledBytes(node.slot(), oldest, furthest(ArchiveStatus::commit));
         for (int id = 0; id < statuses.length; id++) {
             ArchiveStatus peer = live(id);
@@ -275,7 +305,7 @@ public final class PeerArchives {
     }
 
     private long lastKnownOldest(int id) {
-        return statuses[id] == null ? 0 : statuses[id].oldest();
+        return statuses[id] != null ? statuses[id].oldest() : known == null ? 0 : known.oldestOfSlot(id);
     }
 
     /** What a peer has from before a gap is no start of the stream. */

@@ -1,20 +1,48 @@
 package io.kestrel.server.retention;
 
 import io.kestrel.archive.RecordType;
+import java.util.Arrays;
 
-/** The file {@code size-limits}: how many bytes each node was last known to keep under {@code expire_by_size}. */
+/**
+ * The file {@code size-limits}: how many bytes each node was last known to keep under {@code expire_by_size}. This node's own limit is
+ * <i>unreached</i> if it has been raised, or the folder made, since the node last let a segment go. The limit then says nothing of what
+ * the node holds, so the file also has where each member's disk started.
+ */
 public final class SizeLimits {
     public static final RecordType<SizeLimits> TYPE = new RecordType<>(
-            "size-limits", in -> new SizeLimits(in.nextLongs()), (limits, out) -> out.putLongs(limits.bytesBySlot));
+            "size-limits",
+            in -> new SizeLimits(in.nextLongs(), in.nextBoolean(), in.nextLongs()),
+            (limits, out) -> out.putLongs(limits.bytesBySlot)
+                    .putBoolean(limits.isOwnUnreached)
+                    .putLongs(limits.oldestBySlot));
 
     private final long[] bytesBySlot;
+    private final boolean isOwnUnreached;
+    private final long[] oldestBySlot;
 
-    SizeLimits(long[] bytesBySlot) {
+    SizeLimits(long[] bytesBySlot, boolean isOwnUnreached, long[] oldestBySlot) {
         this.bytesBySlot = bytesBySlot;
+        this.isOwnUnreached = isOwnUnreached;
+        this.oldestBySlot = oldestBySlot;
     }
 
     /** 0 if it is not known. */
     public long ofSlot(int slot) {
         return slot < bytesBySlot.length ? bytesBySlot[slot] : 0;
+    }
+
+    boolean isOwnUnreached() {
+        return isOwnUnreached;
+    }
+
+    /** That member had nothing before this. */
+    long oldestOfSlot(int slot) {
+        return slot < oldestBySlot.length ? oldestBySlot[slot] : 0;
+    }
+
+    boolean isSameAs(SizeLimits other) {
+        return Arrays.equals(bytesBySlot, other.bytesBySlot)
+                && isOwnUnreached == other.isOwnUnreached
+                && Arrays.equals(oldestBySlot, other.oldestBySlot);
     }
 }

@@ -1,12 +1,12 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.archive.DigestCatalog;
 import io.kestrel.archive.SegmentAges;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Index;
-import io.kestrel.archive.cold.Packer;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.archive.cold.StoredEnd;
@@ -42,6 +42,7 @@ public final class TailUploader {
     private final Store store;
     private final ColdReader cold;
     private final SegmentAges ages;
+    private final DigestCatalog catalog;
     private final BooleanSupplier owesComparison;
     private final StreamReader log;
     private final ColdJob job;
@@ -56,7 +57,6 @@ public final class TailUploader {
 
     private boolean owesCheckForGap;
     private StoredTail tail;
-    private Packer packer;
     private StoreIdentity identity;
     private long sweepDueNs;
     private long keyId;
@@ -77,6 +77,7 @@ public final class TailUploader {
         this.store = parts.store().copies().get(schedule.number);
         this.cold = parts.access().newReader(store);
         this.ages = parts.newAges(node, cold, log);
+        this.catalog = parts.segments().catalog(node.host().memory());
         this.oldestAtStart = parts.segments().oldest();
         this.owesCheckForGap = parts.store().copies().size() > 1;
         this.job = new ColdJob(node, parts.tier(), this::uploadIfDue);
@@ -239,25 +240,25 @@ public final class TailUploader {
         new StoredHistories(store, node.geometry(), node.host().memory()).record(history);
         list(history, isRequested);
         long segment = node.geometry().segmentStart(commit);
+        if (segment > 0 && segment <= history.start()) {
+            vouchIfUnsigned(segment - node.geometry().segmentBytes());
+        }
         for (long stride = segment; stride < commit; stride += ours.capacity()) {
             uploadStride(history, stride, Math.min(commit, stride + ours.capacity()));
         }
         deleteReplaced(history, segment, commit);
-        if (segment > 0 && segment <= history.start() && identity.owner() == history.id()) {
-            changeIfAllowed(() -> signIfOfBackup(segment - node.geometry().segmentBytes()));
-        }
     }
 
     /** A restore wants the nodes' signature on the last whole segment, which a store that was made from a backup lacks. */
-    private void signIfOfBackup(long segment) {
+    private void vouchIfUnsigned(long segment) {
         Index index = cold.index(segment);
-        SegmentDigest seal = index != null && Packer.isOfBackup(index)
-                ? parts.segments().catalog(node.host().memory()).get(segment)
-                : null;
-        if (seal != null) {
-            packer = packer != null ? packer : parts.access().newPacker(() -> {});
-            packer.pack(seal, log);
-            int _ = packer.store(store, index, () -> {});
+        if (index != null && !cold.isSigned(index)) {
+            SegmentDigest seal = catalog.get(segment);
+            if (seal == null) {
+                parts.digester().doubt(segment);
+                throw failure("this node has yet to learn the seal of the segment at position " + segment);
+            }
+            tail.vouchFor(seal);
         }
     }
 
