@@ -16,6 +16,10 @@ Trials of a whole segment, whose node counted on all its streams, cost the slowe
 An independent check then found that scaling a trial to a whole segment multiplied the store's latency by eight as well, so a holder twelve times as slow kept the lease. A trial now times one byte first, and scales only the rest
 (`SlowStoreScenarioTest.leaseLeavesASlowHolderThoughEveryUploadHasALatency`).
 
+**Tried for what is left, and undone.** If one stream fell short, but all at its pace would not, a second trial ran them all at once. That relieved the holder in `SlowUploaderTest`.
+But two cases of `SlowStoreScenarioTest`, whose stores are slow for all, then committed only 58% and 93% of what they must. The likely reasons, not traced: a new holder starts with one stream, and so loses
+the next trial; and on a shared store the trials take most of the bandwidth while they run. A holder would have to say when it runs at its full width.
+
 **Tests.** `UploadLeaseTest`, and `SlowStoreScenarioTest.leaseEndsUpWithANodeWhosePathIsSound`.
 
 **Cost.** While room is short, each other node uploads a quarter of a percent of the stream in vain. A holder keeps the lease while its streams together match one stream of another node: with four, its calls may be up to five times as slow. `SlowUploaderTest` shows that, and is expected to fail.

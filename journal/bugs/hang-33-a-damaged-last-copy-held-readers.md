@@ -23,11 +23,15 @@ may thus be told "missing" of a stride in that run which a peer has yet to suppl
 
 **With a cold tier** readers are told too, whether the store's copy is gone, rotten or not yet made (`replayIsToldOfDamageThatTheColdTierHasNoSoundCopyOf`, `replayIsToldOfDamageThatCameBeforeTheUpload`).
 
-**Uploads** did not go past such a segment, so the disks filled for good. Once it is the first on a disk and due to be recycled, and its damage has been beyond repair for 10 s while every member answers, the node now sets its file aside, without recording it as expired.
+**Uploads** did not go past such a segment, so the disks filled for good. Once it is the first on a disk and due to be recycled, and its damage has been beyond repair for 10 s while a majority answers, the node now sets its file aside, without recording it as expired.
 The uploads then go on from the log's new start. Nothing is deleted (`uploadsGoOnPastDamageInEveryCopy`, `uploadsGoOnIfEveryCopyIsDamagedAfterTheUploadAndTheStoresToo`, `uploadsGoOnIfEveryCopyIsCutShort`, `uploadsGoOnIfNoCopyCanBeRead`).
 The cost: until then, uploads stop 16 segments after it. Afterwards its sound strides are not served, and its file takes room until it is older than the retention.
 
 An independent check found that a file which was cut short on every node was never set aside. It is now (`uploadsGoOnIfEveryCopyIsCutShort`). At first so was one that gave read errors, but a further check showed that
 copies which could have mended each other were then lost to an error that passed (`copiesThatCouldNotBeRead...`).
 
-**Still open.** While a member does not answer, or the copies give read errors, the uploads wait, as [going on lost what it could have mended](loss-104-copies-were-set-aside-while-a-peer-was-down.md). To go on safely, files that were set aside would have to be mended from each other.
+**With a member down, or read errors,** the uploads long went on waiting, as [going on lost what could have been mended](loss-104-copies-were-set-aside-while-a-peer-was-down.md). Files that were set aside now mend each other through the store (`Salvage`).
+Each node puts its sound strides there as signed pieces. Whichever then has all of the segment holds it against the seal, and uploads it. So the uploads need wait for nobody
+(`uploadsGoOnWhileTheOnlyNodeWithASoundCopyIsDown`, `uploadsGoOnIfNoCopyCanBeRead`). The tests of that loss are unchanged, but for `UnequalDisksTest`'s with a standby, which demanded the wait itself. It now demands the whole stream afterwards.
+
+That costs a new folder in the store, which each voter lists every ten minutes. Until the member returns, the segment's sound strides are not served, and the store has a hole there, which `verify` names.

@@ -10,4 +10,4 @@
 
 **Test.** `MissingOrExpiredTest.damageIsMendedByANodeThatReturns...`. It replaces `holeThatUploadsHavePassed...`, whose demand that publishing go on meanwhile is now `uploadsGoOnWhileTheOnlyNodeWithASoundCopyIsDown`, and is expected to fail.
 
-**Cost.** With such damage on all the nodes that run, uploads wait for the absent one, and publishes are refused once the disks are full. That much of hang-33 is open again.
+**Cost.** With such damage on all the nodes that run, uploads wait for the absent one, and publishes are refused once the disks are full. That much of hang-33 was open again, until files that were set aside learned to mend each other.

@@ -8,6 +8,8 @@
 
 **Fix.** They wait for every member, as the documents said.
 
-**Test.** `UnequalDisksTest.damagedCopiesAreNotSetAsideWhileAStandbyThatCanMendThemIsDown`.
+**Test.** `UnequalDisksTest.damagedCopiesAreMendedByAStandbyThatWasDownWhenTheyFellDue`.
 
 **Cost.** With such damage, a standby that is down holds up the uploads, as a voter does (hang-33).
+
+**Since then** the wait has gone: see the end of [hang-33](hang-33-a-damaged-last-copy-held-readers.md).

@@ -34,12 +34,12 @@ final class DamagedStart {
 
     /**
      * Whether the first segment is due for the cold tier, and can never be uploaded, as it has long had damage that nobody can mend.
-     * A silent peer may have just the stride that is needed, and a file that has been set aside is not mended.
+     * A silent peer may have just the stride that is needed, but files that have been set aside mend each other through the store.
      */
     boolean blocksUploads(long next, long dueEnd, long nowNs) {
         Long damaged = custody.heldEnd() < 0 ? null : segments.damaged().ceiling(segments.oldest());
         boolean isHopeless = damaged != null
-                && custody.hearsAllPeers()
+                && custody.hearsMajority()
                 && (segments.isMissing(damaged) || damaged < custody.peersOldest());
         long hopelessNs = blocking.stalledNs(isHopeless ? damaged : -1, nowNs);
         return isHopeless && hopelessNs >= HOPELESS_NS && damaged < next && next <= dueEnd;
@@ -69,13 +69,11 @@ final class DamagedStart {
 
     /**
      * A read may fail or come back garbled though the file is sound. Such a fault does not keep to one stride, time after time.
-     * An error convicts nothing, as it may hide strides that a peer needs. A file that is cut short is set aside, but does not expire for it.
+     * A file that gives errors, or is cut short, is set aside, but does not expire for it.
      */
     private boolean isRotten(long suspect, long control, boolean wouldExpire) {
         for (int i = 0; i < READS_TO_CONVICT; i++) {
-            boolean mayBeSound = read(suspect)
-                    ? reader.verifies(suspect, stride, stride.capacity())
-                    : wouldExpire || !segments.io().endsWithin(suspect, stride);
+            boolean mayBeSound = read(suspect) ? reader.verifies(suspect, stride, stride.capacity()) : wouldExpire;
             if (mayBeSound || !isSoundOnDisk(control)) {
                 return false;
             }

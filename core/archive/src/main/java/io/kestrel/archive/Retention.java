@@ -73,8 +73,8 @@ public final class Retention {
             return false;
         }
 
-        /** Every other member answers. */
-        default boolean hearsAllPeers() {
+        /** A majority of the voters answers. */
+        default boolean hearsMajority() {
             return false;
         }
 

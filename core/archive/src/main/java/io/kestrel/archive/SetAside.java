@@ -40,7 +40,7 @@ public final class SetAside {
     }
 
     /** From this position on, the file holds a tail that nobody knew to be committed. */
-    long tailStart(String name) {
+    public long tailStart(String name) {
         Matcher parts = NAME.matcher(name);
         boolean hasTail = parts.matches() && parts.group(1) != null;
         return segmentOf(name) + (hasTail ? Long.parseLong(parts.group(1)) : geometry.segmentBytes());

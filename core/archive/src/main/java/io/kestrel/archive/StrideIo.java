@@ -46,16 +46,6 @@ public final class StrideIo {
         }
     }
 
-    /** Whether the disk says, without an error, that the stride's file lacks some of it. */
-    boolean endsWithin(long stride, UnsafeBuffer scratch) {
-        long segment = geometry.segmentStart(stride);
-        try (Disk.File file = disk.open(Segments.name(segment))) {
-            return file != null && file.read(stride - segment, scratch, 0, scratch.capacity()) < scratch.capacity();
-        } catch (UncheckedIOException e) {
-            return false;
-        }
-    }
-
     /** Writes and syncs one stride, which the disk's writer must not be using. */
     public void overwrite(long stride, UnsafeBuffer bytes) {
         long segment = geometry.segmentStart(stride);

@@ -323,8 +323,8 @@ final class ArchiveServices implements Retention.Custody {
     }
 
     @Override
-    public boolean hearsAllPeers() {
-        return peers.allMembersAnswer();
+    public boolean hearsMajority() {
+        return peers.majorityAnswers();
     }
 
     @Override

@@ -21,6 +21,7 @@ import io.kestrel.server.backup.RestoreSource;
 import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Bucket;
+import io.kestrel.sim.world.ObjectDamage;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;

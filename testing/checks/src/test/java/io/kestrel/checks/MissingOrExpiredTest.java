@@ -445,7 +445,6 @@ class MissingOrExpiredTest {
         requireOnlyTheDamagedSegmentIsMissing();
     }
 
-    @KnownIssue("hang-33")
     @Test
     void uploadsGoOnWhileTheOnlyNodeWithASoundCopyIsDown() {
         damageBeforeTheUpload(2);
@@ -454,7 +453,6 @@ class MissingOrExpiredTest {
         requireRoomIsMade();
     }
 
-    @KnownIssue("hang-33")
     @Test
     void uploadsGoOnIfNoCopyCanBeRead() {
         damageBeforeTheUpload(0);
@@ -494,6 +492,7 @@ class MissingOrExpiredTest {
         away.start();
 
         requireRoomIsMade();
+        assertThat(cluster.bucket.objects().keySet()).noneMatch(name -> name.startsWith("salvage/"));
         assertThat(cluster.reader(From.START).awaitOrError(acknowledged.lastKey()).delivered)
                 .containsAllEntriesOf(acknowledged);
     }

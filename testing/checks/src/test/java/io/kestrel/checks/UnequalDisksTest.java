@@ -243,7 +243,7 @@ class UnequalDisksTest extends ColdScenario {
     }
 
     @Test
-    void damagedCopiesAreNotSetAsideWhileAStandbyThatCanMendThemIsDown() {
+    void damagedCopiesAreMendedByAStandbyThatWasDownWhenTheyFellDue() {
         begin(new Disaster(8, 3, true));
         Site standby = addStandby();
         publish(100);
@@ -256,10 +256,12 @@ class UnequalDisksTest extends ColdScenario {
             writer.send(20, 300);
             cluster.world.runFor(SECOND / 2);
         }
-        assertThat(cluster.sites).allMatch(site -> site.state().oldest() == 3L * SEGMENT_BYTES);
+        assertThat(segmentsIn(cluster.bucket)).doesNotContain(3L * SEGMENT_BYTES);
 
         standby.start(members, StartMode.NORMAL);
         cluster.await("it is uploaded", () -> segmentsIn(cluster.bucket).contains(3L * SEGMENT_BYTES));
+        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).delivered)
+                .containsAllEntriesOf(writer.acknowledged);
     }
 
     @Test

@@ -3,7 +3,6 @@ package io.kestrel.archive.cold;
 import io.kestrel.archive.Checksum;
 import io.kestrel.archive.Hasher;
 import io.kestrel.archive.SegmentDigest;
-import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.Strides;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Geometry;
@@ -108,7 +107,7 @@ public final class Packer {
     }
 
     /** Whether the reader has all of that imprint's segment, with its digest. */
-    public boolean isAsSealed(SegmentDigest imprint, StreamReader reader) {
+    public boolean isAsSealed(SegmentDigest imprint, Strides reader) {
         UnsafeBuffer stride = object.stride();
         hasher.reset();
         for (long at = imprint.segment(); at < imprint.end(); at += stride.capacity()) {

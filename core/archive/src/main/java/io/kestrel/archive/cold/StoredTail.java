@@ -257,7 +257,7 @@ public final class StoredTail {
     }
 
     /** Unless signatures are required, a piece of another key is read by its checksums, as the key may have been changed since. */
-    private boolean readListed(long stride, int bytes, UnsafeBuffer into) {
+    public boolean readListed(long stride, int bytes, UnsafeBuffer into) {
         return piecesOf(stride).stream()
                 .anyMatch(piece -> piece.end >= stride + bytes && (read(piece, into) || read(piece, into, true)));
     }

@@ -157,15 +157,6 @@ public final class PeerArchives {
         return node.members().allVoters(id -> id == node.slot() || live(id) != null);
     }
 
-    public synchronized boolean allMembersAnswer() {
-        for (int id = 0; id < statuses.length; id++) {
-            if (isSilentMember(id)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     /** This node counts too. */
     public boolean majorityAnswers() {
         return node.members().hasMajorityThat(id -> id == node.slot() || live(id) != null);

@@ -1,7 +1,7 @@
 package io.kestrel.server.retention;
 
 import io.kestrel.archive.RecordType;
-import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The file {@code size-limits}: how many bytes each node was last known to keep under {@code expire_by_size}. This node's own limit is
@@ -41,8 +41,9 @@ public final class SizeLimits {
     }
 
     boolean isSameAs(SizeLimits other) {
-        return Arrays.equals(bytesBySlot, other.bytesBySlot)
-                && isOwnUnreached == other.isOwnUnreached
-                && Arrays.equals(oldestBySlot, other.oldestBySlot);
+        return isOwnUnreached == other.isOwnUnreached
+                && IntStream.range(0, bytesBySlot.length)
+                        .allMatch(slot ->
+                                ofSlot(slot) == other.ofSlot(slot) && oldestOfSlot(slot) == other.oldestOfSlot(slot));
     }
 }

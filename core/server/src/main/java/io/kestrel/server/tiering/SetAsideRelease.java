@@ -9,6 +9,7 @@ import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.SetAside;
 import io.kestrel.archive.StreamReader;
+import io.kestrel.archive.Strides;
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Packer;
@@ -18,7 +19,9 @@ import io.kestrel.log.Memory;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -37,6 +40,8 @@ public final class SetAsideRelease {
     private final AsideAges asideAges;
     private final List<StoredExpiry> stored;
     private final AsideCheck asideCheck;
+    private final UnsafeBuffer stride;
+    private final Map<StoreReader, Salvage> salvages = new LinkedHashMap<>();
     private final ColdJob releasing;
 
     private String lastAside = "";
@@ -61,7 +66,8 @@ public final class SetAsideRelease {
                 parts.newAges(node, cold, reader),
                 parts.expiryRule());
         this.stored = StoredExpiry.ofEachStore(node, parts, ages);
-        UnsafeBuffer stride = memory.allocate(node.geometry().strideBytes());
+        cold.copies().forEach(store -> salvages.put(store, new Salvage(node, parts, store.store())));
+        this.stride = memory.allocate(node.geometry().strideBytes());
         this.asideCheck = new AsideCheck(segments.aside(), cold::read, node.geometry(), memory, stride);
         this.releasing = new ColdJob(node, parts.tier(), this::releaseSetAside);
     }
@@ -73,6 +79,7 @@ public final class SetAsideRelease {
 
     /** A file that was set aside goes once every store has a sound copy of its segment. Otherwise the file is uploaded. */
     private boolean releaseSetAside() {
+        salvages.forEach((store, salvage) -> salvage.sweepIfDue(segment -> needsNoPieces(store, segment)));
         String name = segments.aside().after(lastAside);
         if (name == null) {
             asideAges.forget();
@@ -112,6 +119,7 @@ public final class SetAsideRelease {
         if (isThere && !index.imprint().equals(cold.seal(segment))) {
             parts.digester().doubt(segment);
         } else if (isThere && isIntact(store, index)) {
+            salvages.get(store).onStored();
             return true;
         } else if (segment < segments.oldest() && segment < parts.agreedEnd().getAsLong()) {
             if (ours == null) {
@@ -121,6 +129,12 @@ public final class SetAsideRelease {
             }
         }
         return false;
+    }
+
+    private boolean needsNoPieces(StoreReader store, long segment) {
+        Index index = store.stored(segment);
+        return (index != null && isIntact(store, index))
+                || ages.mayExpireBefore(segment + node.geometry().segmentBytes());
     }
 
     /** An object that cannot be read is not intact, as it may lie on a bad sector. */
@@ -151,8 +165,10 @@ public final class SetAsideRelease {
     private void upload(String aside, SegmentDigest imprint, StoreReader store, Index existing) {
         StreamReader file = new StreamReader(
                 parts.terms(), segments.aside().strideSource(aside), node.geometry(), ReadGate.OPEN, reader::commit);
-        if (packer.isAsSealed(imprint, file)) {
-            packer.pack(imprint, file);
+        Strides whole =
+                salvages.get(store).complete(imprint.segment(), segments.aside().tailStart(aside), file, stride);
+        if (whole != null && packer.isAsSealed(imprint, whole)) {
+            packer.pack(imprint, whole);
             packer.store(store.store(), existing, () -> {});
             node.counters().increment(Counter.SEGMENTS_OFFLOADED);
         }

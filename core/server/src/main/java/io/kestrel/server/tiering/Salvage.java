@@ -1,0 +1,95 @@
+package io.kestrel.server.tiering;
+
+import io.kestrel.archive.Strides;
+import io.kestrel.archive.cold.Store;
+import io.kestrel.archive.cold.StoreIdentity;
+import io.kestrel.archive.cold.StoredTail;
+import io.kestrel.log.History;
+import io.kestrel.server.runtime.NodeContext;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Lets damaged files that were set aside mend each other, through one cold store. Each node puts the sound strides of its file there,
+ * as pieces, and whichever node then finds all that it lacks uploads the segment. So the nodes need never run at the same time, and a
+ * damaged segment can make way for the uploads while a member is down. It belongs to one thread, and throws what the store does.
+ */
+final class Salvage {
+    private static final String FOLDER = "salvage/";
+    private static final long SWEEP_GAP_NS = TimeUnit.MINUTES.toNanos(10);
+
+    private final NodeContext node;
+    private final TieringContext parts;
+    private final StoredTail pieces;
+    private long sweepDueNs;
+
+    Salvage(NodeContext node, TieringContext parts, Store store) {
+        this.node = node;
+        this.parts = parts;
+        this.pieces = new StoredTail(
+                store,
+                FOLDER,
+                node.geometry(),
+                node.host().memory(),
+                parts.access().newSigner());
+        this.sweepDueNs = node.nowNs() + SWEEP_GAP_NS;
+    }
+
+    /**
+     * Returns the file's strides, with the store's pieces for those that it lacks. The caller must hold them against the seal. If some
+     * stride is in neither, this adds the file's to the store, and returns null.
+     *
+     * @param committedEnd the file's bytes from here on may be a tail that was given up
+     */
+    Strides complete(long segment, long committedEnd, Strides file, UnsafeBuffer buffer) {
+        int strideBytes = buffer.capacity();
+        List<Long> all = LongStream.iterate(
+                        segment, at -> at < segment + node.geometry().segmentBytes(), at -> at + strideBytes)
+                .boxed()
+                .toList();
+        List<Long> readable =
+                all.stream().filter(at -> file.read(at, buffer) == strideBytes).toList();
+        if (readable.equals(all)) {
+            return file;
+        }
+        List<Long> sound =
+                readable.stream().filter(at -> at + strideBytes <= committedEnd).toList();
+        pieces.list(parts.guard().history());
+        if (all.stream().allMatch(at -> readable.contains(at) || readPiece(at, buffer))) {
+            return (at, into) -> !sound.contains(at) && readPiece(at, into) ? strideBytes : file.read(at, into);
+        }
+        for (long at : sound) {
+            if (pieces.piecesOf(at).isEmpty() && file.read(at, buffer) == strideBytes) {
+                pieces.write(at + strideBytes, buffer);
+            }
+        }
+        return null;
+    }
+
+    /** The store has been found to have a segment that was set aside. */
+    void onStored() {
+        if (!pieces.pieces().isEmpty()) {
+            sweepDueNs = node.nowNs();
+        }
+    }
+
+    /** Now and then, and after {@link #onStored}, deletes the pieces of segments that need none. */
+    void sweepIfDue(LongPredicate needsNoPieces) {
+        StoreIdentity identity = parts.guard().identity();
+        if (node.nowNs() >= sweepDueNs
+                && identity != null
+                && node.isVoter()
+                && parts.guard().mayWrite()) {
+            sweepDueNs = node.nowNs() + SWEEP_GAP_NS;
+            History history = parts.guard().history();
+            pieces.list(history).deleteReplaced(Long.MAX_VALUE, 0, identity.owner() == history.id(), needsNoPieces);
+        }
+    }
+
+    private boolean readPiece(long stride, UnsafeBuffer into) {
+        return pieces.readListed(stride, into.capacity(), into);
+    }
+}
