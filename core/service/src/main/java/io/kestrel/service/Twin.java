@@ -1,5 +1,6 @@
 package io.kestrel.service;
 
+import java.util.concurrent.TimeUnit;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.KestrelException;
@@ -8,18 +9,38 @@ import io.kestrel.transport.Network;
 
 /** A copy's share in the service's client ID. Outcomes are ignored: the client resends a twin's messages until they are in, and the copy reads them back. */
 final class Twin implements Publisher.Listener, AutoCloseable {
-    final Publisher publisher;
+    private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private final Connection connection;
+    /** It is replaced only before it has opened. */
+    Publisher publisher;
+
+    private final ServiceCopy.Access access;
+    private final Network network;
+    private Connection connection;
+    private long retryNs;
 
     Twin(ServiceCopy.Access access, Network network, int client) {
-        this.connection = access.connect(network);
-        this.publisher = connection.twin(client, this);
+        this.access = access;
+        this.network = network;
+        open(client);
+    }
+
+    private void open(int client) {
+        connection = access.connect(network);
+        publisher = connection.twin(client, this);
+        retryNs = access.host().clock().nanoTime() + RETRY_NS;
     }
 
     /** @throws KestrelException if it can never publish again. After a conflict it does not, as the {@link OutputMatcher} is about to say more. */
     int poll() {
         int work = connection.poll();
+        if (publisher.state() == Publisher.State.REFUSED && publisher.endedBy().orElse(null) == Failure.FULL) {
+            if (access.host().clock().nanoTime() >= retryNs) {
+                connection.close();
+                open(publisher.client());
+            }
+            return work;
+        }
         if (publisher.state() != Publisher.State.OPEN
                 && publisher.state() != Publisher.State.OPENING
                 && publisher.endedBy().orElse(null) != Failure.SHUT_OUT) {

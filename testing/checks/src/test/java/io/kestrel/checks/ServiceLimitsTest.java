@@ -43,7 +43,7 @@ class ServiceLimitsTest {
     private record Copy(Program program, ServiceCopy copy) {}
 
     /** Answers each message, and may then throw. */
-    private static final class Answering implements Service {
+    static final class Answering implements Service {
         int answerBytes = 1;
         long poisonSeq;
         Exception poison;

@@ -1,5 +1,12 @@
 package io.kestrel.checks;
 
+import io.kestrel.sim.world.Program;
+import java.util.ArrayList;
+import java.util.List;
+import io.kestrel.transport.Grant;
+import io.kestrel.service.ServiceCopy;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static io.kestrel.checks.Rig.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +28,23 @@ class StaleRoomTest {
         rig.await("it is refused", () -> publisher.state() == Publisher.State.REFUSED);
 
         assertThat(publisher.endedBy()).contains(Failure.FULL);
+    }
+
+    @Test
+    void serviceThatFindsNoRoomToOpenWaitsForIt(@TempDir Path snapshots) {
+        fillDisks();
+        Program program = rig.outside.start("service");
+        ServiceCopy.Access access = new ServiceCopy.Access(program.host(), rig.cluster, rig.key(Grant.Role.PUBLISH_SUBSCRIBE, 900));
+        List<String> alerts = new ArrayList<>();
+        ServiceCopy copy = new ServiceCopy(new ServiceCopy.Setup(access, access, 900, 0, snapshots), new ServiceLimitsTest.Answering(), alerts::add);
+        copy.promote();
+        program.run(copy);
+        rig.world.runFor(12 * SECOND);
+        assertThat(alerts).singleElement().asString().contains("no room");
+
+        rig.drives.forEach(Drive::makeRoom);
+
+        rig.await("it publishes", () -> copy.matchedOutputs() > 0);
     }
 
     @Test
