@@ -215,6 +215,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Trying to refute the "impossible" known issues](assumptions.md)
 - [The fixes since 9013643: what they have passed, and what they cost](checks-of-the-fixes.md)
 - [Suspects: services and the FIX gateway](suspects-engine.md)
+- [Suspects: keys and the operator's files](suspects-keys.md)
 - [Suspects: the archive, cold stores and backups](suspects-store.md)
 - [Suspects: clients and readers](suspects-clients.md)
 - [Suspects: serving, and tests that were eased](suspects-serve.md)

@@ -1,11 +1,11 @@
 package io.kestrel.service;
 
-import java.util.concurrent.TimeUnit;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Publisher;
 import io.kestrel.transport.Network;
+import java.util.concurrent.TimeUnit;
 
 /** A copy's share in the service's client ID. Outcomes are ignored: the client resends a twin's messages until they are in, and the copy reads them back. */
 final class Twin implements Publisher.Listener, AutoCloseable {

@@ -1,21 +1,21 @@
 package io.kestrel.checks;
 
-import io.kestrel.sim.world.Program;
-import java.util.ArrayList;
-import java.util.List;
-import io.kestrel.transport.Grant;
-import io.kestrel.service.ServiceCopy;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static io.kestrel.checks.Rig.SEGMENT_BYTES;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
+import io.kestrel.service.ServiceCopy;
 import io.kestrel.sim.world.Drive;
+import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Grant;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A refusal to open ends a publisher, so it must rest on a measurement of the room from after that publisher asked. */
 class StaleRoomTest {
@@ -34,9 +34,13 @@ class StaleRoomTest {
     void serviceThatFindsNoRoomToOpenWaitsForIt(@TempDir Path snapshots) {
         fillDisks();
         Program program = rig.outside.start("service");
-        ServiceCopy.Access access = new ServiceCopy.Access(program.host(), rig.cluster, rig.key(Grant.Role.PUBLISH_SUBSCRIBE, 900));
+        ServiceCopy.Access access =
+                new ServiceCopy.Access(program.host(), rig.cluster, rig.key(Grant.Role.PUBLISH_SUBSCRIBE, 900));
         List<String> alerts = new ArrayList<>();
-        ServiceCopy copy = new ServiceCopy(new ServiceCopy.Setup(access, access, 900, 0, snapshots), new ServiceLimitsTest.Answering(), alerts::add);
+        ServiceCopy copy = new ServiceCopy(
+                new ServiceCopy.Setup(access, access, 900, 0, snapshots),
+                new ServiceLimitsTest.Answering(),
+                alerts::add);
         copy.promote();
         program.run(copy);
         rig.world.runFor(12 * SECOND);
