@@ -103,4 +103,6 @@ We later tried that: each sudden queue counted as a relapse, and only undoing th
 
 With unlimited paths they all return. As a trial, we let the relay start four segments earlier. All 40 then followed it within a second of its start, and were level within eight.
 That is not kept, as it mends only this case. By default a relay has four segments of 64 MiB, which is under a second at the peak, so no restart would be covered there. Every start would also fetch those segments before the relay is current.
-The cause is that a host's subscribers share no copy of what its relay lacks. A cure would have the relay start at its readers' position, and advance no faster than they read. That is too large a change to make just before a release.
+The cause is that a host's subscribers share no copy of what its relay lacks. In a second trial, a restarted relay began where the dead one's shared memory ended, and fetched the rest from the archive. All 40 followed it. They were level within 3, 9 and 27 s after outages of 2, 10 and 40 s.
+So the relay need not be held to its readers' pace. That is not kept either. The relay is not current meanwhile, which harms all its other readers, and for good if its replay is slower than the stream.
+It would need a rule for giving up, and a record of its position that outlasts an orderly stop. Neither was built.

@@ -14,4 +14,7 @@ Every node gives the allowance, counted from when it was first in touch with a l
 **Cost.** A node that is out of touch keeps dead sessions until a newcomer needs their places. While a leader is in doubt, a connection sends its reports once for each member.
 After all nodes have restarted, the allowance runs from the election, however long that took to come.
 
+**What that left.** A second check showed it again, behind a relay and with another leader. A connection reported before the `Hello` that ends a session only for the node that it took for the leader.
+It now does so for any node. It also tells every node whenever a report is two gaps late, as a program that polls so seldom has had no time to doubt.
+
 **Not taken.** An allowance after each outage would have delayed the report of every gateway that died in it by 9 s.

@@ -188,11 +188,11 @@ public final class Connection implements AutoCloseable {
         work += sendRequests();
         long probeDueNs = prober.probeIfOverdue(requests.outbox, lines, leader.line, atNs);
         long nextNs = Math.min(Math.min(requests.deadlineNs(atNs), probeDueNs), Math.max(beginDueNs, atNs + 1));
-        if (leader.line != null && leader.line.handshake.isChallenged()) {
-            // The next Hello ends the present session, and a report that followed it would be dropped.
-            long _ = presence.poll(lines, atNs);
-        }
         for (NodeSession line : lines) {
+            if (line.session() != null && line.handshake.isChallenged()) {
+                // The next Hello ends the present session, and a report that followed it would be dropped.
+                long _ = presence.poll(lines, atNs);
+            }
             nextNs = Math.min(nextNs, line.poll(atNs));
         }
         dueNs = Math.min(nextNs, presence.poll(lines, atNs));

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Tells the leader which gateways a connection carries, and what time each waits for. It uses datagrams of its own, which are simply
  * repeated, so a gateway whose messages are held up by back-pressure is not taken for silent. Nothing acknowledges them, so they
- * keep to the size that every path carries. While the leader is in doubt every node is told, since its announcement may be held up.
+ * keep to the size that every path carries. While the leader is in doubt every node is told, since its announcement may be held up. So it is after a long gap between polls, in which no doubt could arise.
  */
 final class PresenceSender {
     private static final long MIN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -60,7 +60,7 @@ final class PresenceSender {
         }
         if (nowNs - sentNs >= Math.min(backoffNs, usualGapNs)) {
             endPeriodIfDue(usualGapNs, nowNs);
-            send(nodes, false);
+            send(nodes, nowNs - sentNs >= 2 * usualGapNs, false);
             sentNs = nowNs;
             backoffNs = Math.min(PresencePace.MAX_GAP_NS, BACKOFF * backoffNs);
         }
@@ -69,7 +69,7 @@ final class PresenceSender {
 
     /** If this is lost, the gateways are reported as silent instead. */
     void sayClosing(NodeSession[] nodes) {
-        send(nodes, true);
+        send(nodes, false, true);
     }
 
     /** A hurried report repeats the last period's share of time held back, as a moment would say little. */
@@ -92,9 +92,9 @@ final class PresenceSender {
         return node.session() != null && (node == leader.line || leader.isInDoubt());
     }
 
-    private void send(NodeSession[] nodes, boolean isClosing) {
+    private void send(NodeSession[] nodes, boolean isLate, boolean isClosing) {
         for (NodeSession node : nodes) {
-            if (mayLead(node)) {
+            if (mayLead(node) || (isLate && node.session() != null)) {
                 send(node.session(), isClosing);
             }
         }

@@ -22,6 +22,7 @@ class SlowPollerTest {
     private final Rig rig = new Rig(Rig.realisticSettings(Map.of()));
     private final List<Event> events = StreamEventsTest.listen(rig);
     private final Sender doomed = new Sender(rig, rig.outside, 2).awaitOpen();
+    private final Program relay = rig.outside.start("relay");
 
     @ParameterizedTest
     @CsvSource({
@@ -58,6 +59,23 @@ class SlowPollerTest {
         assertOnlyTheDeadIsSilent();
     }
 
+    @ParameterizedTest
+    @CsvSource({"2000, false", "2800, false", "2000, true", "2800, true"})
+    void newLeaderWhoseCallIsStuckInARelaySilencesOnlyTheDead(int gapMs, boolean oldOneLives) {
+        pollEvery(gapMs, relayedGateway());
+
+        rig.world.runFor(100 * MS);
+        relay.pause();
+        doomed.program.kill();
+        if (oldOneLives) {
+            rig.handLeadTo(rig.follower());
+        } else {
+            rig.programs[rig.leader()].kill();
+        }
+
+        assertOnlyTheDeadIsSilent();
+    }
+
     private void pollEvery(int gapMs, Sender gateway) {
         // A young node makes allowances.
         rig.world.runFor(10 * SECOND);
@@ -68,7 +86,6 @@ class SlowPollerTest {
 
     private Sender relayedGateway() {
         long address = rig.outside.address(8000);
-        Program relay = rig.outside.start("relay");
         relay.run(new Forwarder(
                 relay.host(),
                 relay.host().networks().get(),
