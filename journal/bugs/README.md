@@ -481,3 +481,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-673: a service got a gateway's advice after an accepted loss](other-673-a-service-got-a-gateways-advice.md)
 - [other-674: caps that nobody needed filled their table](other-674-needless-caps-filled-the-table.md)
 - [crash-675: a service's copy that started on a full cluster stopped](crash-675-a-service-died-on-a-full-cluster.md)
+- [other-616: a removed node left its stream in shared memory](other-616-a-removed-node-left-its-stream.md)

@@ -9,6 +9,7 @@ import io.kestrel.client.Failure;
 import io.kestrel.client.status.NodeState.Role;
 import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
+import io.kestrel.log.Memory;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Folder;
@@ -330,6 +331,20 @@ class TakeOverTest extends StandbyScenario {
         cluster.await(
                 "the founders catch up",
                 () -> formatted.stream().allMatch(site -> site.state().commit() > 0));
+    }
+
+    @Test
+    void removedNodeLeavesNoStreamInSharedMemory() {
+        begin(false);
+        Site standby = secondSite.getFirst();
+        Memory memory = standby.host.start("reader").host().memory();
+        String name = Cluster.streamName(secondFile.feedAddress(standby.id));
+        assertThat(memory.open(name, false)).isNotNull();
+
+        make(MemberChange.remove(standby.id));
+        cluster.await("it has stopped", () -> !standby.runs());
+
+        assertThat(memory.open(name, false)).isNull();
     }
 
     @Test

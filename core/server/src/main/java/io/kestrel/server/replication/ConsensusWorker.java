@@ -17,6 +17,7 @@ import io.kestrel.server.replica.Replica;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.server.runtime.SharedStream;
 import io.kestrel.server.status.AdminService;
 import io.kestrel.server.status.NodeStatus;
 import io.kestrel.server.status.StatusService;
@@ -49,6 +50,7 @@ public final class ConsensusWorker implements Worker {
     private final Network network;
     private final Parts parts;
     private final Replica replica;
+    private final SharedStream stream;
     private final PeerChannel peers;
     private final PeerHandshake peerHandshake;
     private final PeerDispatcher dispatcher;
@@ -80,6 +82,7 @@ public final class ConsensusWorker implements Worker {
         this.network = network;
         this.parts = parts;
         this.replica = parts.replica;
+        this.stream = storage.stream;
         this.peers = peers;
         this.catchUp = new CatchUp(node, replica, archives, network);
         this.statusService = new StatusService(node, peers, parts.nodeStatus, replica.replicatedState);
@@ -153,6 +156,9 @@ public final class ConsensusWorker implements Worker {
         }
         if (roles.whyStopping() != null) {
             if (replica.isSettled()) {
+                if (parts.members.isRemoved()) {
+                    stream.unlink();
+                }
                 throw new KestrelException(roles.whyStopping());
             }
             return 0;

@@ -42,6 +42,11 @@ public final class SharedStream implements AutoCloseable {
         return 4 * settings.electionTimeoutNs();
     }
 
+    /** For a process that halts without {@link #close}, and has no successor to free the memory. */
+    public void unlink() {
+        memory.remove(name);
+    }
+
     @Override
     public void close() {
         readers.close();
