@@ -17,4 +17,4 @@ An independent check of 2467017b left these suspicions. *Run* means in the simul
 | After a power loss in mid-removal, the election waits for the removed node. | Run, with the loss 0 to 30 ms after the change was appended. | It waited in the four tries up to 1 ms. Nothing was lost once that node ran on an empty folder. [A stated limit](../docs/members.md#replace-a-dead-host). |
 | `status` says of a new cluster that its version is "still 7". | Seen on real processes. | True, and left so. Raising the version at a founding would shut out programs of 0.2.0 unasked. [The manual](../docs/upgrading.md) now says so. |
 
-Not tried: a majority of a replaced host and one ignorant voter after two removals; a wrong seal on the last copy; a node whose own name moves; and an upgrade beside one node of file format 1.
+Not tried: a second restore with a bare `--accept-loss`, beside a node that stopped exactly at the founding log's end, while the node that went on is absent; a majority of a replaced host and one ignorant voter after two removals; a wrong seal on the last copy; a node whose own name moves; and an upgrade beside one node of file format 1.

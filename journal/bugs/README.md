@@ -472,7 +472,9 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-653: gateways that had ended kept their share of a connection's room](other-653-ended-gateways-kept-their-room.md)
 - [other-722: a file in another encoding was refused without the reason](other-722-an-encoding-was-not-named.md)
 - [loss-723: a refused start armed a left-over flag again](loss-723-a-refused-start-armed-a-left-over-flag.md)
+- [loss-617: a second restore gave up an absent node](loss-617-a-second-restore-gave-up-an-absent-node.md)
 - [hang-724: a restored folder called the flag left over](hang-724-a-restored-folder-called-the-flag-left-over.md)
+- [hang-618: a voter that was only behind marked its disk as lost](hang-618-a-lagging-voter-marked-its-disk.md)
 - [slow-17: a stall passed for a full link](slow-17-a-stall-passed-for-a-full-link.md)
 - [slow-690: the backlog of a stalled write starved a standby's copy](slow-690-a-stalls-backlog-starved-a-standby.md)
 - [other-670: a renewed key's old ID could set its cap, but not lift it](other-670-an-old-id-lifted-no-cap.md)

@@ -32,6 +32,31 @@ class InterruptedLossTest {
                         assertThat(reader.awaitOrError(next).delivered).containsAllEntriesOf(writer.acknowledged));
     }
 
+    @Test
+    void secondRestoreWaitsForAnAbsentNodeThatMayHaveGoneOn() {
+        Folder backup = backUp();
+        cluster.sites.forEach(Site::wipe);
+        site(1).start();
+        site(2).start();
+        restore(backup);
+        cluster.await("node 2 has a part", () -> site(2).state().durable() > 0);
+        site(2).kill();
+        cluster.awaitHealthy();
+        cluster.world.runFor(2 * SECOND);
+        Writer later = cluster.writer(2).publish(10);
+        site(1).kill();
+        site(0).wipe();
+        site(2).start();
+
+        restore(backup);
+
+        assertThat(cluster.world.runUntil(cluster::hasLeader, 25 * SECOND)).isFalse();
+        site(1).start();
+        cluster.awaitHealthy();
+        assertThat(cluster.reader(From.START).awaitOrError(later.acknowledged.lastKey()).delivered)
+                .containsAllEntriesOf(later.acknowledged);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anotherBackupDoesNotPassForTheOneThatOthersHadBegunToCopy(boolean isLonger) {

@@ -73,6 +73,24 @@ class RollbackBesideStandbyTest extends StandbyScenario {
     }
 
     @Test
+    void voterThatWasOnlyBehindStillCountsAfterItsPeersHaveRunOnEmptyFolders() {
+        begin(false);
+        cluster.sites.getFirst().host.losePower();
+        writer.publish(50).program.kill();
+        cluster.world.runFor(World.SECOND);
+        Site unmounted = cluster.sites.get(1);
+        Folder current = unmounted.backUp();
+        cluster.sites.subList(1, 3).forEach(Site::wipe);
+        cluster.sites.forEach(Site::start);
+        cluster.requireNoLeaderForAWhile();
+
+        unmounted.comeBackWith(current);
+        unmounted.start();
+
+        cluster.awaitHealthy();
+    }
+
+    @Test
     void standbyThatWasOutOfReachKeepsItsLogAndRunsOn() {
         rollBack(true);
         long committed = standby.state().commit();

@@ -235,10 +235,7 @@ public final class LossAcceptance {
                 isCompletingFounding = true;
                 joinUninvited(peer.history(), false, nowNs);
             }
-            case SUPPLY_FOUNDING_LOG -> {
-                isCompletingFounding = true;
-                joinUninvited(peer.history(), true, nowNs);
-            }
+            case SUPPLY_FOUNDING_LOG -> joinUninvited(peer.history(), true, nowNs);
             case STOP ->
                 stop.accept(
                         "The cluster has gone on without this disk, in a new history or past one that only this node began; keep this folder"

@@ -21,7 +21,7 @@ final class OtherHistories {
         JOIN,
         /** Likewise, to give a majority to a history that has not begun. */
         COMPLETE_FOUNDING,
-        /** Likewise, but keep the log, on which that history was founded. */
+        /** Join as a lost disk does, but keep the log, on which that history was founded. An absent node may have gone on from it. */
         SUPPLY_FOUNDING_LOG,
         STOP
     }

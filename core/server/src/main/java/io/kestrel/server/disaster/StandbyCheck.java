@@ -95,9 +95,13 @@ final class StandbyCheck {
                     furthest.node(),
                     replica.history().positionOf(furthest.committedEnd()));
         }
+        // Any minority may lag, so the lack shows a rollback only if the disks that seem intact are a majority.
+        long intact =
+                voters.stream().filter(it -> it.disk() == DiskState.INTACT).count();
         DiskState disk = election.voter().state().disk();
         if (voters.size() == Integer.bitCount(node.members().voters())
-                && (disk == DiskState.INTACT || disk == DiskState.COPIED)) {
+                && intact >= node.members().majoritySize()
+                && disk == DiskState.INTACT) {
             replica.loseStanding();
             election.startOver(election.voter().state().with(DiskState.LOST), nowNs);
         }
