@@ -112,6 +112,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-611: a dead node's `--accept-loss` still founded a history](loss-611-a-dead-nodes-offer-founded-a-history.md)
 - [loss-612: clones wrote to the store of a real node that had no leader](loss-612-clones-overlooked-a-running-node.md)
 - [loss-613: a drill on copies that were called moved named the real members](loss-613-moved-copies-named-the-real-members.md)
+- [loss-631: a write just after `tail` was deleted had no guard](loss-631-a-write-just-after-tail-was-deleted.md)
 - [wrong-1: a retry was compared with another message](wrong-1-retry-matched-to-another-message.md)
 - [wrong-2: an offer that threw was published](wrong-2-offer-that-threw-was-published.md)
 - [wrong-3: what one node lacked was called expired](wrong-3-missing-called-expired.md)
@@ -252,6 +253,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-606: a long outage silenced gateways that poll slowly](wrong-606-a-long-outage-silenced-slow-pollers.md)
 - [wrong-607: a renewal took a stale cap](wrong-607-a-renewal-took-a-stale-cap.md)
 - [wrong-630: one reader's verdict let another's forged stride through](wrong-630-a-verdict-let-a-forged-stride-through.md)
+- [wrong-632: messages that had expired by hand came back after another loss](wrong-632-expired-messages-came-back-after-a-loss.md)
 - [wrong-650: messages of a replaced session followed `closed`](wrong-650-a-replaced-session-outlasted-closed.md)
 - [wrong-651: a gateway that returned from `silent` and closed got no `closed`](wrong-651-a-silent-gateway-was-never-closed.md)
 - [wrong-652: an idle gateway with `Via.SHM` was called silent when the lead left its host](wrong-652-shared-memory-made-a-gateway-silent.md)

@@ -9,6 +9,9 @@
 **Still open.** The files could be released by the setting and the clock that are in doubt. But if the store has lost those objects, the files are the last copy, and a mistake in either would then delete it.
 The node catches up when the wait ends, and its warning now names the files.
 
+**Weighed again, with no code written.** The store's object `start` and the peers' records say that those segments have expired, but one node's word extends them, so they are no proof. Moving the files into the store would
+need a second kind of object with an expiry of its own, and running past the budget would break its promise.
+
 **Tests.** In `RetentionGraceTest`: `nodeWhoseOldFilesLeaveItNoRoomNamesThem`, and `nodeWhoseOldFilesLeaveItNoRoomCatchesUpWithNoOperator`, which is expected to fail.
 
 **Cost.** None.

@@ -487,6 +487,7 @@
     <field name="tailEnd" id="41" type="int64" description="How far this node has seen the cold tier to have the unfinished segment, or 0"/>
     <field name="confirmedEnd" id="42" type="int64" description="How far every cold store had the stream when this node last checked for a storeBefore, or 0"/>
     <field name="confirmedAgeNs" id="43" type="int64" description="How long ago that check began"/>
+    <field name="referredEnd" id="44" type="int64" sinceVersion="8" description="From a standby: the end of a segment that it leaves to the voters to put into the cold tier, or 0"/>
   </sbe:message>
   <sbe:message name="RangeQuery" id="52" blockLength="64" description="From a peer: the range lies within one stride">
     <field name="nonce" id="1" type="int64"/>

@@ -39,6 +39,10 @@ public final class DiskWriter implements AutoCloseable {
     private static final long NOTHING = -1;
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long QUIET_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** After so long without a write, one more system call is small beside the rest of the wake-up. */
+    private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
     /** After a write of this many blocks more is likely to follow, so the batch that it cuts costs no write of its own. */
     private static final int LONG_WRITE_BLOCKS = 4;
@@ -238,7 +242,7 @@ public final class DiskWriter implements AutoCloseable {
             from = geometry.strideStart(from);
         }
         if (to <= from) {
-            restoreRemovedCopy(from);
+            boolean _ = restoreRemovedCopy(from, QUIET_NS);
             return 0;
         }
         if (!open(geometry.segmentStart(from))) {
@@ -247,7 +251,7 @@ public final class DiskWriter implements AutoCloseable {
         if (syncedBlocksEnd == NOTHING && copied != from && from % blockBytes != 0) {
             // After a start or a truncation.
             copyTail(from);
-        } else {
+        } else if (!restoreRemovedCopy(from, PAUSE_NS)) {
             write(from, to);
             if (rewritesTail) {
                 tailIsDamaged = false;
@@ -256,15 +260,21 @@ public final class DiskWriter implements AutoCloseable {
         return 1;
     }
 
-    /** Each copy notices if its file is gone, but too late for the write beside it. So the writer also looks while the log is quiet. */
-    private void restoreRemovedCopy(long end) {
+    /**
+     * Each copy notices if its file is gone, but too late for the write beside it. So the writer also looks while the log is quiet, and
+     * before a write that ends a pause. Returns whether a new copy has been begun.
+     */
+    private boolean restoreRemovedCopy(long end, long gapNs) {
         long nowNs = clock.nanoTime();
-        if (nowNs - Math.max(startedNs, lookedNs) >= QUIET_NS) {
-            lookedNs = nowNs;
-            if (copied == end && tail.wasRemoved()) {
-                copyTail(end);
-            }
+        if (nowNs - Math.max(startedNs, lookedNs) < gapNs) {
+            return false;
         }
+        lookedNs = nowNs;
+        boolean isGone = copied == end && end % blockBytes != 0 && tail.wasRemoved();
+        if (isGone) {
+            copyTail(end);
+        }
+        return isGone;
     }
 
     private void copyTail(long end) {

@@ -135,6 +135,7 @@ final class ArchiveServices implements Retention.Custody {
                 leads,
                 tier,
                 scrub,
+                schedule,
                 tail,
                 rereads,
                 storedSeals);

@@ -200,6 +200,28 @@ class ManualExpiryTest {
         requireStreamStartsAt(0);
     }
 
+    @Test
+    void whatExpiredBeforeTheHandOverStaysExpiredAfterAnotherLoss() {
+        start(true);
+        writer.program.kill();
+        Recoveries operator = new Recoveries(cluster);
+        operator.seal();
+        operator.loseEveryDiskAndGoOn();
+        cluster.world.runFor(5 * SECOND);
+        carryOut(plan(From.position(CUT)));
+        cluster.world.runFor(2 * SECOND);
+        requireStreamStartsAt(CUT);
+        operator.seal();
+
+        operator.loseEveryDiskAndGoOn();
+        cluster.world.runFor(2 * SECOND);
+
+        requireStreamStartsAt(CUT);
+        cluster.handStoreOver();
+        cluster.await("it is deleted", () -> !cluster.bucket.objects().containsKey(Index.name(CUT - SEGMENT_BYTES)));
+        requireStreamStartsAt(CUT);
+    }
+
     private void start(boolean hasColdTier) {
         cluster = new Disaster(1, 3, hasColdTier);
         writer = cluster.writer(1).publish(3000);

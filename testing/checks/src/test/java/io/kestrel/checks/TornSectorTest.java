@@ -75,6 +75,17 @@ class TornSectorTest extends LossScenario {
         requireEverythingAcknowledged();
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void nothingAcknowledgedIsLostIfTheCopyOfTheLastBlockWasDeletedJustBeforeAWrite(long seed) {
+        begin(seed, false);
+        cluster.sites.forEach(site -> site.drive.folder().lose(TailCopy.FILE));
+
+        losePowerWhileWriting(SECOND / 1000, 8);
+
+        requireEverythingAcknowledged();
+    }
+
     @Test
     void nodeThatCopiesAfreshKeepsTheFileForTheCopyOfItsLastBlock() {
         cluster = new Disaster(1, 3, false, SECOND);

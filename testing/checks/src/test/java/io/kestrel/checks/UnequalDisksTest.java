@@ -145,6 +145,46 @@ class UnequalDisksTest extends ColdScenario {
     }
 
     @Test
+    void standbyHasAVoterMendWhatOnlyItsOwnScrubFinds() {
+        begin(new Disaster(4, 3, true));
+        Cluster file = cluster.cluster;
+        Settings.Cold unscrubbed = new Settings.Cold(file.settings().cold().stores(), 2, 0);
+        for (Site site : cluster.sites) {
+            site.start(
+                    new Cluster(
+                            file.id(),
+                            file.nodes(),
+                            file.relays(),
+                            file.settings().toBuilder().cold(unscrubbed).build()),
+                    StartMode.NORMAL);
+            cluster.awaitHealthy();
+        }
+        Site standby = addStandby();
+        publish(300);
+
+        damage(cluster.bucket, 3, ObjectDamage.OBJECT_ROTS);
+        cluster.world.runFor(60 * SECOND);
+
+        assertThat(total(Counter.COLD_COPIES_MENDED)).isPositive();
+        assertThat(standby.counter(Counter.COLD_BYTES_WRITTEN)).isZero();
+        assertThat(standby.counter(Counter.COLD_DAMAGED_SEGMENTS)).isZero();
+    }
+
+    @Test
+    @KnownIssue("other-297")
+    void standbyUploadsNothingThoughNoVoterMends() {
+        begin(new Disaster(4, 3, true));
+        Site standby = addStandby();
+        publish(300);
+        cluster.sites.forEach(site -> site.hold("disk-cold-scrub", 3600 * SECOND));
+
+        damage(cluster.bucket, 3, ObjectDamage.OBJECT_ROTS);
+        cluster.world.runFor(120 * SECOND);
+
+        assertThat(standby.counter(Counter.COLD_BYTES_WRITTEN)).isZero();
+    }
+
+    @Test
     void expiredFileThatCannotBeOpenedIsDeleted() {
         begin(new Disaster(5, 3, false));
         limitBySize(cluster.sites);

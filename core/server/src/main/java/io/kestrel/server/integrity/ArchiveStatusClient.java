@@ -200,6 +200,7 @@ public final class ArchiveStatusClient {
                 account.objectReadNs(),
                 account.retentionNs(),
                 account.tailEnd(),
-                new ArchiveStatus.Confirmation(account.confirmedEnd(), account.confirmedAgeNs())));
+                new ArchiveStatus.Confirmation(account.confirmedEnd(), account.confirmedAgeNs()),
+                account.referredEnd()));
     }
 }

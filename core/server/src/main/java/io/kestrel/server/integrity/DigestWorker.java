@@ -15,6 +15,7 @@ import io.kestrel.server.retention.UnconfirmedOrders;
 import io.kestrel.server.runtime.Identity;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.ColdScrub;
+import io.kestrel.server.tiering.ScrubSchedule;
 import io.kestrel.server.tiering.StoredSeals;
 import io.kestrel.server.tiering.TailSchedule;
 import io.kestrel.server.tiering.UploadLease;
@@ -58,6 +59,7 @@ public final class DigestWorker implements Worker {
             BooleanSupplier leads,
             ColdTier tier,
             ColdScrub scrub,
+            ScrubSchedule scrubSchedule,
             TailSchedule tail,
             DiskRereads rereads,
             StoredSeals storedSeals) {
@@ -200,8 +202,11 @@ public final class DigestWorker implements Worker {
             return;
         }
         if (!node.members().isVoter(heard.slot())) {
-            // A standby's word counts only for what it keeps.
+            // A standby's word counts only for what it keeps, and as a reason to look into the store.
             parts.peers.onAccount(heard);
+            if (heard.referredEnd() > 0 && node.isVoter()) {
+                parts.scrubSchedule.want(node.geometry().segmentStart(heard.referredEnd() - 1));
+            }
             return;
         }
         if (match == Identity.Match.SAME) {
@@ -324,6 +329,7 @@ public final class DigestWorker implements Worker {
                 .tailEnd(parts.tail.storedEnd())
                 .confirmedEnd(confirmation.end())
                 .confirmedAgeNs(confirmation.ageNs())
+                .referredEnd(parts.scrubSchedule.referredEnd())
                 .uploadLease(parts.lease.number())
                 .retentionNs(parts.peers.retentionInForceNs())
                 .streamId(order.streamId())

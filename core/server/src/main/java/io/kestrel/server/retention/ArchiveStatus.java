@@ -25,6 +25,7 @@ import java.util.List;
  * @param objectReadNs how long it takes to read a whole object from the cold tier; 0 if it has read none
  * @param retentionNs the one that it has in force
  * @param tailEnd how far it has seen the cold tier to have a segment that was unfinished then; or 0
+ * @param referredEnd if positive, the end of a segment that a standby leaves to the voters to put into the cold tier
  */
 public record ArchiveStatus(
         int node,
@@ -50,7 +51,8 @@ public record ArchiveStatus(
         long objectReadNs,
         long retentionNs,
         long tailEnd,
-        Confirmation confirmation) {
+        Confirmation confirmation,
+        long referredEnd) {
     /** How far it knows the cold tier to have the stream. */
     public long coldEnd() {
         return Math.max(storedEnd, tailEnd);

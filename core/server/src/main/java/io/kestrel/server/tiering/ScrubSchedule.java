@@ -4,8 +4,11 @@ import io.kestrel.archive.HintFile;
 import io.kestrel.archive.RecordType;
 import io.kestrel.archive.SmallFiles;
 import io.kestrel.server.retention.ArchiveStatus.Span;
+import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -34,6 +37,7 @@ public final class ScrubSchedule {
     private static final long MAX_REST_NS = TimeUnit.DAYS.toNanos(1);
     private static final long RETRY_GAP_NS = TimeUnit.SECONDS.toNanos(10);
     private static final long PAUSE_AFTER_FAILURE_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long VOTERS_PATIENCE_NS = TimeUnit.MINUTES.toNanos(1);
     private static final long SAVE_GAP_NS = TimeUnit.MINUTES.toNanos(1);
 
     /** What outlasts a restart: where the round has come to, and the range of the known damage. */
@@ -65,6 +69,9 @@ public final class ScrubSchedule {
     private long retryDueNs = Long.MIN_VALUE;
     private long pausedUntilNs = Long.MIN_VALUE;
     private long saveDueNs;
+    private final Map<Long, Long> referredSinceNs = new HashMap<>();
+    private long referredEnd;
+    private long referredUntilNs = Long.MIN_VALUE;
     private int chargeBytes = LEAST_CHARGE_BYTES;
 
     public ScrubSchedule(NodeContext node, SmallFiles files) {
@@ -93,6 +100,20 @@ public final class ScrubSchedule {
         }
     }
 
+    /** A standby asks the voters to store that segment. Returns false once they have failed to for too long. */
+    synchronized boolean refer(long segment) {
+        long nowNs = node.nowNs();
+        referredSinceNs.values().removeIf(sinceNs -> nowNs - sinceNs > MAX_REST_NS);
+        referredEnd = segment + segmentBytes;
+        referredUntilNs = nowNs + 2 * PeerArchives.MAX_QUERY_GAP_NS;
+        return nowNs - referredSinceNs.computeIfAbsent(segment, _ -> nowNs) < VOTERS_PATIENCE_NS;
+    }
+
+    /** As in this node's accounts: for long enough that every voter asks meanwhile. */
+    public synchronized long referredEnd() {
+        return node.nowNs() < referredUntilNs ? referredEnd : 0;
+    }
+
     synchronized boolean hasWanted() {
         return !wanted.isEmpty();
     }
@@ -105,6 +126,9 @@ public final class ScrubSchedule {
 
     synchronized void giveBack(long segment, boolean isSound, int objectBytes, long pauseNs) {
         taken.remove(segment);
+        if (isSound) {
+            referredSinceNs.remove(segment);
+        }
         chargeBytes = Math.max(objectBytes, LEAST_CHARGE_BYTES);
         if (segment == retried) {
             // The gap follows the pause, or a segment that keeps failing would take every turn.

@@ -68,7 +68,8 @@ final class SegmentCopier {
                     parts.guard().confirm();
                 }
                 SegmentDigest seal = ownSeal(segment);
-                boolean isPacked = (!uploads.isEmpty() && packer.holds(seal)) || packFromDisk(seal);
+                boolean isPacked = !leaveToVoters(segment, false)
+                        && ((!uploads.isEmpty() && packer.holds(seal)) || packFromDisk(seal));
                 if (isPacked) {
                     store(store, existing, onWritten);
                 }
@@ -127,6 +128,9 @@ final class SegmentCopier {
         if (seal == null || unsound.stream().anyMatch(copy -> copy.condition == Condition.FOREIGN)) {
             parts.digester().doubt(segment);
         }
+        if (leaveToVoters(segment, sound != null)) {
+            return false;
+        }
         List<Found> mended = new ArrayList<>();
         new Failover<>(unsound).each(copy -> {
             if (!mayReplace(copy, sound)) {
@@ -143,6 +147,13 @@ final class SegmentCopier {
         onStored.run();
         parts.guard().confirm();
         return true;
+    }
+
+    /** Returns whether it has. A standby's link may be long, so it uploads only a segment that no voter can, or does. */
+    private boolean leaveToVoters(long segment, boolean isInAnotherStore) {
+        return !node.isVoter()
+                && (isInAnotherStore || parts.peers().anyHas(segment))
+                && parts.schedule().refer(segment);
     }
 
     /**

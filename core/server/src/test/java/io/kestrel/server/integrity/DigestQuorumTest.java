@@ -106,7 +106,8 @@ class DigestQuorumTest {
                 0,
                 0,
                 0,
-                ArchiveStatus.Confirmation.NONE));
+                ArchiveStatus.Confirmation.NONE,
+                0));
     }
 
     private static SegmentDigest imprint(long index) {

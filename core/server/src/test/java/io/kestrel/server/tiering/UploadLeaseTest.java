@@ -82,7 +82,8 @@ class UploadLeaseTest {
                     objectReadNs,
                     0,
                     0,
-                    ArchiveStatus.Confirmation.NONE);
+                    ArchiveStatus.Confirmation.NONE,
+                    0);
         }
     }
 
