@@ -25,4 +25,6 @@ Nodes, relays and `revoked-keys` compare those bits, and so do the caps. Recordi
 It costs a third place in the log for the revocation of an old ID, as 0.2.0 may have issued the hashed successor. The two IDs of such a pair have a cap each, as in that release.
 New serial numbers are even, unlike every hashed one, so `key revoke` can tell that they hide no earlier ID. Two of 10,000 keys share one with a chance of 1 in 11,000, and then share a cap and a revocation, but no rights.
 
+An independent check then had each release renew one copy of a key, and `key revoke` missed one of the two. It now follows every branch in `issued-keys` (`KeyRegisterTest`).
+
 **Still open, for renewals by 0.2.0 alone.** Its pairs are in no log, and follow only from a root. Relays never have that, and the next change of the nodes' key exists to discard it. So only `issued-keys` can link such IDs for good.

@@ -9,6 +9,7 @@
 **Fix.** So do outputs that have waited for 10 s while the copy reads the stream's end. The alert gives a node's rejection, if there is one.
 
 That first fix left the copy idle for good. It now stops once, for 10 s, no node has accepted its key and two have rejected it. One node's word is not enough, as that node may have the wrong `node.key`.
+At first a rejection counted for ever, so an independent check stopped a good copy in a later outage. It now counts only while its node repeats it (`rejectionsByNodesThatHaveSinceFallenSilentStopNoCopy`).
 
 **Test.** `ServiceLimitsTest.copyThatReadsButCannotPublishAlertsOnce` and `copyWhoseKeyIsRetiredStopsAndSaysSo`.
 

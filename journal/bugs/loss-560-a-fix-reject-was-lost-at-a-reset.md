@@ -12,6 +12,7 @@ An independent check then sent the mended order under the same ClOrdID as it log
 **Fix.** `UnconfirmedRejects` keeps the request until a TestRequest is answered. If a reset has come between, it goes into the stream as a rejected one. So it has an ordinary report, and its ClOrdID is used up.
 One thread decides whether that or a mended order takes the ClOrdID, so an order is rejected or entered, and never both.
 Publishing every malformed order at once would need no file, but a broker that got the Reject could then no longer mend the order under its ClOrdID.
+The ClOrdID is taken from the message's text: an independent check found that the parsed message ends at its first fault.
 
 **Test.** `FixSessionIT.malformedRequestsWhoseRejectsAResetHasDiscardedAreReportedUnlessTheyAreMendedFirst`.
 

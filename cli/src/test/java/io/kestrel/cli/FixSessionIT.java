@@ -85,7 +85,7 @@ class FixSessionIT extends FixVenue {
         RawFixConnection first = connect().send(RESET, order(2, "heard").replace("44=100", "44=cheap"));
         first.send(
                         answerTo(first.await("35=1"), 3),
-                        order(4, "lost").replace("54=2", "54=?"),
+                        order(4, "lost").replace("11=", "1=a 1=a 11=").replace("54=2", "54=?"),
                         "35=H 34=5 49=ALICE 11=lost 55=KES 54=2",
                         order(6, "mended").replace("44=100", "44=cheap"),
                         "35=F 34=7 49=ALICE 11=cancel 55=KES")

@@ -41,7 +41,7 @@ class RenewedKeyIT {
             cluster.run("key", "cap", capped, "10KB").succeeds();
             cluster.run("key", "rotate", "finish", "--shut-out").succeeds();
             restart(cluster, 0, 1, 2);
-            softly.assertThat(capOf(cluster, listed)).contains("20000 bytes a second, by key_rates");
+            softly.assertThat(capOf(cluster, listed)).contains("20000 bytes a second.");
             softly.assertThat(capOf(cluster, oldCapped)).contains("10000 bytes");
             cluster.run("key", "cap", oldCapped, "--remove").succeeds();
             softly.assertThat(capOf(cluster, capped)).contains("no cap");

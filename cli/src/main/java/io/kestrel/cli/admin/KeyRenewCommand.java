@@ -9,7 +9,6 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.status.AdminChange;
 import io.kestrel.client.status.AdminClient;
-import io.kestrel.log.ClusterVersion;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.nio.file.Path;
@@ -91,9 +90,9 @@ final class KeyRenewCommand implements Runnable {
         }
         Grant fresh = new Grant(freshId, old.role(), old.firstClient(), old.lastClient(), old.readLimit());
         long cap = KeyCapCommand.capInForce(operator, state, old.keyId());
-        // Only a leader of 0.2.0, or another serial number, keeps the old ID's cap from holding for the new.
-        boolean needsOwnCap = state.clusterVersion() == ClusterVersion.FIRST || freshId == hashedId;
-        if (needsOwnCap && cap != 0 && freshState.cap() == 0) {
+        // Release 0.2.0 needs the copy: its leader goes by each ID's own entry, and its `key rotate finish` removes the
+        // old one.
+        if (cap != 0 && freshState.cap() == 0) {
             AdminChange change = AdminChange.cap(fresh.keyId(), Math.clamp(cap, 1, Integer.MAX_VALUE));
             AdminClient.Report _ = KeyCapCommand.commit(operator, change, timeout, noRoomFor(file));
         }

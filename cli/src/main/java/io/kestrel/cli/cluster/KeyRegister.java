@@ -15,12 +15,12 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -68,22 +68,26 @@ public record KeyRegister(Path clusterFile) {
 
     /** That ID and all others that renewals have given the same key, the oldest first. A node may still accept one that is noted as retired. */
     public List<Long> idsOfSameKey(long keyId) {
-        Map<Long, Long> earlier = new HashMap<>();
-        Map<Long, Long> later = new HashMap<>();
+        Map<Long, Long> earlier = new TreeMap<>();
         for (ObjectNode line : read()) {
             if (line.path("renews").asText().matches(ID_PATTERN)) {
                 long id = HexFormat.fromHexDigitsToLong(line.path("id").asText());
-                long renewed = HexFormat.fromHexDigitsToLong(line.path("renews").asText());
-                earlier.put(id, renewed);
-                later.put(renewed, id);
+                earlier.put(
+                        id, HexFormat.fromHexDigitsToLong(line.path("renews").asText()));
             }
         }
-        List<Long> ids = new ArrayList<>(List.of(keyId));
-        while (earlier.containsKey(ids.getFirst())) {
-            ids.addFirst(earlier.remove(ids.getFirst()));
+        long first = keyId;
+        for (int steps = earlier.size(); steps > 0 && earlier.containsKey(first); steps--) {
+            first = earlier.get(first);
         }
-        while (later.containsKey(ids.getLast())) {
-            ids.addLast(later.remove(ids.getLast()));
+        // Breadth first, as this release and 0.2.0 may each have renewed a copy of one ID.
+        List<Long> ids = new ArrayList<>(List.of(first));
+        for (int i = 0; i < ids.size(); i++) {
+            for (Map.Entry<Long, Long> renewal : earlier.entrySet()) {
+                if (renewal.getValue().equals(ids.get(i)) && !ids.contains(renewal.getKey())) {
+                    ids.add(renewal.getKey());
+                }
+            }
         }
         return ids;
     }

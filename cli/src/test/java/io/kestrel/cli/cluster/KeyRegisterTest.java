@@ -22,6 +22,16 @@ class KeyRegisterTest {
     }
 
     @Test
+    void idsThatTwoReleasesHaveGivenCopiesOfAKeyAreOneKey(@TempDir Path desk) {
+        KeyRegister forked = new KeyRegister(desk.resolve("cluster.toml"));
+        forked.noteRenewed("gateway", 1, new Grant(2, Grant.Role.PUBLISH, 1, 1));
+        forked.noteRenewed("gateway", 1, new Grant(3, Grant.Role.PUBLISH, 1, 1));
+        forked.noteRenewed("gateway", 2, new Grant(4, Grant.Role.PUBLISH, 1, 1));
+
+        assertThat(forked.idsOfSameKey(4)).containsExactly(1L, 2L, 3L, 4L).isEqualTo(forked.idsOfSameKey(3));
+    }
+
+    @Test
     void revokedKeyStaysRevokedWhateverTheOrderOfTheLines() throws IOException {
         register.noteRevoked(1);
 

@@ -103,7 +103,7 @@ final class MemberSessions {
     boolean isKeyRejected() {
         return Arrays.stream(sessions).allMatch(session -> session.handshake.isRunning())
                 && Rejection.agreeOnBadKey(Arrays.stream(sessions)
-                        .map(session -> session.handshake.rejection())
+                        .map(session -> session.handshake.standingRejection())
                         .toList());
     }
 

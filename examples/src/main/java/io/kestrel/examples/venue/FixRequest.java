@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import quickfix.Message;
+import quickfix.MessageUtils;
 import quickfix.field.ClOrdID;
 import quickfix.field.MsgType;
 import quickfix.field.OrdRejReason;
@@ -77,8 +77,8 @@ record FixRequest(
     }
 
     /** What a report can repeat of a message that got a Reject. Empty unless that is an order or a cancel, with a ClOrdID to report under. */
-    static Optional<FixRequest> ofMalformed(Message message, int msgSeqNum, long run) {
-        String type = message.getHeader().getOptionalString(MsgType.FIELD).orElse("");
+    static Optional<FixRequest> ofMalformed(String message, int msgSeqNum, long run) {
+        String type = textOf(message, MsgType.FIELD, 1).orElse("");
         boolean isCancel = type.equals(MsgType.ORDER_CANCEL_REQUEST);
         char side = textOf(message, quickfix.field.Side.FIELD, 1)
                 .filter(text -> text.matches("[1-9A-G]"))
@@ -99,8 +99,10 @@ record FixRequest(
                         run));
     }
 
-    private static Optional<String> textOf(Message message, int tag, int maxLength) {
-        return message.getOptionalString(tag).filter(text -> !text.isEmpty() && text.length() <= maxLength);
+    /** From the message's text, as QuickFIX/J stops parsing at the first fault. */
+    private static Optional<String> textOf(String message, int tag, int maxLength) {
+        return Optional.ofNullable(MessageUtils.getStringField(message, tag))
+                .filter(text -> !text.isEmpty() && text.length() <= maxLength);
     }
 
     FixRequest with(Problem other) {

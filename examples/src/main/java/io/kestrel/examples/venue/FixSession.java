@@ -226,7 +226,7 @@ final class FixSession extends ApplicationAdapter implements Responder {
                     && settings.id.getBeginString().equals(MessageUtils.getStringField(text, BeginString.FIELD))) {
                 store.noteArrival(header.getInt(MsgSeqNum.FIELD));
                 if (settings.resetsItself) {
-                    rejects.onArrival(header.getInt(MsgSeqNum.FIELD), message);
+                    rejects.onArrival(header.getInt(MsgSeqNum.FIELD), text);
                 }
             }
             session.next(message);

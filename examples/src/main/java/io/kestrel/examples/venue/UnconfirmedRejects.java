@@ -38,7 +38,7 @@ final class UnconfirmedRejects {
     private final FixOrderEntry entry;
 
     /** By MsgSeqNum, what QuickFIX/J may yet reject. A message waits there while an earlier one is missing. */
-    private final NavigableMap<Integer, Message> uncounted = new TreeMap<>();
+    private final NavigableMap<Integer, String> uncounted = new TreeMap<>();
 
     private final Queue<FixRequest> unconfirmed = new ArrayDeque<>();
     private final Queue<Published> published = new ArrayDeque<>();
@@ -60,7 +60,7 @@ final class UnconfirmedRejects {
     }
 
     /** Before QuickFIX/J is given the message. */
-    void onArrival(int number, Message message) {
+    void onArrival(int number, String message) {
         uncounted.headMap(store.getNextTargetMsgSeqNum()).clear();
         uncounted.put(number, message);
     }

@@ -173,6 +173,21 @@ class ServiceLimitsTest {
     }
 
     @Test
+    void rejectionsByNodesThatHaveSinceFallenSilentStopNoCopy() {
+        rig = new Rig();
+        Key switched = switchNodesKey();
+        Machine far = rig.fabric.addMachine();
+        start(far, new Answering(), 0).copy.promote();
+        rig.handOut(switched.with(new Roots(switched.root())));
+        rig.world.runFor(3 * SECOND);
+
+        rig.hosts.forEach(node -> rig.fabric.cut(node, far));
+        rig.world.runFor(30 * SECOND);
+
+        assertThat(deaths).isEmpty();
+    }
+
+    @Test
     void copyThatIsHeldUpWhileAnOutputIsOnItsWayDoesNotBlameTheCluster() {
         rig = new Rig();
         Answering service = new Answering();

@@ -241,7 +241,7 @@ final class SourceSelector {
     boolean isKeyRejected() {
         return Arrays.stream(sources).allMatch(source -> fitness(source) == Fitness.SILENT)
                 && Rejection.agreeOnBadKey(Arrays.stream(sources)
-                        .map(source -> source.handshake.rejection())
+                        .map(source -> source.handshake.standingRejection())
                         .toList());
     }
 
