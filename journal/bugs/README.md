@@ -486,3 +486,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-674: caps that nobody needed filled their table](other-674-needless-caps-filled-the-table.md)
 - [crash-675: a service's copy that started on a full cluster stopped](crash-675-a-service-died-on-a-full-cluster.md)
 - [other-616: a removed node left its stream in shared memory](other-616-a-removed-node-left-its-stream.md)
+- [hang-691: reordering passed for loss](hang-691-reordering-passed-for-loss.md)

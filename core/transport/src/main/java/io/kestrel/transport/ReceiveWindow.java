@@ -21,6 +21,8 @@ public final class ReceiveWindow {
     private static final int MAX_DOUBLINGS = 8;
     private static final long NEVER = Long.MAX_VALUE;
 
+    private final ReorderWait reorderWait = new ReorderWait();
+
     /** The first {@link #gapCount}, in order of position. The rest are spares, or null: most sessions never see a gap. */
     private Gap[] gaps = new Gap[MAX_GAPS];
 
@@ -45,6 +47,7 @@ public final class ReceiveWindow {
     }
 
     public void restartAt(long position) {
+        reorderWait.onRestart();
         gapCount = 0;
         highest = position;
         nakDueNs = NEVER;
@@ -84,15 +87,21 @@ public final class ReceiveWindow {
         }
         long from = Math.max(position, received);
         long to = Math.min(position + length, limit);
-        if (!accept(from, to, nowNs)) {
+        reorderWait.onArrival(position, position + length, leastRetryNs, nowNs);
+        if (!take(from, to, nowNs)) {
             return false;
         }
         ring.put(from, buffer, offset + (int) (from - position), (int) (to - from));
         return true;
     }
 
-    /** For a caller that stores the bytes itself: notes that a range beyond {@link #received} has come. Returns whether it was taken. */
+    /** For a caller that stores the bytes itself: notes that a range has come. Returns whether its part beyond {@link #received} was taken. */
     public boolean accept(long from, long to, long nowNs) {
+        reorderWait.onArrival(from, to, leastRetryNs, nowNs);
+        return take(Math.max(from, received()), to, nowNs);
+    }
+
+    private boolean take(long from, long to, long nowNs) {
         if (to <= from || !onSent(from, nowNs)) {
             return false;
         }
@@ -113,7 +122,7 @@ public final class ReceiveWindow {
             gapCount++;
             gap.from = highest;
             gap.to = position;
-            gap.dueNs = nowNs + nakDelayNs;
+            gap.dueNs = nowNs + nakDelayNs + reorderWait.ns(nowNs);
             gap.asks = 0;
             nakDueNs = Math.min(nakDueNs, gap.dueNs);
             highest = position;
@@ -143,6 +152,7 @@ public final class ReceiveWindow {
                 wire.out().putLong(at, gap.from);
                 wire.out().putLong(at + Long.BYTES, gap.to);
                 written++;
+                reorderWait.onAsked(gap.from, gap.to, gap.asks == 0, nowNs);
                 gap.firstAskedNs = gap.asks == 0 ? nowNs : gap.firstAskedNs;
                 long waitNs = Math.max(MIN_RETRY_NS, 2 * repairTimeNs) << doublingsAfter(gap.asks++);
                 gap.dueNs = nowNs + nakDelayNs + Math.max(leastRetryNs, Math.min(MAX_RETRY_NS, waitNs));

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class ReceiveWindowTest {
     private static final int BYTES = 4096;
+    private static final long MS = 1_000_000;
 
     private final ReceiveWindow receiveWindow = new ReceiveWindow();
     private final Ring ring = new Ring(new UnsafeBuffer(new byte[BYTES]));
@@ -48,6 +49,26 @@ class ReceiveWindowTest {
         assertThat(gaps(0)).containsExactly(0L, 40L, 50L, 100L, 200L, 300L);
         assertThat(gaps(receiveWindow.nakDueNs() - 1)).isEmpty();
         assertThat(gaps(receiveWindow.nakDueNs())).hasSize(6);
+    }
+
+    @Test
+    void waitsBeforeAskingOnlyForAWhileAfterAByteHasComeMoreOftenThanItWasAskedFor() {
+        assertThat(waitNsAfter(1, 0)).isZero();
+        assertThat(waitNsAfter(2, 1000 * MS)).isPositive();
+        assertThat(waitNsAfter(1, 10_000 * MS)).isZero();
+    }
+
+    /** A gap is asked for once, and comes so many times. Returns how long the next gap is left alone. */
+    private long waitNsAfter(int copies, long nowNs) {
+        receiveWindow.restartAt(0);
+        receiveWindow.onSent(100, nowNs);
+        assertThat(gaps(nowNs)).hasSize(2);
+        for (int i = 0; i < copies; i++) {
+            receiveWindow.accept(0, data, 0, 100, ring, BYTES, nowNs + MS);
+        }
+        receiveWindow.restartAt(100);
+        receiveWindow.onSent(200, nowNs + MS);
+        return receiveWindow.nakDueNs() - (nowNs + MS);
     }
 
     private List<Long> gaps(long nowNs) {

@@ -129,6 +129,42 @@ class IdleLinkTest implements Subscriber.Handler {
         requireAllKeepUpThroughLoss(0.5);
     }
 
+    @ParameterizedTest(name = "{0} ms away, by up to {1} ms")
+    @CsvSource({"40, 5", "10, 15"})
+    @OnManySeeds(seeds = 4, fastOn = 4)
+    void subscribersKeepUpThoughTheirPathReordersDatagrams(int roundTripMs, int reorderMs) {
+        subscribeOverReorderingPath(roundTripMs, reorderMs);
+
+        requireAllKeepUp(8);
+    }
+
+    /** Under {@link OnManySeeds}, only a limit of speed counts as the expected failure, so the subscribers must have caught up. */
+    @Test
+    @OnManySeeds(seeds = 4, fastOn = 4, expectsSlow = true)
+    @KnownIssue("slow-692")
+    void nearSubscribersNeverFallBehindThoughTheirPathReordersDatagrams() {
+        subscribeOverReorderingPath(0, 5);
+
+        requireAllKeepUp(20);
+
+        assertThat(subscribers).allMatch(subscriber -> end() - subscriber.position() < 1_000_000);
+    }
+
+    /** The stream is 2 MB/s. */
+    private void subscribeOverReorderingPath(int roundTripMs, int reorderMs) {
+        socket.steady(2, 1000, MS);
+        Machine host = rig.hosts.get(follower);
+        rig.fabric.cut(host, audience);
+        rig.tap(datagram -> {
+            if (isOn(host, datagram.from()) && isOn(audience, datagram.to())) {
+                rig.fabric.deliver(datagram, roundTripMs * MS + rig.world.random().nextLong(reorderMs * MS));
+            }
+        });
+        subscribe(follower, 3);
+
+        requireAllKeepUp(8);
+    }
+
     private void requireAllKeepUpThroughLoss(double lostShare) {
         Machine host = rig.hosts.get(follower);
         rig.fabric.cut(host, audience);

@@ -65,7 +65,7 @@ public final class ExtractReceiver {
         if (!isInRing
                 || extract.boundary() > to
                 || extract.boundary() % Frame.ALIGNMENT != 0
-                || !window.accept(from, to, nowNs)) {
+                || !window.accept(position, to, nowNs)) {
             return false;
         }
         ring.buffer().setMemory(ring.offset(from), (int) (to - from), (byte) 0);
