@@ -37,7 +37,7 @@ and lets the first hear only the leader from before its roll call ends.
 
 `Homecoming` gives late readers more time only while their node replays all that `replay_per_second` allows. It demanded 95% in every half second, and three of seventeen had 94.6%, both as sent and as received.
 Now the running total must reach 95% (`ReplayEffort`), so the latest time at which readers may finish is as before. A bare total would let a burst or a good start hide a stall. So no half second earns more than the setting allows, and none may fall below 90%.
-With that rule alone, the seed passes at 6fb37ca6.
+With that rule alone, the seed passes at 6fb37ca6. The strict rule was [put back later](suspects-serve.md).
 
 ## 810049653: nobody uploaded while the lease was vacant
 

@@ -157,7 +157,8 @@ class IdleLinkTest implements Subscriber.Handler {
         rig.fabric.cut(host, audience);
         rig.tap(datagram -> {
             if (isOn(host, datagram.from()) && isOn(audience, datagram.to())) {
-                rig.fabric.deliver(datagram, roundTripMs * MS + rig.world.random().nextLong(reorderMs * MS));
+                rig.fabric.deliver(
+                        datagram, roundTripMs * MS + rig.world.random().nextLong(reorderMs * MS));
             }
         });
         subscribe(follower, 3);

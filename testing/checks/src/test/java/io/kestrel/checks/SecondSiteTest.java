@@ -10,6 +10,7 @@ import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.RandomStream;
+import io.kestrel.sim.world.Weather;
 import io.kestrel.transport.Grant;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,13 @@ class SecondSiteTest {
 
     @Test
     void standbyCatchesUpOverALinkThatLosesADatagramInEachMegabyte() {
+        connect(1_250_000_000);
+        catchUp(startStandby(), () -> rig.hosts.forEach(host -> rig.fabric.makeLossy(host, far, 0.01)), 3 * SECOND);
+    }
+
+    @Test
+    @KnownIssue("slow-693")
+    void standbyCatchesUpAsSoonThoughEveryLinkLosesADatagramInEachMegabyte() {
         connect(1_250_000_000);
         catchUp(startStandby(), 0.01, 3 * SECOND);
     }
@@ -96,11 +104,13 @@ class SecondSiteTest {
         return () -> standby.state().durable();
     }
 
-    private void catchUp(LongSupplier copied, double loss, long limitNs) {
+    private void catchUp(LongSupplier copied, double lossOnEveryLink, long limitNs) {
+        catchUp(copied, () -> rig.fabric.setWeather(new Weather(lossOnEveryLink, 0, 0, 0, 0)), limitNs);
+    }
+
+    private void catchUp(LongSupplier copied, Runnable startLoss, long limitNs) {
         rig.world.runFor(SECOND);
-        for (Machine host : rig.hosts) {
-            rig.fabric.makeLossy(host, far, loss);
-        }
+        startLoss.run();
         List<Flow> flows = IntStream.rangeClosed(1, 8)
                 .mapToObj(id -> new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, id)).steady(id, 7000, 204_000))
                 .toList();

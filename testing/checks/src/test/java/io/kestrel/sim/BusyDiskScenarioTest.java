@@ -5,6 +5,7 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.checks.KnownIssue;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.seeds.OnManySeeds;
@@ -162,6 +163,13 @@ class BusyDiskScenarioTest {
         assertThat(readers).allMatch(reader -> reader.position() > 0);
         assertThat(stage.leader().count(Counter.DISK_LIMITED_NS) - limitedNs).isGreaterThan(2 * SECOND);
         finish();
+    }
+
+    @Test
+    @OnManySeeds(fastOn = 16, expectsSlow = true)
+    @KnownIssue("slow-5")
+    void overloadedDiskSpendsNineTenthsOnTheLogOnEverySeed() {
+        diskThatIsOfferedTwiceWhatItCanWriteSpendsNineTenthsOnTheLogDespiteReplays();
     }
 
     @Test

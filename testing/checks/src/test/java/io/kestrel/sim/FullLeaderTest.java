@@ -93,9 +93,14 @@ class FullLeaderTest {
         boolean trails = roomier > nodes / 2;
         assertThat(stage.venue.elections.count()).isEqualTo(epochs);
 
-        stage.world.runFor(10 * SECOND);
+        long gainedBytes = stage.committedDuring(10 * SECOND);
 
         assertThat(stage.venue.elections.count()).isEqualTo(trails ? epochs + 1 : epochs);
+        if (trails) {
+            assertThat(gainedBytes)
+                    .as("what the old leader had no room for")
+                    .isGreaterThan(stage.venue.plan.settings().segmentBytes() / 2);
+        }
         return trails;
     }
 

@@ -6,6 +6,7 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Via;
+import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.check.Entry;
 import io.kestrel.sim.seeds.OnManySeeds;
@@ -37,14 +38,19 @@ class ReplayShareTest {
 
     @Test
     void eachOfManyReplaysGetsAtLeastHalfItsShare() {
-        List<Entry> entries = stage.venue.chronicle.entries();
-        List<LongSupplier> readers = IntStream.range(0, READERS)
-                .mapToObj(index -> From.position(
-                        entries.get(index * entries.size() / (READERS + 1)).position()))
-                .<LongSupplier>map(from -> stage.read(stage.followers().getFirst(), from)::position)
-                .toList();
+        assertThat(gainsInASecond(startManyReplays())).allMatch(bytes -> bytes >= BYTES_PER_SECOND / READERS / 2);
+    }
 
-        assertThat(gainsInASecond(readers)).allMatch(bytes -> bytes >= BYTES_PER_SECOND / READERS / 2);
+    @Test
+    @OnManySeeds(seeds = 4, fastOn = 4)
+    void nodeReplaysNearlyAllThatItMayInEveryHalfSecond() {
+        startManyReplays();
+        Member node = stage.followers().getFirst();
+        for (int i = 0; i < 16; i++) {
+            long before = node.count(Counter.REPLAY_BYTES_SENT);
+            stage.world.runFor(SECOND / 2);
+            assertThat(node.count(Counter.REPLAY_BYTES_SENT) - before).isGreaterThan(BYTES_PER_SECOND / 2 * 95 / 100);
+        }
     }
 
     @Test
@@ -58,6 +64,15 @@ class ReplayShareTest {
 
         speed(() -> assertThat(gainsInASecond(List.of(() -> standby.state().durable())))
                 .allMatch(bytes -> bytes >= BYTES_PER_SECOND * 45 / 100));
+    }
+
+    private List<LongSupplier> startManyReplays() {
+        List<Entry> entries = stage.venue.chronicle.entries();
+        return IntStream.range(0, READERS)
+                .mapToObj(index -> From.position(
+                        entries.get(index * entries.size() / (READERS + 1)).position()))
+                .<LongSupplier>map(from -> stage.read(stage.followers().getFirst(), from)::position)
+                .toList();
     }
 
     private List<Long> gainsInASecond(List<LongSupplier> positions) {

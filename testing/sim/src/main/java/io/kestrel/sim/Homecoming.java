@@ -6,15 +6,17 @@ import static io.kestrel.sim.world.World.SECOND;
 import io.kestrel.log.Counter;
 import io.kestrel.sim.world.Violation;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * Requires that the awaited subscribers reach the end in time. Those that chose the same node may want more in that time than
- * its setting lets it send. So they may go on, a moment at a time, if that node has sent all that it may, as
- * {@link ReplayEffort} judges, and they or its relays got all of it, lately in fair shares. The last moment, in which they finish, is not held to that.
+ * its setting lets it send. So they may go on, a moment at a time, if that node has sent all that it may in every
+ * moment, and they or its relays got all of it, lately in fair shares. The last moment, in which they finish, is not held to that.
  */
 final class Homecoming {
     private static final long MOMENT_NS = 500 * MS;
@@ -42,7 +44,8 @@ final class Homecoming {
         venue.world.note("waiting until %s", goal);
         long beganNs = venue.world.nowNs();
         long allowed = venue.plan.settings().replayBytesPerSecond() * (MOMENT_NS / MS) / (SECOND / MS);
-        Map<Member, ReplayEffort> efforts = new HashMap<>();
+        long nearlyAll = allowed - allowed / 20;
+        Set<Member> slack = new HashSet<>();
         List<Member> excused = venue.members;
         for (long waitedNs = MOMENT_NS; ; waitedNs += MOMENT_NS) {
             starts.clear();
@@ -55,10 +58,11 @@ final class Homecoming {
             if (allAreThere && onlyTheExcusedAreLate) {
                 return;
             }
-            venue.members.forEach(member -> efforts.putIfAbsent(member, new ReplayEffort(allowed)));
-            efforts.forEach((member, effort) -> effort.onPeriod(Math.min(replayedBy(member), receivedFrom(member))));
+            venue.members.stream()
+                    .filter(member -> Math.min(replayedBy(member), receivedFrom(member)) < nearlyAll)
+                    .forEach(slack::add);
             excused = venue.members.stream()
-                    .filter(member -> efforts.get(member).isAtTheLimit())
+                    .filter(member -> !slack.contains(member))
                     .toList();
             boolean heldByTheSetting = onlyTheExcusedAreLate && !excused.isEmpty() && eachHadHalfAShareOf(allowed);
             if (waitedNs >= limitNs && !heldByTheSetting) {
