@@ -15,5 +15,7 @@ That alone passed the test once, and failed it after an unrelated change. The co
 So a reader that is being served no longer moves to a node that is about to expire its position (`SourceSelector`).
 
 **What is left.** Expiry by size has no room to wait in, so the bug stays open for `expire_by_size`.
+We tried the same wait for it. The test then passed, but the leader went four segments over its `disk_budget`, and a slow member could make that 10 s of the stream. So it is not kept.
+A faster start cannot help either: in the test a segment has 125 ms left, which is less than the round trips that open a copy. A head start that withholds standing until the others have let the skipped segments go is untried.
 
 **Test.** `CopyAgainstExpiryTest`. Its case by age failed before, and its case by size is expected to fail.

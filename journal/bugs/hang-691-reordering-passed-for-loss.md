@@ -11,7 +11,7 @@ Catch-up, replication and publishers use the same two windows.
 
 A mere duplicate is no such proof, as a receiver often asks several times within one round trip.
 
-**Test.** `IdleLinkTest.subscribersKeepUpThoughTheirPathReordersDatagrams`, whose readers were 9 to 14 MB behind after 8 s, and `ReceiveWindowTest`.
+**Test.** `IdleLinkTest.subscribersKeepUpThoughTheirPathReordersDatagrams`, whose readers were 9 to 14 MB behind after 8 s, and `ReceiveWindowTest`. In the check's own case, the reader now has 59 MB of 59 after 30 s, where it had 16.
 
 **Cost.** For 8 s after a path has reordered, a real loss is repaired later by about that reordering, and by 25 ms at most. Longer reordering still passes for loss.
 
