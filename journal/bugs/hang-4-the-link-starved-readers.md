@@ -57,4 +57,15 @@ At one in two, readers still starved. We blamed their allowance of repairs, but 
 
 **Cost.** A gap that gets no answer is asked for about twice as often in its first half second. The hopeless crowd overflows its links more often for that.
 
+**Open.** We took the bug for fixed, but those tests' path takes only 50 µs. With real processes, a proxy that dropped every other datagram left a reader 12 MB of 30, against 9 with 0.2.0.
+In the simulator half a millisecond is enough to show that. These are the MB by which the last of six readers 2 ms away trails after 10 s, on four seeds:
+
+| lost | before | after |
+|---|--:|--:|
+| 15% | 0, but up to 4 on the way | 0, but up to 6 on the way |
+| 40% | 6 to 10 | 2 to 5 |
+| 50% | 10 | 9 |
+
+At 50% the link's controller no longer holds them back, and doubling a reader's allowance of repairs and its tolerated loss changes nothing. We suspect each reader's own window, and waits for repairs that are several round trips long.
+
 **Limit.** Loss well above a half is still taken for an overrun, on purpose: a link that is sent three times what it carries looks the same.
