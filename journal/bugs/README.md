@@ -477,6 +477,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-617: a second restore gave up an absent node](loss-617-a-second-restore-gave-up-an-absent-node.md)
 - [hang-724: a restored folder called the flag left over](hang-724-a-restored-folder-called-the-flag-left-over.md)
 - [hang-618: a voter that was only behind marked its disk as lost](hang-618-a-lagging-voter-marked-its-disk.md)
+- [hang-633: a damaged segment in a larger disk's log was never mended](hang-633-salvage-missed-a-larger-disk.md)
+- [hang-634: a restored node waited for ever for empty peers of the last release](hang-634-a-restore-waited-for-older-peers.md)
 - [slow-17: a stall passed for a full link](slow-17-a-stall-passed-for-a-full-link.md)
 - [slow-690: the backlog of a stalled write starved a standby's copy](slow-690-a-stalls-backlog-starved-a-standby.md)
 - [other-670: a renewed key's old ID could set its cap, but not lift it](other-670-an-old-id-lifted-no-cap.md)

@@ -34,4 +34,4 @@ copies which could have mended each other were then lost to an error that passed
 Each node puts its sound strides there as signed pieces. Whichever then has all of the segment holds it against the seal, and uploads it. So the uploads need wait for nobody
 (`uploadsGoOnWhileTheOnlyNodeWithASoundCopyIsDown`, `uploadsGoOnIfNoCopyCanBeRead`). The tests of that loss are unchanged, but for `UnequalDisksTest`'s with a standby, which demanded the wait itself. It now demands the whole stream afterwards.
 
-That costs a new folder in the store, which each voter lists every ten minutes. Until the member returns, the segment's sound strides are not served, and the store has a hole there, which `verify` names.
+It missed a copy that was still in a log: see [hang-633](hang-633-salvage-missed-a-larger-disk.md). It costs a new folder in the store, which each voter lists every ten minutes. Until the member returns, the segment's sound strides are not served, and the store has a hole there, which `verify` names.

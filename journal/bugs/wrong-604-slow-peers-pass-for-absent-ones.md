@@ -14,7 +14,7 @@ If that leaves no majority for the bytes, `StoredRanges` hashes the cold tier's 
 **Rejected.** Waiting for a store that is down. A leader's unproven tail would then stop the cluster for the length of the outage.
 
 **Cost.** Bytes without keyed hashes wait for as long as a needed peer's answering thread hangs. A restarted leader whose tail only a silent peer shares waits for the store, for up to 3 s.
-`Query` has a new optional field. A recovering node of the last release does not answer it, so where such nodes are needed for a majority, and must copy unproven segments, upgrade them too.
+`Query` has a new optional field. A recovering node of the last release does not answer it, which caused [hang-634](hang-634-a-restore-waited-for-older-peers.md).
 
 **Tests.** `ForgedSegmentTest.resealedSegmentWithoutHashesIsNotServedWhileNoPeerAnswers`, `CopiesInReachTest`, and `UnprovenSegmentTest.onlyCopyIsServedToPeersThatCannotRecoverWithoutIt`.
 

@@ -497,6 +497,25 @@ class MissingOrExpiredTest {
                 .containsAllEntriesOf(acknowledged);
     }
 
+    @Test
+    void damagedSegmentThatStaysInALargerDisksLogIsMendedFromThoseThatWereSetAside() {
+        damageBeforeTheUpload(2);
+        Site away = cluster.sites.getLast();
+        away.kill();
+        away.drive.folder().flipBit(Segments.name(3L * SEGMENT), SEGMENT - 100, 3);
+        cluster.writer(3).publish(200);
+        cluster.world.runFor(30 * SECOND);
+        assertThat(cluster.sites.subList(0, 2)).allMatch(site -> site.state().oldest() > 3L * SEGMENT);
+
+        Cluster file = cluster.cluster;
+        Settings larger =
+                file.settings().toBuilder().diskBudgetBytes(1000L * SEGMENT).build();
+        away.start(new Cluster(file.id(), file.nodes(), file.relays(), larger), StartMode.NORMAL);
+
+        cluster.await("it is uploaded", () -> cluster.bucket.objects().containsKey(Index.name(3L * SEGMENT)));
+        assertThat(read(From.START, feeds(0)).delivered).containsAllEntriesOf(acknowledged);
+    }
+
     private void fillTheDisks() {
         Disaster.Writer writer = cluster.writer(3).publish(1);
         for (int i = 0; i < 100; i++) {

@@ -45,6 +45,9 @@ final class DigestVote {
         boolean wasReported;
         StoredRanges.Lookup stored;
 
+        /** Only asks who is there. A recovering node of wire version 7 gives no account, but does answer for a range. */
+        RangeVote.Tally rollCall;
+
         Tally(HashedSegment subject, int self) {
             this.subject = subject;
             answered.set(self);
@@ -56,6 +59,7 @@ final class DigestVote {
     private final NodeStorage storage;
     private final SegmentDigester digester;
     private final ArchiveStatusClient statusClient;
+    private final RangeVote ranges;
     private final SilenceRule silence;
     private final StoredRanges storedRanges;
     /** Whether a reader waits for a segment. */
@@ -74,7 +78,9 @@ final class DigestVote {
             SegmentDigester digester,
             LongPredicate hasReader,
             SilenceRule silence,
-            StoredRanges storedRanges) {
+            StoredRanges storedRanges,
+            RangeVote ranges) {
+        this.ranges = ranges;
         this.silence = silence;
         this.storedRanges = storedRanges;
         this.hasReader = hasReader;
@@ -99,7 +105,13 @@ final class DigestVote {
         }
         statusClient.poll();
         if (!tallies.isEmpty()) {
-            tallies.values().removeIf(tally -> isOutdated(tally.subject) || conclude(tally, nowNs));
+            tallies.values().removeIf(tally -> {
+                boolean isOver = isOutdated(tally.subject) || conclude(tally, nowNs);
+                if (isOver && tally.rollCall != null) {
+                    tally.rollCall.close();
+                }
+                return isOver;
+            });
         }
     }
 
@@ -149,11 +161,16 @@ final class DigestVote {
 
     /** The store is asked last, once the peers have left the question open. */
     private boolean hasHeardAllInReach(Tally tally) {
-        if (!node.members().allVoters(tally.answered::get) && !silence.areEnough(tally.replied::get)) {
+        long segment = tally.subject.segment();
+        if (!node.members().allVoters(tally.answered::get)
+                && !silence.areEnough(slot ->
+                        tally.replied.get(slot) || (tally.rollCall != null && tally.rollCall.hasReplied(slot)))) {
+            if (tally.rollCall == null) {
+                tally.rollCall = ranges.openOnFirstEpoch(segment, segment + Long.BYTES, false);
+            }
             return false;
         }
         if (tally.stored == null) {
-            long segment = tally.subject.segment();
             tally.stored =
                     storedRanges.lookUp(segment, segment + node.geometry().segmentBytes());
         }

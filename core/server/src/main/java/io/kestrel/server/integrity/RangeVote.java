@@ -188,6 +188,10 @@ final class RangeVote {
                     && (rivals.size() >= node.members().majoritySize() || rivals.containsValue(true));
         }
 
+        boolean hasReplied(int peer) {
+            return findings.containsKey(peer);
+        }
+
         boolean isUrgent() {
             return isUrgent;
         }

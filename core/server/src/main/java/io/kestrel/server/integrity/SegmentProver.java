@@ -84,8 +84,9 @@ public final class SegmentProver implements Worker {
         this.reader = storage.ownReader(ReadGate.OPEN);
         this.digestVerifier = new DigestVerifier(segments, digester, node.host().memory(), network::giveWay);
         SilenceRule silence = new SilenceRule(node, leader);
-        this.vote = new DigestVote(node, network, storage, digester, jobs::containsKey, silence, storedRanges);
         this.rangeVote = new RangeVote(node, network, storage, silence, storedRanges);
+        this.vote =
+                new DigestVote(node, network, storage, digester, jobs::containsKey, silence, storedRanges, rangeVote);
         this.tailCheck = new TailCheck(node, storage, rangeVote);
         this.strideCheck = new StrideCheck(storage, rangeVote);
         this.terms = storage.terms;

@@ -15,6 +15,7 @@ public final class RepairFromCold {
     private final TieringContext parts;
     private final Segments segments;
     private final ColdReader cold;
+    private final Salvage salvage;
     private final StreamReader reader;
     private final UnsafeBuffer stride;
     private final ColdJob repairing;
@@ -27,6 +28,7 @@ public final class RepairFromCold {
         this.parts = parts;
         this.segments = parts.segments();
         this.cold = parts.newColdReader(node);
+        this.salvage = new Salvage(node, parts, parts.store());
         this.reader = parts.readers().apply(network);
         this.stride = memory.allocate(node.geometry().strideBytes());
         this.repairing = new ColdJob(node, parts.tier(), this::repair);
@@ -56,7 +58,9 @@ public final class RepairFromCold {
         long segment = node.geometry().segmentStart(next);
         Index index = cold.index(segment);
         repaired = index == null ? segment + node.geometry().segmentBytes() - 1 : next;
-        if (index != null && cold.read(next, stride) && reader.verifies(next, stride, stride.capacity())) {
+        boolean isRead = (index != null && cold.read(next, stride)) || salvage.readSigned(next, stride);
+        if (isRead && reader.verifies(next, stride, stride.capacity())) {
+            repaired = next;
             segments.repair(next, stride, resets);
         }
         return true;

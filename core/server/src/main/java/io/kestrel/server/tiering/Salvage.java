@@ -89,6 +89,12 @@ final class Salvage {
         }
     }
 
+    /** Fills the buffer with that stride, if the store has a piece of it that this node's key has signed. No seal will be held against it. */
+    boolean readSigned(long stride, UnsafeBuffer into) {
+        return pieces.list(parts.guard().history()).piecesOf(stride).stream()
+                .anyMatch(piece -> pieces.read(piece, into));
+    }
+
     private boolean readPiece(long stride, UnsafeBuffer into) {
         return pieces.readListed(stride, into.capacity(), into);
     }
