@@ -92,6 +92,22 @@ class LastLossTest extends LossScenario {
     }
 
     @Test
+    void noteOfALaterHistoryMakesARestoreWaitForAnAbsentNodeUntilThatHistoryIsNamed() {
+        begin(1, false);
+        Folder backup = site(0).backUp();
+        restore(backup, 0, History.ORIGINAL);
+        cluster.writer(2).publish(10).program.kill();
+        History noted = site(0).begunHistory();
+
+        restore(backup, 0, noted);
+        site(1).kill();
+        assertThat(cluster.world.runUntil(cluster::hasLeader, 15 * SECOND)).isFalse();
+
+        site(0).start(cluster.cluster, StartMode.acceptLossIn(noted.id()).withRecords(false, noted));
+        cluster.awaitHealthy();
+    }
+
+    @Test
     @Assumption("A record of each loss and move survives")
     void folderWithMessagesThatWereGivenUpFoundsNoHistoryThoughTheNoteIsGone() {
         begin(1, false);

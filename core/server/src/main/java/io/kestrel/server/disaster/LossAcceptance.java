@@ -303,10 +303,11 @@ public final class LossAcceptance {
             return "Every folder within reach was empty, so this waits for nodes " + absent
                     + "; if their disks are gone too, start them on empty folders";
         }
-        if (mode.lostHistory() != replica.history().id()) {
+        // Every folder within reach may be from before the loss that the operator's file records.
+        long present = Math.max(replica.history().id(), mode.lastLoss().id());
+        if (mode.lostHistory() != present) {
             return "A loss has been accepted before, so this one waits for nodes " + absent
-                    + "; to give them up, start with --accept-loss="
-                    + replica.history().id();
+                    + "; to give them up, start with --accept-loss=" + present;
         }
         List<Integer> unlisted = absent.stream()
                 .filter(id -> !namesVoters() && members.latest().isVoter(id) && members.isOnlyInLog(id))
