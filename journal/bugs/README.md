@@ -490,3 +490,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [crash-675: a service's copy that started on a full cluster stopped](crash-675-a-service-died-on-a-full-cluster.md)
 - [other-616: a removed node left its stream in shared memory](other-616-a-removed-node-left-its-stream.md)
 - [hang-691: reordering passed for loss](hang-691-reordering-passed-for-loss.md)
+- [wrong-725: a source that was cut off made a filtered reader level](wrong-725-a-cut-off-source-made-a-reader-level.md)

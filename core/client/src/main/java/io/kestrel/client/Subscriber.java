@@ -343,6 +343,11 @@ public final class Subscriber implements AutoCloseable {
         return sourceWatch.lacksSource();
     }
 
+    /** A source that is cut off can supply old messages, but its end is not the stream's. */
+    boolean hasCurrentSource() {
+        return !lacksSource() && sources.isCurrent(clock.nanoTime());
+    }
+
     /** A sentence for when it {@linkplain #lacksSource lacks a source}. */
     public String whyNoSource() {
         return rejection()

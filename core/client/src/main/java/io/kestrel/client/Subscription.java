@@ -309,7 +309,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
                 if (!live
                         && ready.isEmpty()
                         && subscriber.isLive()
-                        && !subscriber.lacksSource()
+                        && subscriber.hasCurrentSource()
                         && subscriber.lagBytes() == 0) {
                     setLive(true);
                 }

@@ -10,6 +10,7 @@ import io.kestrel.client.Message;
 import io.kestrel.client.PlainClient;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Subscription;
+import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.sim.world.Machine;
@@ -33,6 +34,38 @@ class UnservedReaderTest implements Subscriber.Handler {
     private final Program reader = host.start("reader");
     private final Key relayKey = rig.key(Grant.Role.RELAY, 0);
     private final List<String> seen = new ArrayList<>();
+
+    @Test
+    void filteredReaderThatHasDrainedACutOffFollowerStaysBehind() {
+        Rig own = new Rig();
+        Sender wanted = new Sender(own, own.fabric.addMachine(), 1).awaitOpen().publish(1);
+        Sender other = new Sender(own, own.fabric.addMachine(), 2).awaitOpen();
+        Machine follower = own.hosts.get((own.leader() + 1) % 3);
+        try (Subscription reader = PlainClient.subscribe(
+                own.outside.start("reader").host(), own.cluster, own.key(Grant.Role.ADMIN, 0), From.START, Filter.client(1))) {
+            LongSupplier nextSeq =
+                    () -> reader.next(Duration.ZERO).map(Delivery::seq).orElse(0L);
+            own.await("it has begun", () -> nextSeq.getAsLong() == 1);
+            long levelNs = own.world.nowNs() + Duration.ofSeconds(1).toNanos();
+            own.await("it is level", () -> nextSeq.getAsLong() == 0 && own.world.nowNs() > levelNs);
+            own.hosts.forEach(node -> own.fabric.cut(node, own.outside));
+            other.publish(1);
+            own.await("it has no source", () -> nextSeq.getAsLong() == 0 && reader.isBehind());
+            own.hosts.stream().filter(node -> node != follower).forEach(node -> own.fabric.cut(node, follower));
+            wanted.publish(1);
+            long staleNs = own.world.nowNs() + Duration.ofSeconds(3).toNanos();
+            own.await("the last message is stale", () -> nextSeq.getAsLong() == 0 && own.world.nowNs() > staleNs);
+
+            own.fabric.mend(follower, own.outside);
+
+            long endNs = own.world.nowNs() + Duration.ofSeconds(4).toNanos();
+            own.await("four seconds have passed", () -> {
+                assertThat(nextSeq.getAsLong()).isZero();
+                assertThat(reader.isBehind()).isTrue();
+                return own.world.nowNs() > endNs;
+            });
+        }
+    }
 
     @Test
     void liveReaderThatFindsASourceAgainStaysBehindUntilItIsLevel() {

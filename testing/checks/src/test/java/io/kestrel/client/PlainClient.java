@@ -125,7 +125,11 @@ public final class PlainClient {
 
     /** As {@link Kestrel#subscribe}. It must be read with no patience. */
     public static Subscription subscribe(Host host, Cluster cluster, Key key, From from) {
-        return new Subscription(host, cluster, key, from, StreamId.UNKNOWN, Filter.ALL, Kestrel.Options.DEFAULTS);
+        return subscribe(host, cluster, key, from, Filter.ALL);
+    }
+
+    public static Subscription subscribe(Host host, Cluster cluster, Key key, From from, Filter filter) {
+        return new Subscription(host, cluster, key, from, StreamId.UNKNOWN, filter, Kestrel.Options.DEFAULTS);
     }
 
     /** What {@link Subscription#lastNumber} and {@link Kestrel#messageCount} rest on. */
