@@ -122,6 +122,6 @@ One other run stayed at a quarter of its rate for 5 s. So the window can make st
 Three runs of `peak-three-nodes` logged the leader's window and the busiest gateway's credit twice a second, and two of them each thread's times from `schedstat`. Other work took up to ten cores, and the cluster took a third to a half of the peak.
 
 - **Commits were slow for want of cores.** The leader's sequencer and lanes ran for 30 to 45% of the time, and waited for a core for 50 to 65%. The commit window was full for only a fifth of the time.
-- **The audit favoured its clients.** It gave each a session of its own, and left all four nodes in one. Linux shares the cores equally among sessions, so a client's threads waited for only 10% of the time. With all in one session, all threads waited alike, and the cluster took about a third more.
+- **The audit favoured its clients.** It gave each a session of its own, and left all four nodes in one. Linux shares the cores equally among sessions, so a client's threads waited for only 10% of the time. With all in one session, all threads waited alike, and the cluster took about a third more. The audit stays as it was, since an independent reader held that change to be an easing.
 - **The busiest gateway got its fair share,** which in such an overload is a hundredth of what it wants. So its backlog is what promise 7 demands.
 - **What it had accepted should not have timed out.** Each new leader gave it megabytes of credit: [slow-720](bugs/slow-720-a-new-leader-undid-every-cut.md).

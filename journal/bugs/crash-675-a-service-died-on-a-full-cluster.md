@@ -6,7 +6,7 @@
 
 **Cause.** A publisher whose opening finds no room ends, and the copy took that as final.
 
-**Fix.** The copy opens again, once a second. After 10 s with an output waiting, it alerts as any other does.
+**Fix.** The copy opens again, once a second, on the same connection: an independent check found that new ones took 5 MB a second. After 10 s with an output waiting, it alerts as any other does.
 
 **Test.** `StaleRoomTest.serviceThatFindsNoRoomToOpenWaitsForIt`.
 

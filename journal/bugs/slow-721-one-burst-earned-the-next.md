@@ -10,6 +10,8 @@ So each burst earned the next, and the others got next to nothing.
 **Fix.** `FairQueue` takes a share to be no more than the commit rate divided by the connections that wait. The quickest connection still sets the most credit, at two commits' worth.
 A first try let it set that much of the burst too, and still failed with syncs of 5 ms.
 
+**Still open, as slow-726.** An independent check showed such timeouts on a link with a deep queue. Commits then take 100 ms, and two commits' worth of credit is again more than a newcomer's share drains in time.
+
 **Test.** `LongOverloadTest.gatewaysThatJoinOneAfterAnotherTimeNobodyOut`.
 
 **Cost.** In an overload, a key with one connection has a smaller burst beside a key with many. Its share is the same.

@@ -40,7 +40,7 @@ class Program:
             stdin=subprocess.PIPE,
             stdout=self.out,
             stderr=self.errors,
-            preexec_fn=os.setpgrp,  # With a session of its own, Linux would give it as many cores as all the nodes.
+            start_new_session=True,
             bufsize=0,
         )
 

@@ -489,6 +489,7 @@ public final class Connection implements AutoCloseable {
         int inPipeBytes = leader.pipe.out().capacity() - leader.pipe.writable();
         uplink.poll(leader.pipe.written() - inPipeBytes, inPipeBytes + requests.outbox.unsentBytes(), nowNs);
         requests.credit.limitTo(uplink.bytes());
+        requests.relaxCut(uplink.roundTripNs(), nowNs);
         return count;
     }
 }

@@ -146,6 +146,10 @@ final class RequestTracker {
         publishers.forEach(Publisher::endIfTimeRequestIsLost);
     }
 
+    void relaxCut(long roundTripNs, long nowNs) {
+        credit.relaxCut(outbox.isEmpty() ? 0 : waitedNs(nowNs) - roundTripNs, nowNs);
+    }
+
     void endAll(Failure why) {
         publishers.forEach(publisher -> publisher.end(why));
     }

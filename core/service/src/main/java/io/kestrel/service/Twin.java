@@ -15,18 +15,16 @@ final class Twin implements Publisher.Listener, AutoCloseable {
     Publisher publisher;
 
     private final ServiceCopy.Access access;
-    private final Network network;
-    private Connection connection;
+    private final Connection connection;
     private long retryNs;
 
     Twin(ServiceCopy.Access access, Network network, int client) {
         this.access = access;
-        this.network = network;
+        this.connection = access.connect(network);
         open(client);
     }
 
     private void open(int client) {
-        connection = access.connect(network);
         publisher = connection.twin(client, this);
         retryNs = access.host().clock().nanoTime() + RETRY_NS;
     }
@@ -36,7 +34,6 @@ final class Twin implements Publisher.Listener, AutoCloseable {
         int work = connection.poll();
         if (publisher.state() == Publisher.State.REFUSED && publisher.endedBy().orElse(null) == Failure.FULL) {
             if (access.host().clock().nanoTime() >= retryNs) {
-                connection.close();
                 open(publisher.client());
             }
             return work;

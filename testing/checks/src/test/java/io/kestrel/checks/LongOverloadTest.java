@@ -47,6 +47,16 @@ class LongOverloadTest {
         assertThat(flows).allMatch(flow -> flow.bytes() > 0);
     }
 
+    @Test
+    @KnownIssue("slow-726")
+    void gatewaysThatJoinTimeNobodyOutThoughCommitsAreSlow() {
+        rig.drives.forEach(drive -> drive.slowBy(15 * MS));
+
+        joinOneByOne();
+
+        assertThat(failures()).isZero();
+    }
+
     private void joinOneByOne() {
         Key key = rig.key(Grant.Role.PUBLISH, 0, 99);
         rig.hosts.forEach(host -> rig.fabric.throttle(host, 8 << 20, 256 << 10));

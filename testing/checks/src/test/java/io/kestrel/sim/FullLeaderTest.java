@@ -93,7 +93,8 @@ class FullLeaderTest {
         boolean trails = roomier > nodes / 2;
         assertThat(stage.venue.elections.count()).isEqualTo(epochs);
 
-        long gainedBytes = stage.committedDuring(10 * SECOND);
+        long gainedBytes = stage.committedDuring(7 * SECOND);
+        stage.world.runFor(3 * SECOND);
 
         assertThat(stage.venue.elections.count()).isEqualTo(trails ? epochs + 1 : epochs);
         if (trails) {

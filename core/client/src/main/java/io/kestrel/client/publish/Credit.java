@@ -92,6 +92,13 @@ public final class Credit {
         inherit(Math.min(grantedBytes, inheritedBytes), nowNs);
     }
 
+    /** Takes the next such step when it is due, unless the oldest request has been queued for so long that more credit could only lengthen the queue. */
+    public void relaxCut(long queuedNs, long nowNs) {
+        if (nowNs >= doublesAtNs) {
+            inherit(2 * queuedNs < DOUBLING_NS ? 2 * inheritedBytes : inheritedBytes, nowNs);
+        }
+    }
+
     private void inherit(long bytes, long nowNs) {
         boolean isCut = bytes < Request.FIRST_CREDIT_BYTES;
         inheritedBytes = isCut ? bytes : Long.MAX_VALUE;
@@ -153,9 +160,6 @@ public final class Credit {
 
     /** Divides the spare credit among the publishers that were pushed back since the last call. Returns whether there was any. */
     public boolean endRound(int roomBytes, long nowNs) {
-        if (nowNs >= doublesAtNs) {
-            inherit(2 * inheritedBytes, nowNs);
-        }
         wasContended = refused > 1;
         boolean advances = refused > 0 && spareBytes(roomBytes, nowNs) > 0;
         if (advances) {

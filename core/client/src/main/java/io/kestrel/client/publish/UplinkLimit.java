@@ -40,6 +40,10 @@ public final class UplinkLimit {
         return bytes;
     }
 
+    public long roundTripNs() {
+        return roundTripNs;
+    }
+
     public void onAnswer(long waitedNs) {
         roundTripNs = Math.clamp(waitedNs, 0, roundTripNs);
     }
