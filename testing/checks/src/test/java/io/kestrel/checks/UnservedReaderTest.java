@@ -42,7 +42,11 @@ class UnservedReaderTest implements Subscriber.Handler {
         Sender other = new Sender(own, own.fabric.addMachine(), 2).awaitOpen();
         Machine follower = own.hosts.get((own.leader() + 1) % 3);
         try (Subscription reader = PlainClient.subscribe(
-                own.outside.start("reader").host(), own.cluster, own.key(Grant.Role.ADMIN, 0), From.START, Filter.client(1))) {
+                own.outside.start("reader").host(),
+                own.cluster,
+                own.key(Grant.Role.ADMIN, 0),
+                From.START,
+                Filter.client(1))) {
             LongSupplier nextSeq =
                     () -> reader.next(Duration.ZERO).map(Delivery::seq).orElse(0L);
             own.await("it has begun", () -> nextSeq.getAsLong() == 1);
