@@ -41,3 +41,8 @@ The same reader found three changes looser, and each was mended as it advised.
 No test called `Subscription.firstPositionFrom`, and `DisasterIT` now does.
 
 `BehindByAgeIT` failed on a crowded host. We guess that the reader took its message between SIGSTOP and its stop, so the fixture now waits for the stop.
+
+A second reader had `FullLeaderTest` measure within the store's outage, and `FixSessionIT` check again that a confirmed answer is not repeated.
+It found five looser tests justified: four had demanded wrong-604 or hang-33 itself, and the checker of events now allows `closed` after `silent`.
+
+`MulticastIT.relaysShareOneCopyThroughLoss` failed once, with 2.15 copies against a limit of 1.5, at a load of over 100. Its run sends 1.07 with cores to spare. On two cores it sends 5.3 to 6.0, and release 0.2.0 sends 4.3 to 5.8. The test is unchanged.

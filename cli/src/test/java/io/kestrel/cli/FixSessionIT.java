@@ -100,7 +100,7 @@ class FixSessionIT extends FixVenue {
         assertThat(second.received("11=mended")).singleElement().asString().contains("150=0");
         assertThat(second.received("35=9 11=cancel 102=99")).hasSize(1);
 
-        second.send(answerTo(second.await("35=1"), 6), "35=5 34=7 49=ALICE").awaitEnd();
+        second.send(answerTo(second.await("35=1"), 6), logout(7)).awaitEnd();
         RawFixConnection third = connect().send(RESET, order(2, "next"));
         third.send(answerTo(third.await("35=1"), 3), order(4, "last")).await("11=last 150=0");
 
