@@ -284,13 +284,18 @@ public final class Handshake {
         start(atNs);
     }
 
-    /** A later challenge only renews the cookie, as after the server has restarted. Another port could open a second session. */
+    /**
+     * A later challenge only renews the cookie and its time, as after the server has restarted, or if a NAT shows the assigned port another
+     * address. Another port could open a second session.
+     */
     private void onChallenge(long nowNs) {
         if (cookie == 0) {
             windowBytes = challenge.windowBytes();
             target = keepsTarget ? target : Address.withPort(server, challenge.port() & 0xFFFF);
             tries = 0;
             dueNs = nowNs;
+        }
+        if (cookie != challenge.cookie()) {
             cookieEndsNs = nowNs + Math.min(MAX_COOKIE_NS, 2 * (nowNs - startedNs));
         }
         cookie = challenge.cookie();

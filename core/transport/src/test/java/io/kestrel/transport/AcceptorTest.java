@@ -51,6 +51,31 @@ class AcceptorTest {
         assertThat(table.sessions).isEmpty();
     }
 
+    /** As behind a NAT that gives each destination port its own source port. */
+    @Test
+    void farClientGetsInAtItsFirstAttemptThoughItIsChallengedAgainAtAnotherAddress() {
+        for (int roundTripMs = 1; roundTripMs <= 1000; roundTripMs += 9) {
+            table.sessions.clear();
+            handshake = start(key);
+            Map<Integer, byte[]> answersByMs = new HashMap<>();
+            for (int ms = 0; ms < 10_000 && handshake.isRunning(); ms++) {
+                long nowNs = ms * SECOND_NS / 1000;
+                byte[] answer = answersByMs.remove(ms);
+                if (answer != null) {
+                    handshake.onDatagram(wire.open(new UnsafeBuffer(answer), 0, answer.length), nowNs);
+                }
+                if (nowNs >= handshake.dueNs()) {
+                    handshake.poll(false, nowNs);
+                    long from = handshake.isChallenged() ? ADDRESS + 1 : ADDRESS;
+                    answersByMs.put(ms + roundTripMs, toGate(toServer.last, from, nowNs));
+                }
+            }
+
+            assertThat(handshake.attempt()).as("attempts at %d ms", roundTripMs).isOne();
+            assertThat(handshake.isRunning()).isFalse();
+        }
+    }
+
     @Test
     void helloWithAnyBitChangedOpensNothing() {
         byte[] second = helloWithCookie();

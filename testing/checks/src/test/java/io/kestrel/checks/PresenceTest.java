@@ -30,6 +30,24 @@ class PresenceTest {
     private static final Settings USUAL = Rig.realisticSettings(Map.of());
 
     @Test
+    void gatewaysAreReportedAsClosedThoughTheNetworkReorders() {
+        Rig rig = new Rig(USUAL);
+        List<Event> events = StreamEventsTest.listen(rig);
+        rig.fabric.setWeather(new Weather(0, 0, 0, 0, MS));
+        int gateways = 16;
+
+        for (int client = 1; client <= gateways; client++) {
+            Sender gateway = new Sender(rig, rig.outside, client).awaitOpen();
+            gateway.program.execute(gateway.connection::close);
+            rig.world.runFor(10 * MS);
+        }
+        rig.world.runFor(5 * SECOND);
+
+        assertThat(events).map(Event::kind).doesNotContain(Kind.SILENT);
+        assertThat(events).filteredOn(event -> event.kind() == Kind.CLOSED).hasSize(gateways);
+    }
+
+    @Test
     void gatewayThatPollsSlowlyIsNotReportedAfterALongOutageOfTheNetwork() {
         Rig rig = new Rig(USUAL);
         List<Event> events = StreamEventsTest.listen(rig);

@@ -48,6 +48,7 @@ public final class Lane implements Worker, AutoCloseable {
 
     private final Network coreNetwork;
     private final PublisherSessions publisherSessions;
+    private final DepartedSessions departed;
     private final Acceptor acceptor;
     private final PresenceReceiver presence;
     private final CarryingDecoder carrying = new CarryingDecoder();
@@ -86,6 +87,8 @@ public final class Lane implements Worker, AutoCloseable {
         this.socket = node.open(sequencerPipe.laneNetwork, address);
         sequencerPipe.laneNetwork.prepareForBursts();
         this.publisherSessions = new PublisherSessions(node, this, index, directory, replicatedState);
+        this.departed =
+                new DepartedSessions(directory.placesPerLane, node.settings().gatewayTimeoutNs());
         this.acceptor = new Acceptor(
                 node.cluster().id(),
                 grant -> node.key().issue(grant).write(),
@@ -147,6 +150,7 @@ public final class Lane implements Worker, AutoCloseable {
             sweepDueNs = nowNs + SWEEP_NS;
             sequencerPipe.isLaneSaturated = coalescingDelay.isSaturated();
             publisherSessions.sweep(terms.isCurrent(nowNs), nowNs);
+            departed.sweep(nowNs);
             publisherSessions.noteKeysInTouch(sequencerPipe.keys, nowNs);
             callEveryone();
         }
@@ -205,10 +209,15 @@ public final class Lane implements Worker, AutoCloseable {
         }
         boolean understood = type == HelloDecoder.TEMPLATE_ID
                 ? acceptor.onHello(from, nowNs)
-                : type != Wire.MALFORMED && onSessionDatagram(type, publisherSessions.get(wire.session()));
+                : type != Wire.MALFORMED && onSessionDatagram(type, senderOf(type));
         if (!understood) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
         }
+    }
+
+    private PublisherSession senderOf(int type) {
+        PublisherSession open = publisherSessions.get(wire.session());
+        return open == null && type == PresenceDecoder.TEMPLATE_ID ? departed.get(wire.session()) : open;
     }
 
     private boolean onSessionDatagram(int type, PublisherSession publisherSession) {
@@ -217,6 +226,7 @@ public final class Lane implements Worker, AutoCloseable {
         }
         if (type == ByeDecoder.TEMPLATE_ID) {
             publisherSessions.close(publisherSession);
+            departed.add(publisherSession, nowNs);
             return true;
         }
         if (type == CarryingDecoder.TEMPLATE_ID && wire.read(carrying)) {

@@ -26,7 +26,7 @@ final class PresenceReceiver {
         if (!wire.read(presence)) {
             return false;
         }
-        if (leadership == null) {
+        if (leadership == null || (sender.isClosed && presence.isClosing() == 0)) {
             return true;
         }
         for (; wire.restBytes() >= PresenceEntryDecoder.BLOCK_LENGTH; wire.skip(PresenceEntryDecoder.BLOCK_LENGTH)) {
