@@ -25,7 +25,7 @@ Each has [its note](bugs/README.md).
 |---|---|---|
 | A slow store of two leaves a hole when the site is lost | run, on four seeds with uploads of up to 8 s | On one seed both stores lacked two segments of the last 15 s, as the slow store was listed first. The accepted loss named the first hole. That is within the minute that the cold tier may lose. On the others, the stores were alike after the next `seal`. |
 | A node with lasting damage never asks members that have joined since | run | It held: `lastingDamageIsRepairedFromAMemberThatHasJoinedSince`. |
-| A restore brings back what was expired by hand | run, from a store | It held in the plain case. Before the hand-over it was wrong-632. Objects under a legal hold were served before the restore as after it. A backup does bring such messages back, as its page says (read). |
+| A restore brings back what was expired by hand | run, from a store | It held in the plain case. Before the hand-over it is wrong-632, which is open. Objects under a legal hold were served before the restore as after it. A backup does bring such messages back, as its page says (read). |
 | A store that has lost its newest objects, or an older backup, restores as complete | run, from a store | A stated limit. With the seal's head, `restore` refuses. Without, it restores what is there and prints that end, as nothing in the source shows more. |
 | One stride that is damaged everywhere costs its whole segment | run | Still so if no node ever has that stride. The files are kept, and [mend each other](bugs/hang-33-a-damaged-last-copy-held-readers.md) otherwise. |
 | An earlier store deletes what a later one holds back under a legal hold | read | A stated limit. Those segments have expired, and the held copy stays. |

@@ -6,11 +6,15 @@
 
 **Cause.** A history may not delete inherited objects until the hand-over, and the order was kept only on the disks.
 
-**Fix.** Such a history also writes the order to the store, signed, under its own ID. Its descendants carry it out (`StoredOrder`). A drill's order binds no other history.
+**Not fixed.** Claim the store before `kestrel expire`, or give the order again after the next loss.
 
-**Not changed.** A history that is lost before it has uploaded anything of its stream, which takes up to 20 s, has no descendants, so its order goes with it. The test's first form showed that, and now seals first.
-A backup holds no orders, as it is the only way to undo a mistaken one. Objects that a store refuses to delete are served before a restore as after it, and the order then lapses.
+**Tried, and undone.** Such a history also wrote the order to the store, signed, under its own ID, and its descendants carried it out. An independent check found two ways in which that deleted real messages, on real processes:
 
-**Cost.** One more small object, which the last release ignores. A node reads it in the background, so a replay that starts in a new history's first moments may still get those messages.
+- **A restored backup.** A backup is the only way to undo a mistaken order. The restored nodes read the order from the store, though that had long been claimed, and deleted 640 of the 1,500 messages again. Nothing retired the object, and it bound a descendant whatever that was founded on.
+- **A given-up history's order.** Given-up hosts were run once more, before any claim, and were told to expire. The real cluster deleted 512 old messages at its next restart. After its next restore it deleted all 1,135, and 1,189 of the 2,010 that it had acknowledged itself. The order was limited by the latest loss, not by where the two histories had parted.
 
-**Test.** `ManualExpiryTest.whatExpiredBeforeTheHandOverStaysExpiredAfterAnotherLoss`.
+Both are worse than the bug, which deletes nothing.
+
+**Left to try.** Settle an inherited order once, when a history is founded: none if that is on a backup, or if the order was given after the histories parted.
+
+**Test.** `ManualExpiryTest.whatExpiredBeforeTheHandOverStaysExpiredAfterAnotherLoss`, which is expected to fail.

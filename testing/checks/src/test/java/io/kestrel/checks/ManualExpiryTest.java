@@ -201,6 +201,7 @@ class ManualExpiryTest {
     }
 
     @Test
+    @KnownIssue("wrong-632")
     void whatExpiredBeforeTheHandOverStaysExpiredAfterAnotherLoss() {
         start(true);
         writer.program.kill();

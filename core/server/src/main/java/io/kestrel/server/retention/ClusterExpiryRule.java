@@ -81,7 +81,7 @@ public final class ClusterExpiryRule implements ExpiryRule {
         return applies(latest) ? latest : new ExpiryOrder(streamId(), history(), 0);
     }
 
-    /** For the digest worker's thread. */
+    /** For the digest worker's thread, as is {@link #take}. */
     public void onPeersOrder(ExpiryOrder peers, boolean peerLeads) {
         if (peerLeads) {
             leadersStreamId = peers.streamId();
@@ -89,7 +89,7 @@ public final class ClusterExpiryRule implements ExpiryRule {
         take(peers);
     }
 
-    public synchronized void take(ExpiryOrder given) {
+    public void take(ExpiryOrder given) {
         if (applies(given) && given.end() > orderedEnd()) {
             LOG.warn(
                     "An operator has ordered that all before position {} expires",

@@ -33,7 +33,6 @@ public final class ColdExpiry {
     private final ColdReader cold;
     private final SegmentAges ages;
     private final List<StoredExpiry> stored;
-    private final ColdJob orderJob;
     private final ColdStart start;
     private final StartWithinReach startWithinReach;
     private final ColdJob job;
@@ -57,7 +56,6 @@ public final class ColdExpiry {
         this.ages = parts.newAges(node, cold, reader);
         SegmentAges gapAges = parts.newAges(node, cold, reader);
         this.stored = StoredExpiry.ofEachStore(node, parts, gapAges);
-        this.orderJob = new ColdJob(node, parts.tier(), new StoredOrder(node, parts)::review);
         this.start = new ColdStart(node, parts, cold, gapAges);
         this.startWithinReach = new StartWithinReach(node, parts);
         this.job = new ColdJob(node, parts.tier(), this::review);
@@ -65,7 +63,7 @@ public final class ColdExpiry {
 
     /** Takes a step in finding where the store starts and in deleting what is too old. Returns whether there was one. */
     public boolean advance() {
-        return orderJob.run() || job.run();
+        return job.run();
     }
 
     /** Returns whether it deleted anything. The disk's start is read first: all before it was in the store by then. */
