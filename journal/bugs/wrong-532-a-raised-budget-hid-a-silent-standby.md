@@ -13,4 +13,9 @@ It also records where the peers' disks start meanwhile, or a restarted node woul
 
 **Tests.** In `UnequalDisksTest`: `voterWhoseBudgetHasJustGrown...`, `votersWhoseBudgetsHaveAllGrown...`, `grownBudgetsDoNotSpeak...`, and, against needless waits, `voterThatIsDownHoldsUpNoReplay...`.
 
-**Cost.** Two optional fields in that file. A budget that was raised under the last release passes for filled. The preview of `expire` still goes by the budgets alone.
+**Cost.** Two optional fields in that file.
+
+**`expire`.** An independent check found that it still went by the budgets alone, so it said that there was nothing to expire, and gave no order. While a member is silent, it now asks the nodes for the stream's start, as a reader does.
+If they name none, it counts from position 0. That costs one more `--timeout`. The test is `expireCountsWhatASilentStandbyKeeps...`.
+
+**Not fixed.** A budget that was raised under an earlier release passes for filled, as that release recorded no raise. `budgetsThatGrewUnderAnEarlierRelease...` is expected to fail.

@@ -36,6 +36,12 @@ final class FormatOneFolder {
         downgrade(folder, "ballot|start", FIRST_BALLOT_VALUES);
     }
 
+    /** No earlier release has recorded more there than the limits. */
+    static void downgradeSizeLimits(Folder folder) {
+        folder.losePower();
+        downgradeFile(folder, "size-limits", BALLOT_VALUES);
+    }
+
     /** A slot of format 1. */
     static byte[] slot(long serial, long... values) {
         UnsafeBuffer block = new UnsafeBuffer(new byte[SLOT_BYTES]);
@@ -51,14 +57,18 @@ final class FormatOneFolder {
             if (!name.matches(kept + "|" + LOG_FILES)) {
                 folder.lose(name);
             } else if (name.matches(SMALL_FILES)) {
+                downgradeFile(folder, name, ballotValues);
+            }
+        }
+    }
+
+    private static void downgradeFile(Folder folder, String name, int ballotValues) {
                 for (int at = 0; at < 2 * SLOT_BYTES; at += SLOT_BYTES) {
                     Slot slot = Slot.parse(new UnsafeBuffer(folder.syncedBytes(name), at, SLOT_BYTES));
                     if (slot != null) {
                         folder.overwrite(name, at, slot(slot.serial(), values(slot, ballotValues)));
                     }
                 }
-            }
-        }
     }
 
     private static long[] values(Slot slot, int ballotValues) {

@@ -7,7 +7,9 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
+import io.kestrel.client.status.MemberChangeClient;
 import io.kestrel.log.From;
+import io.kestrel.log.MemberChange;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.ClusterAudit;
 import io.kestrel.server.audit.Head;
@@ -115,5 +117,14 @@ record Recoveries(Disaster cluster) {
             assertThat(reader.delivered).isEqualTo(readers.getFirst().delivered);
         }
         return readers.getFirst().delivered.headMap(last, false);
+    }
+
+    /** Returns the new cluster file. */
+    Cluster changeMembers(MemberChange change) {
+        Host tool = cluster.outside.start("member").host();
+        MemberChangeClient client = new MemberChangeClient(
+                tool, tool.networks().get(), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), change);
+        cluster.await("the members have changed", () -> client.poll() >= 0 && client.isDone());
+        return client.cluster();
     }
 }

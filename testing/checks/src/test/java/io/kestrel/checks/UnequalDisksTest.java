@@ -11,7 +11,6 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
 import io.kestrel.client.Subscriber;
-import io.kestrel.client.status.MemberChangeClient;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
@@ -431,6 +430,38 @@ class UnequalDisksTest extends ColdScenario {
                 .isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void expireCountsWhatASilentStandbyKeepsAfterBudgetsHaveGrown(int voters) {
+        Site standby = publishBesideAStandbyThatKeepsAll();
+        cluster.sites.subList(0, voters).forEach(Site::start);
+        cluster.awaitHealthy();
+        standby.kill();
+        cluster.world.runFor(2 * SECOND);
+        Host tool = new Recoveries(cluster).toolHost(cluster.outside.start("expire"));
+        try (ManualExpiry expiry = new ManualExpiry(tool, members, cluster.key(Grant.Role.ADMIN, 0), SECOND)) {
+            assertThat(expiry.plan(From.position(3 * SEGMENT_BYTES)).bytes()).isEqualTo(3 * SEGMENT_BYTES);
+        }
+    }
+
+    @Test
+    @KnownIssue("wrong-532")
+    void budgetsThatGrewUnderAnEarlierReleaseDoNotSpeakForASilentStandby() {
+        Site standby = publishBesideAStandbyThatKeepsAll();
+        cluster.sites.forEach(Site::start);
+        cluster.world.runFor(2 * SECOND);
+        for (Site site : cluster.sites) {
+            site.kill();
+            FormatOneFolder.downgradeSizeLimits(site.drive.folder());
+            site.start();
+            cluster.awaitHealthy();
+        }
+        standby.pause();
+        cluster.world.runFor(2 * SECOND);
+
+        requireReaderToWaitFor(5, standby::resume);
+    }
+
     private void requireReaderToWaitAfterEnlarging(int voters) {
         Site standby = publishBesideAStandbyThatKeepsAll();
         cluster.sites.subList(0, voters).forEach(Site::start);
@@ -501,11 +532,7 @@ class UnequalDisksTest extends ColdScenario {
     }
 
     private void changeMembers(MemberChange change) {
-        Host tool = cluster.outside.start("member").host();
-        MemberChangeClient client = new MemberChangeClient(
-                tool, tool.networks().get(), cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), change);
-        cluster.await("the members have changed", () -> client.poll() >= 0 && client.isDone());
-        members = client.cluster();
+        members = new Recoveries(cluster).changeMembers(change);
     }
 
     private Site addStandby() {

@@ -9,7 +9,6 @@ import io.kestrel.log.Chain;
 import io.kestrel.log.From;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
-import io.kestrel.log.MemberList;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.server.integrity.ArchiveStatusClient;
@@ -27,7 +26,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 
 /** The operator's side of {@code kestrel expire}: works out what would go, and gives the nodes the order. Its methods block. */
 public final class ManualExpiry implements AutoCloseable {
@@ -79,7 +77,7 @@ public final class ManualExpiry implements AutoCloseable {
         History history = historyOf(leader);
         boolean hasColdTier = answers.values().stream().anyMatch(node -> node.storedEnd() >= 0)
                 || cluster.settings().cold().exists();
-        long start = silentMemberMayKeepMore(leader)
+        long start = silentMemberMayKeepMore()
                 ? 0
                 : answers.values().stream()
                         .filter(node -> node.history() == leader.history())
@@ -135,10 +133,13 @@ public final class ManualExpiry implements AutoCloseable {
                         "No leader answered; see `kestrel status`, and check that this key is still valid."));
     }
 
-    private boolean silentMemberMayKeepMore(ArchiveStatus leader) {
-        ToLongFunction<Integer> limit = id -> leader.sizeLimits().get(MemberList.slotOf(id));
-        long mostKeptBytes = answers.keySet().stream().mapToLong(limit).max().orElseThrow();
-        return cluster.ids().stream().mapToLong(limit).anyMatch(bytes -> geometry.segmentStart(bytes) > mostKeptBytes);
+    /** The nodes then tell no reader where the stream starts. */
+    private boolean silentMemberMayKeepMore() {
+        if (answers.keySet().containsAll(cluster.ids())) {
+            return false;
+        }
+        upstream.seek(From.START, nowNs());
+        return !await(() -> upstream.place() != null, timeoutNs) || upstream.place().result() != Place.Result.FOUND;
     }
 
     /** An account has only the history's ID. A feed sends the whole table. */
