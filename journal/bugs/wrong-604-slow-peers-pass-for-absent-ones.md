@@ -20,3 +20,6 @@ If that leaves no majority for the bytes, `StoredRanges` hashes the cold tier's 
 
 **Changed tests.** Three demanded this very bug: that a node serve unproven bytes while its running peers' answers were held.
 `unprovenTailIsServedOnlyOnceAPeerAnswers` now demands a wait and then the message. In `restOfADamagedSegmentIsServed...` and `onlyCopyIsServedThoughNoPeerCanConfirmIt`, one peer now truly lacks the bytes, and the other is down.
+
+**Not fixed.** A standby's copy is not compared. That was first written into the assumption, but an independent check pointed out that a running standby can be detected.
+No fix has been tried. `ForgedSegmentTest.forgedTailIsNotServedWhileOnlyAStandbyHasTheTrueOne` is expected to fail.

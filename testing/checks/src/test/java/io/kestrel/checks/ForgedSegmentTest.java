@@ -9,7 +9,10 @@ import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Frame;
 import io.kestrel.log.From;
+import io.kestrel.log.MemberChange;
+import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.World;
+import io.kestrel.transport.Address;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
@@ -152,6 +155,26 @@ class ForgedSegmentTest extends LossScenario {
     }
 
     @Test
+    @KnownIssue("wrong-604")
+    void forgedTailIsNotServedWhileOnlyAStandbyHasTheTrueOne() {
+        Disaster.Site standby = addStandby();
+        site(2).kill();
+        position = writer.publish(1).acknowledged.lastKey();
+        cluster.await("the standby has it", () -> standby.state().durable() > position);
+        cluster.world.runFor(World.SECOND);
+        cluster.sites.forEach(Disaster.Site::kill);
+        new FolderForger(site(0)).changeMessage(position).removeHashes();
+
+        site(0).start();
+        site(2).start();
+        Disaster.Reader reader =
+                cluster.new Reader(cluster.outside, From.position(position), List.of(cluster.cluster.feedAddress(0)));
+        cluster.world.runFor(10 * World.SECOND);
+
+        assertThat(reader.delivered.get(position)).isIn(null, writer.acknowledged.get(position));
+    }
+
+    @Test
     void changedMessageIsNotServedFromASegmentWithoutHashesThatEveryNodeHasDamagedElsewhere() {
         cluster.world.runFor(World.SECOND);
         site(0).kill();
@@ -171,6 +194,13 @@ class ForgedSegmentTest extends LossScenario {
         cluster.world.runFor(World.SECOND);
         site(0).kill();
         forge(offset.applyAsInt((int) (batchWith(position).position() % SEGMENT_BYTES)));
+    }
+
+    private Disaster.Site addStandby() {
+        Disaster.Site standby = cluster.new Site(3, cluster.fabric.addMachine());
+        MemberChange addition = MemberChange.add(Address.toString(standby.host.address(7000)));
+        standby.start(new Recoveries(cluster).changeMembers(addition), StartMode.NORMAL);
+        return standby;
     }
 
     private void publishInto(long segment) {

@@ -63,12 +63,12 @@ final class FormatOneFolder {
     }
 
     private static void downgradeFile(Folder folder, String name, int ballotValues) {
-                for (int at = 0; at < 2 * SLOT_BYTES; at += SLOT_BYTES) {
-                    Slot slot = Slot.parse(new UnsafeBuffer(folder.syncedBytes(name), at, SLOT_BYTES));
-                    if (slot != null) {
-                        folder.overwrite(name, at, slot(slot.serial(), values(slot, ballotValues)));
-                    }
-                }
+        for (int at = 0; at < 2 * SLOT_BYTES; at += SLOT_BYTES) {
+            Slot slot = Slot.parse(new UnsafeBuffer(folder.syncedBytes(name), at, SLOT_BYTES));
+            if (slot != null) {
+                folder.overwrite(name, at, slot(slot.serial(), values(slot, ballotValues)));
+            }
+        }
     }
 
     private static long[] values(Slot slot, int ballotValues) {

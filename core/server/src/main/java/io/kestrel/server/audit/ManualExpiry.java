@@ -139,7 +139,8 @@ public final class ManualExpiry implements AutoCloseable {
             return false;
         }
         upstream.seek(From.START, nowNs());
-        return !await(() -> upstream.place() != null, timeoutNs) || upstream.place().result() != Place.Result.FOUND;
+        return !await(() -> upstream.place() != null, timeoutNs)
+                || upstream.place().result() != Place.Result.FOUND;
     }
 
     /** An account has only the history's ID. A feed sends the whole table. */
