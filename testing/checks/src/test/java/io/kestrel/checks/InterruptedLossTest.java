@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.log.From;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Folder;
@@ -40,6 +41,27 @@ class InterruptedLossTest {
         site(2).start();
         restore(backup);
         cluster.await("node 2 has a part", () -> site(2).state().durable() > 0);
+
+        goOnWithoutNodeTwoAndRestoreBesideIt(backup);
+    }
+
+    @Test
+    void secondRestoreWaitsForAnAbsentFounderThoughTheOtherNeverSawALeader() {
+        Folder backup = backUp();
+        Folder ofNodeTwo = site(2).backUp();
+        cluster.sites.forEach(Site::wipe);
+        site(1).start();
+        site(2).comeBackWith(ofNodeTwo);
+        site(2).start(cluster.cluster, StartMode.NORMAL.fromBackup());
+        restore(backup);
+        cluster.await(
+                "node 2 is a founder in good standing",
+                () -> site(2).state().history() > 0 && !site(2).is(NodeState.Role.RECOVERING));
+
+        goOnWithoutNodeTwoAndRestoreBesideIt(backup);
+    }
+
+    private void goOnWithoutNodeTwoAndRestoreBesideIt(Folder backup) {
         site(2).kill();
         cluster.awaitHealthy();
         cluster.world.runFor(2 * SECOND);

@@ -72,8 +72,8 @@ public final class LossAcceptance {
     private long nonce;
 
     private boolean hasHadLeader = true;
-    /** With the flag, it has joined a history that had not begun, so the flag is not one that was forgotten. */
-    private boolean isCompletingFounding;
+    /** Of the history that it has joined, with the flag, to give it a majority. */
+    private Founding completing = Founding.UNSEEN;
 
     private LogEnd stored;
     private long knownEnd;
@@ -232,7 +232,7 @@ public final class LossAcceptance {
             case TAKE_INVITATION -> joinAsFounder(peer.history(), peer.founding(), survivors, nowNs);
             case JOIN -> joinUninvited(peer.history(), false, nowNs);
             case COMPLETE_FOUNDING -> {
-                isCompletingFounding = true;
+                completing = peer.founding();
                 joinUninvited(peer.history(), false, nowNs);
             }
             case SUPPLY_FOUNDING_LOG -> joinUninvited(peer.history(), true, nowNs);
@@ -287,12 +287,18 @@ public final class LossAcceptance {
 
     private boolean mayGiveUpAbsent(Survivors survivors) {
         List<Integer> absent = founderChoice.absentMembers(survivors);
-        String reason = absent.isEmpty() || isCompletingFounding ? null : reasonToWaitFor(absent, survivors);
+        String reason = absent.isEmpty() || hasEveryFounder(survivors) ? null : reasonToWaitFor(absent, survivors);
         if (reason != null && survivors.areAMajority() && !reason.equals(lastReasonToWait)) {
             lastReasonToWait = reason;
             LOG.warn("{}", reason);
         }
         return reason == null;
+    }
+
+    /** Then the absent nodes were given up at that founding. An absent founder may have gone on, unknown to the others. */
+    private boolean hasEveryFounder(Survivors survivors) {
+        return completing.founders().stream().anyMatch(founder -> founder != 0)
+                && founderChoice.absent(completing.founders()).containsAll(founderChoice.absent(survivors.nonces()));
     }
 
     /** Null if those nodes may be given up. */

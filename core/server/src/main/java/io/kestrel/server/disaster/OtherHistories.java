@@ -19,7 +19,7 @@ final class OtherHistories {
         TAKE_INVITATION,
         /** Join as a lost disk does. */
         JOIN,
-        /** Likewise, to give a majority to a history that has not begun. */
+        /** Likewise, to give a majority to a history that the peer has not seen begin. */
         COMPLETE_FOUNDING,
         /** Join as a lost disk does, but keep the log, on which that history was founded. An absent node may have gone on from it. */
         SUPPLY_FOUNDING_LOG,
