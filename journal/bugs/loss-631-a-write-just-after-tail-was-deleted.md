@@ -6,10 +6,13 @@
 
 **Cause.** The writer looked for the file only twice a second while quiet, and beside each write, which is too late for that write.
 
-**Fix.** It also looks before a write that follows a pause of 10 ms.
+**Fix.** It looks before every write that relies on the copy. The copy itself no longer looks.
 
-**What no look can cover.** A deletion during a write destroys the only safe copy of that block, as deleting the segment would. A deletion less than 10 ms before a write is still treated as such.
+**Tried first.** Looking only after a pause of 10 ms. A deletion between two closer writes then still stopped the cluster, on all ten seeds of the second test.
 
-**Cost.** One `statx` before such a write, so at most 100 a second. It was not measured.
+**What no look can cover.** A deletion during the very write that a power loss tears destroys that disk's only copy of the block, as deleting the segment would. That is damage to a disk, which [the fault model](../../docs/assumptions.md) allows on a minority.
+There it loses nothing, even with another node behind, as the third test shows. So no promise is left broken.
 
-**Test.** `TornSectorTest.nothingAcknowledgedIsLostIfTheCopyOfTheLastBlockWasDeletedJustBeforeAWrite`.
+**Cost.** One `statx` has moved from beside each such write to before it, so an acknowledgment waits for it. The number of calls is as it was.
+
+**Tests.** In `TornSectorTest`: `...WasDeletedJustBeforeAWrite`, `...WasDeletedBetweenTwoCloseWrites`, and `nothingAcknowledgedIsLostIfAMinoritysCopyOfTheLastBlockIsDeletedDuringTheWrite`.

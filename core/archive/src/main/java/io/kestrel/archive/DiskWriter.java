@@ -40,9 +40,6 @@ public final class DiskWriter implements AutoCloseable {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long QUIET_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** After so long without a write, one more system call is small beside the rest of the wake-up. */
-    private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(10);
-
     private static final long WARNING_GAP_NS = TimeUnit.MINUTES.toNanos(1);
     /** After a write of this many blocks more is likely to follow, so the batch that it cuts costs no write of its own. */
     private static final int LONG_WRITE_BLOCKS = 4;
@@ -242,16 +239,16 @@ public final class DiskWriter implements AutoCloseable {
             from = geometry.strideStart(from);
         }
         if (to <= from) {
-            boolean _ = restoreRemovedCopy(from, QUIET_NS);
+            lookForCopyWhileQuiet(from);
             return 0;
         }
         if (!open(geometry.segmentStart(from))) {
             return 0;
         }
-        if (syncedBlocksEnd == NOTHING && copied != from && from % blockBytes != 0) {
-            // After a start or a truncation.
+        if (syncedBlocksEnd == NOTHING && from % blockBytes != 0 && (copied != from || tail.closeIfRemoved())) {
+            // After a start or a truncation, or if the copy's file has been deleted.
             copyTail(from);
-        } else if (!restoreRemovedCopy(from, PAUSE_NS)) {
+        } else {
             write(from, to);
             if (rewritesTail) {
                 tailIsDamaged = false;
@@ -260,21 +257,15 @@ public final class DiskWriter implements AutoCloseable {
         return 1;
     }
 
-    /**
-     * Each copy notices if its file is gone, but too late for the write beside it. So the writer also looks while the log is quiet, and
-     * before a write that ends a pause. Returns whether a new copy has been begun.
-     */
-    private boolean restoreRemovedCopy(long end, long gapNs) {
+    /** A deleted copy is made again soon, as the disk may have no room for it by the next write. */
+    private void lookForCopyWhileQuiet(long end) {
         long nowNs = clock.nanoTime();
-        if (nowNs - Math.max(startedNs, lookedNs) < gapNs) {
-            return false;
+        if (nowNs - Math.max(startedNs, lookedNs) >= QUIET_NS) {
+            lookedNs = nowNs;
+            if (copied == end && end % blockBytes != 0 && tail.closeIfRemoved()) {
+                copyTail(end);
+            }
         }
-        lookedNs = nowNs;
-        boolean isGone = copied == end && end % blockBytes != 0 && tail.wasRemoved();
-        if (isGone) {
-            copyTail(end);
-        }
-        return isGone;
     }
 
     private void copyTail(long end) {

@@ -98,9 +98,13 @@ public final class TailCopy implements AutoCloseable {
         return bytes > 0;
     }
 
-    /** For the log's writer, unless {@link #isBusy}: whether somebody has deleted or replaced the file since the last copy. */
-    boolean wasRemoved() {
-        return file != null && !file.hasItsName();
+    /** For the log's writer, unless {@link #isBusy}: returns whether somebody has deleted or replaced the file. The next copy then makes it again. */
+    boolean closeIfRemoved() {
+        boolean isRemoved = file != null && !file.hasItsName();
+        if (isRemoved) {
+            close();
+        }
+        return isRemoved;
     }
 
     boolean isBusy() {
@@ -156,8 +160,7 @@ public final class TailCopy implements AutoCloseable {
     }
 
     private void open(long logEnd) {
-        if (file == null || !file.hasItsName()) {
-            close();
+        if (file == null) {
             file = segments.files().openTail(logEnd);
             disk.syncFolder();
         }

@@ -86,6 +86,36 @@ class TornSectorTest extends LossScenario {
         requireEverythingAcknowledged();
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void nothingAcknowledgedIsLostIfTheCopyOfTheLastBlockWasDeletedBetweenTwoCloseWrites(long seed) {
+        begin(seed, false);
+
+        for (int round = 0; round < 10; round++) {
+            writer.publish(1);
+            cluster.world.runFor(SECOND / 200);
+            cluster.sites.forEach(site -> site.drive.folder().lose(TailCopy.FILE));
+            losePowerWhileWriting(SECOND / 1000, 8);
+        }
+
+        requireEverythingAcknowledged();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void nothingAcknowledgedIsLostIfAMinoritysCopyOfTheLastBlockIsDeletedDuringTheWrite(long seed) {
+        begin(seed, false);
+
+        for (int round = 0; round < 6; round++) {
+            site((round + 1) % 3).kill();
+            writer.publish(3);
+            Site robbed = site(round % 3);
+            losePowerWhileWriting(SECOND / 1000, 8, () -> robbed.drive.folder().lose(TailCopy.FILE));
+        }
+
+        requireEverythingAcknowledged();
+    }
+
     @Test
     void nodeThatCopiesAfreshKeepsTheFileForTheCopyOfItsLastBlock() {
         cluster = new Disaster(1, 3, false, SECOND);
@@ -115,13 +145,18 @@ class TornSectorTest extends LossScenario {
                 .forEach(site.drive.folder()::lose);
     }
 
-    /** Slow writes make it likely that all are in the middle of one. The disks come back with room. */
     private void losePowerWhileWriting(long writeDelayNs, int messages) {
+        losePowerWhileWriting(writeDelayNs, messages, () -> {});
+    }
+
+    /** Slow writes make it likely that all are in the middle of one. The disks come back with room. */
+    private void losePowerWhileWriting(long writeDelayNs, int messages, Runnable atTheLastMoment) {
         cluster.sites.forEach(site -> site.drive.delayWritesBy(writeDelayNs));
         for (int left = messages; left > 0; left--) {
             writer.send(1, cluster.world.random().nextInt(200));
             cluster.world.runFor(cluster.world.random().nextLong(SECOND / 5000));
         }
+        atTheLastMoment.run();
         cluster.sites.forEach(site -> site.host.losePower());
         cluster.sites.forEach(site -> site.drive.folder().losePowerAndGarbleSectors());
         cluster.sites.forEach(site -> site.drive.makeRoom());
