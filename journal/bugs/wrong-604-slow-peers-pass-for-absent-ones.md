@@ -21,5 +21,9 @@ If that leaves no majority for the bytes, `StoredRanges` hashes the cold tier's 
 **Changed tests.** Three demanded this very bug: that a node serve unproven bytes while its running peers' answers were held.
 `unprovenTailIsServedOnlyOnceAPeerAnswers` now demands a wait and then the message. In `restOfADamagedSegmentIsServed...` and `onlyCopyIsServedThoughNoPeerCanConfirmIt`, one peer now truly lacks the bytes, and the other is down.
 
-**Not fixed.** A standby's copy is not compared. That was first written into the assumption, but an independent check pointed out that a running standby can be detected.
-No fix has been tried. `ForgedSegmentTest.forgedTailIsNotServedWhileOnlyAStandbyHasTheTrueOne` is expected to fail.
+**Standbys.** At first a standby's copy was not compared. That was written into the assumption, but an independent check pointed out that a running standby can be detected.
+`RangeVote` and `DigestVote` now ask the standbys too. Like the store's, a standby's copy counts only against the bytes, as it may have been made from the very node that asks.
+A node that has every voter's answer needs no leader to pass over a silent standby, so a dead standby holds up no recovery.
+
+That costs half a second if a standby is silent and no majority has the bytes, as when a restarted leader has a tail that no other voter got. A forged standby can now cause a tie, as a forged voter can.
+The tests are `StandbysCopyTest` and `ForgedSegmentTest.forgedTailIsNotServedWhileOnlyAStandbyHasTheTrueOne`.

@@ -19,7 +19,11 @@ public final class Membership {
     public static final int SLOTS = MemberList.SLOTS;
 
     /** @param ids by slot; -1 where there is no member */
-    private record Sets(int voters, int electorate, int members, int leaving, List<Integer> ids, boolean isLogged) {}
+    private record Sets(int voters, int electorate, int members, int leaving, List<Integer> ids, boolean isLogged) {
+        int standbys() {
+            return members & ~voters & ~leaving;
+        }
+    }
 
     /** By ID, as each peer last told. Only the consensus thread uses it. */
     private final Int2IntHashMap usableSlots = new Int2IntHashMap(Integer.MAX_VALUE);
@@ -103,8 +107,7 @@ public final class Membership {
     }
 
     public boolean isStandby(int node) {
-        Sets now = sets;
-        return contains(now.members & ~now.voters & ~now.leaving, node);
+        return contains(sets.standbys(), node);
     }
 
     public boolean isVoter(int node) {
@@ -152,6 +155,11 @@ public final class Membership {
 
     public boolean allVoters(IntPredicate test) {
         return all(sets.voters, test);
+    }
+
+    public boolean allVotersAndStandbys(IntPredicate test) {
+        Sets now = sets;
+        return all(now.voters | now.standbys(), test);
     }
 
     static boolean all(int nodeSet, IntPredicate test) {

@@ -155,7 +155,6 @@ class ForgedSegmentTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("wrong-604")
     void forgedTailIsNotServedWhileOnlyAStandbyHasTheTrueOne() {
         Disaster.Site standby = addStandby();
         site(2).kill();

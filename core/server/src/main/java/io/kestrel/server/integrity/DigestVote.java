@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides whether the digest of an unproven segment is the true one. Seals have no key, so whoever rewrote a segment may have rewritten
  * this node's seal too, and each node's seal is only one vote. A majority settles it at once. Otherwise, if a reader waits and the {@link SilenceRule} is met,
- * the digest is taken unless as many seals are against it as for it, since this may be the only copy. The cold tier's seal then counts too.
+ * the digest is taken unless as many seals are against it as for it, since this may be the only copy. The cold tier's seal and a standby's then count too, but only against it.
  */
 final class DigestVote {
     private static final Logger LOG = LoggerFactory.getLogger(DigestVote.class);
@@ -91,6 +91,7 @@ final class DigestVote {
         this.statusClient =
                 new ArchiveStatusClient(node.host(), network, node.directory(), node.key(), this::onAccount);
         statusClient.askOnlyForSeals();
+        statusClient.includeStandbys();
     }
 
     void poll(long nowNs) {
@@ -100,8 +101,10 @@ final class DigestVote {
                 tallies.put(hashed.segment(), new Tally(hashed, node.slot()));
             }
         }
-        if (nowNs > countedNs + SILENCE_IS_REMEMBERED_NS || !silence.countsSilence()) {
+        if (nowNs > countedNs + SILENCE_IS_REMEMBERED_NS) {
             Arrays.fill(unanswered, 0);
+        } else if (!silence.countsSilence(_ -> false)) {
+            Arrays.setAll(unanswered, peer -> node.members().isVoter(peer) ? 0 : unanswered[peer]);
         }
         statusClient.poll();
         if (!tallies.isEmpty()) {
@@ -134,7 +137,8 @@ final class DigestVote {
 
         boolean isAwaited = hasReader.test(segment);
         int ayes = tally.ayes.cardinality();
-        boolean isClosed = node.members().allVoters(id -> tally.answered.get(id) || unanswered[id] > QUESTIONS);
+        boolean isClosed =
+                node.members().allVotersAndStandbys(id -> tally.answered.get(id) || unanswered[id] > QUESTIONS);
         boolean hasMajority = node.members().hasMajorityThat(tally.ayes::get);
         boolean mustDecide = !hasMajority && isClosed && isAwaited && hasHeardAllInReach(tally);
         int noes = tally.noes.cardinality() + (isContradictedByStore(tally) ? 1 : 0);
@@ -150,7 +154,7 @@ final class DigestVote {
         }
         if (nowNs >= tally.askDueNs) {
             tally.askDueNs = nowNs + ASK_GAP_NS;
-            ask(segment, nowNs);
+            ask(tally, nowNs);
             if (isDisputed) {
                 // A majority for another seal replaces this node's, and then the segment.
                 digester.doubt(segment);
@@ -182,12 +186,12 @@ final class DigestVote {
         return stored != null && !stored.hash().equals(tally.subject.digest());
     }
 
-    private void ask(long segment, long nowNs) {
-        if (nowNs >= countedNs + ASK_GAP_NS) {
+    private void ask(Tally tally, long nowNs) {
+        if (nowNs >= countedNs + ASK_GAP_NS && silence.countsSilence(tally.answered::get)) {
             countedNs = nowNs;
             Arrays.setAll(unanswered, peer -> Math.min(QUESTIONS + 1, unanswered[peer] + 1));
         }
-        statusClient.ask(segment, node.id(), storage.replicatedState.streamId());
+        statusClient.ask(tally.subject.segment(), node.id(), storage.replicatedState.streamId());
     }
 
     /** A peer whose seals have not got that far has not answered, as it may have one in a moment. */
@@ -207,7 +211,7 @@ final class DigestVote {
             boolean agrees = hasSeal && seal.digest().equals(tally.subject.digest());
             tally.replied.set(heard.slot());
             tally.answered.set(heard.slot(), isAnswer);
-            tally.ayes.set(heard.slot(), agrees);
+            tally.ayes.set(heard.slot(), agrees && node.members().isVoter(heard.slot()));
             tally.noes.set(heard.slot(), hasSeal && !agrees);
         }
     }

@@ -13,7 +13,6 @@ import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.RangeDigestDecoder;
 import io.kestrel.transport.wire.RangeQueryEncoder;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares ranges of the log that no keyed hash or seal can prove with the peers' copies, by their digests. Each copy is one vote, and
- * the peers' come from their {@link RangeResponder}s. A peer that has only the start of a range can contradict it, but not confirm it.
+ * the peers' come from their {@link RangeResponder}s. A peer that has only the start of a range can contradict it, but not confirm it, and so can a standby.
  * Tails are compared one epoch at a time, because honest tails may differ from an epoch's start on, which would hide a forgery before it.
  * It belongs to the prover's thread.
  */
@@ -78,7 +77,7 @@ final class RangeVote {
         private final RangeHasher.Digest own;
         /** By slot, for each peer that has other bytes under the same epoch: whether it can prove them. */
         private final Map<Integer, Boolean> rivals = new TreeMap<>();
-        /** By slot, for each voter that has answered. */
+        /** By slot, for each member that has answered. */
         private final Map<Integer, Finding> findings = new TreeMap<>();
 
         /** Whether a peer has the same bytes, and can prove its copy. */
@@ -120,25 +119,24 @@ final class RangeVote {
 
         Verdict verdict() {
             int majority = node.members().majoritySize();
-            int against = count(Finding.CONTRADICTS) + count(Finding.DISPROVES);
-            if (count(Finding.SAME) >= majority) {
+            if (countVoters(Finding.SAME) >= majority) {
                 return Verdict.ACCEPTED;
             }
-            if (against >= majority) {
+            if (countVoters(Finding.CONTRADICTS) + countVoters(Finding.DISPROVES) >= majority) {
                 return Verdict.FORGED;
             }
             hasHeardEnough |=
                     node.members().allVoters(findings::containsKey) || silence.areEnough(findings::containsKey);
-            if (!hasHeardEnough || !node.members().allVoters(peer -> !awaits(peer))) {
+            if (!hasHeardEnough || !node.members().allVotersAndStandbys(peer -> !awaits(peer))) {
                 return Verdict.PENDING;
             }
-            if (count(Finding.DISPROVES) > 0) {
+            if (findings.containsValue(Finding.DISPROVES)) {
                 return Verdict.DISPROVED;
             }
             if (isProvenByAPeer) {
                 return Verdict.ACCEPTED;
             }
-            if (against + count(Finding.DIFFERENT) > 0) {
+            if (findings.containsValue(Finding.CONTRADICTS) || findings.containsValue(Finding.DIFFERENT)) {
                 return Verdict.DISPUTED;
             }
             // A tail that all the other voters lack was never committed, so the store cannot have it.
@@ -175,10 +173,10 @@ final class RangeVote {
                     end);
         }
 
-        /** Whether the range is accepted without resting on any peer's silence. */
+        /** Whether the voters' answers allow the range to be accepted without resting on any voter's silence. */
         boolean isConfirmed() {
-            return count(Finding.SAME) >= node.members().majoritySize()
-                    || count(Finding.SAME) + count(Finding.LACKING)
+            return countVoters(Finding.SAME) >= node.members().majoritySize()
+                    || countVoters(Finding.SAME) + countVoters(Finding.LACKING)
                             >= node.members().voterCount();
         }
 
@@ -209,8 +207,11 @@ final class RangeVote {
             tallies.remove(nonce);
         }
 
-        private int count(Finding finding) {
-            return Collections.frequency(findings.values(), finding);
+        private int countVoters(Finding finding) {
+            return (int) findings.entrySet().stream()
+                    .filter(entry ->
+                            entry.getValue() == finding && node.members().isVoter(entry.getKey()))
+                    .count();
         }
 
         private boolean isUndecided(int peer) {
@@ -222,16 +223,19 @@ final class RangeVote {
         }
 
         private void onAnswer() {
+            int peer = MemberList.slotOf(answer.node());
             Finding finding = judgeAnswer();
-            rivals.remove(MemberList.slotOf(answer.node()));
+            rivals.remove(peer);
             if (finding == Finding.DIFFERENT && answer.epoch() == own.epoch()) {
-                rivals.put(MemberList.slotOf(answer.node()), answer.isProven() != 0);
+                rivals.put(peer, answer.isProven() != 0);
             }
-            isProvenByAPeer |= finding == Finding.SAME && answer.isProven() != 0;
+            isProvenByAPeer |= finding == Finding.SAME
+                    && answer.isProven() != 0
+                    && node.members().isVoter(peer);
             boolean isAlarming = finding == Finding.CONTRADICTS
                     || finding == Finding.DISPROVES
                     || (finding == Finding.DIFFERENT && answer.epoch() <= own.epoch());
-            if (findings.put(MemberList.slotOf(answer.node()), finding) != finding && isAlarming) {
+            if (findings.put(peer, finding) != finding && isAlarming) {
                 warnOfOtherBytes("Node " + answer.node());
             }
         }
@@ -348,10 +352,7 @@ final class RangeVote {
 
     private void ask(Tally tally, long nowNs) {
         askedNs = nowNs;
-        boolean countsSilence = silence.countsSilence();
-        if (!countsSilence) {
-            silent.clear();
-        }
+        boolean countsSilence = silence.countsSilence(peer -> !tally.isUndecided(peer));
         tally.questions =
                 Math.min(tally.questions + 1, tally.isUrgent && countsSilence ? WAITS_MS.length : UNHURRIED_QUESTIONS);
         tally.askDueNs = nowNs + TimeUnit.MILLISECONDS.toNanos(WAITS_MS[tally.questions - 1]);
@@ -362,21 +363,27 @@ final class RangeVote {
                 .from(tally.from)
                 .end(tally.end);
         for (int peer = 0; peer < Membership.SLOTS; peer++) {
-            if (node.members().isVoter(peer) && tally.findings.get(peer) != Finding.SAME) {
+            if (isAsked(peer) && tally.findings.get(peer) != Finding.SAME) {
                 wire.send(socket, node.cluster().notaryAddress(peer), mac);
             }
-            if (tally.questions == WAITS_MS.length && node.members().isVoter(peer) && tally.isUndecided(peer)) {
+            if (tally.questions == WAITS_MS.length && isAsked(peer) && tally.isUndecided(peer)) {
                 silent.set(peer);
+            } else if (!countsSilence && node.members().isVoter(peer)) {
+                silent.clear(peer);
             }
         }
         socket.flush();
+    }
+
+    private boolean isAsked(int peer) {
+        return node.members().isVoter(peer) || node.members().isStandby(peer);
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         if (wire.open(buffer, offset, length) != RangeDigestDecoder.TEMPLATE_ID
                 || !wire.read(answer)
                 || !wire.bears(mac)
-                || !node.members().isVoter(node.members().slotOfId(answer.node()))
+                || !isAsked(node.members().slotOfId(answer.node()))
                 || answer.node() == node.id()) {
             return;
         }

@@ -119,7 +119,7 @@ final class TailCheck {
         boolean isGone = isAnotherLog()
                 || tally.end > storage.loadedEnd()
                 || tally.from < Math.min(segments.oldest(), storage.terms.floor());
-        if (isGone || tally.isConfirmed()) {
+        if (isGone || (verdict == RangeVote.Verdict.ACCEPTED && tally.isConfirmed())) {
             tally.close();
             return true;
         }
