@@ -6,16 +6,25 @@
 
 **Cause.** A voter was taken to keep as much as its budget allows.
 
-**Fix.** A node trusts its own budget only once it has let a segment go under it. Until then, every voter counts only for what it holds. A wiped node learns from a peer whether its budget is a raised one. The file `size-limits` records that state.
+**Fix.** A node trusts its own budget only once it has let a segment go under it. Until then, every voter counts only for what it holds. The file `size-limits` records that state.
 It also records where the peers' disks start meanwhile, or a restarted node would wait for any equal that is down.
 
 **Tried first.** Distrusting only a budget above the other voters'. That failed once all had been raised.
 
-**Tests.** In `UnequalDisksTest`: `voterWhoseBudgetHasJustGrown...`, `votersWhoseBudgetsHaveAllGrown...`, `grownBudgetsDoNotSpeak...`, and, against needless waits, `voterThatIsDownHoldsUpNoReplay...`.
+**Tests.** In `RaisedBudgetTest`: `voterWhoseBudgetHasJustGrown...`, `votersWhoseBudgetsHaveAllGrown...`, `grownBudgetsDoNotSpeak...`, and, against needless waits, `voterThatIsDownHoldsUpNoReplay...`.
 
 **Cost.** Two optional fields in that file.
 
 **`expire`.** An independent check found that it still went by the budgets alone, so it said that there was nothing to expire, and gave no order. While a member is silent, it now asks the nodes for the stream's start, as a reader does.
 If they name none, it counts from position 0. That costs one more `--timeout`. The test is `expireCountsWhatASilentStandbyKeeps...`.
 
-**Not fixed.** A budget that was raised under an earlier release passes for filled, as that release recorded no raise. `budgetsThatGrewUnderAnEarlierRelease...` is expected to fail.
+**Without a record.** The first fix took a budget for filled unless the file said otherwise, which left three ways to the same wrong answer:
+
+- The budgets were raised under 0.2.0, which recorded no raise.
+- The file was lost after the raise. A peer's word that the budget was unchanged then passed for its being filled.
+- A standby had been down since before the upgrade, whatever the budgets, as 0.2.0 never asked a standby for its limit.
+
+Now the file says that a budget *is* filled, and nothing else does. A standby that an earlier release's file does not list may keep everything.
+
+So after an upgrade, a replay from the start waits for a member that has not been heard since, if that may keep more than the others hold. It does not wait for what is too old. With a cold tier, a node takes up to 10 s from its start to know that.
+The tests are `budgetsThatGrewUnderAnEarlierRelease...`, `budgetsThatGrewBeforeTheirRecordWasLost...` and `standbyThatHasBeenSilentSinceBeforeAnUpgradeIsAwaited`. The first used to write a file of format 1, which a folder of format 2 ignores. It now writes what 0.2.0 did.

@@ -36,12 +36,6 @@ final class FormatOneFolder {
         downgrade(folder, "ballot|start", FIRST_BALLOT_VALUES);
     }
 
-    /** No earlier release has recorded more there than the limits. */
-    static void downgradeSizeLimits(Folder folder) {
-        folder.losePower();
-        downgradeFile(folder, "size-limits", BALLOT_VALUES);
-    }
-
     /** A slot of format 1. */
     static byte[] slot(long serial, long... values) {
         UnsafeBuffer block = new UnsafeBuffer(new byte[SLOT_BYTES]);

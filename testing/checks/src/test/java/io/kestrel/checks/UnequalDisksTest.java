@@ -36,9 +36,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members whose disks hold different parts of the stream: voters with other budgets or a bad file, and a standby. */
-class UnequalDisksTest extends ColdScenario {
-    private Cluster members;
-
+class UnequalDisksTest extends UnequalDisksScenario {
     @ParameterizedTest
     @ValueSource(ints = {8, 40})
     void readerWaitsWhileTheOnlyNodeThatKeepsItsPlacePauses(int seconds) {
@@ -370,16 +368,6 @@ class UnequalDisksTest extends ColdScenario {
     }
 
     @Test
-    void voterWhoseBudgetHasJustGrownDoesNotSpeakForASilentStandby() {
-        requireReaderToWaitAfterEnlarging(1);
-    }
-
-    @Test
-    void votersWhoseBudgetsHaveAllGrownDoNotSpeakForASilentStandby() {
-        requireReaderToWaitAfterEnlarging(3);
-    }
-
-    @Test
     void newMemberThatHasNotStartedIsNotAwaitedForWhatItsSlotsLastMemberKept() {
         publishBesideAStandbyThatKeepsAll().kill();
         for (int id = 3;
@@ -394,81 +382,6 @@ class UnequalDisksTest extends ColdScenario {
 
         assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).error)
                 .isNull();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void grownBudgetsDoNotSpeakForASilentStandbyAfterARestartOrOnNewDisks(boolean areDisksNew) {
-        Site standby = publishBesideAStandbyThatKeepsAll();
-        standby.hold("disk-reader", 20 * SECOND);
-        for (Site site : cluster.sites) {
-            if (areDisksNew) {
-                site.wipe();
-            }
-            site.start();
-            cluster.awaitHealthy();
-            standby.pause();
-        }
-        cluster.sites.forEach(Site::start);
-        cluster.world.runFor(2 * SECOND);
-
-        requireReaderToWaitFor(20, standby::resume);
-    }
-
-    @Test
-    void voterThatIsDownHoldsUpNoReplayAfterAllBudgetsHaveGrownAlike() {
-        begin(new Disaster(6, 3, false));
-        limitBySize(cluster.sites);
-        publish(900);
-        cluster.sites.forEach(Site::start);
-        cluster.world.runFor(2 * SECOND);
-
-        cluster.sites.getLast().kill();
-        cluster.sites.subList(0, 2).forEach(Site::start);
-
-        assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).error)
-                .isNull();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 3})
-    void expireCountsWhatASilentStandbyKeepsAfterBudgetsHaveGrown(int voters) {
-        Site standby = publishBesideAStandbyThatKeepsAll();
-        cluster.sites.subList(0, voters).forEach(Site::start);
-        cluster.awaitHealthy();
-        standby.kill();
-        cluster.world.runFor(2 * SECOND);
-        Host tool = new Recoveries(cluster).toolHost(cluster.outside.start("expire"));
-        try (ManualExpiry expiry = new ManualExpiry(tool, members, cluster.key(Grant.Role.ADMIN, 0), SECOND)) {
-            assertThat(expiry.plan(From.position(3 * SEGMENT_BYTES)).bytes()).isEqualTo(3 * SEGMENT_BYTES);
-        }
-    }
-
-    @Test
-    @KnownIssue("wrong-532")
-    void budgetsThatGrewUnderAnEarlierReleaseDoNotSpeakForASilentStandby() {
-        Site standby = publishBesideAStandbyThatKeepsAll();
-        cluster.sites.forEach(Site::start);
-        cluster.world.runFor(2 * SECOND);
-        for (Site site : cluster.sites) {
-            site.kill();
-            FormatOneFolder.downgradeSizeLimits(site.drive.folder());
-            site.start();
-            cluster.awaitHealthy();
-        }
-        standby.pause();
-        cluster.world.runFor(2 * SECOND);
-
-        requireReaderToWaitFor(5, standby::resume);
-    }
-
-    private void requireReaderToWaitAfterEnlarging(int voters) {
-        Site standby = publishBesideAStandbyThatKeepsAll();
-        cluster.sites.subList(0, voters).forEach(Site::start);
-        cluster.awaitHealthy();
-        standby.pause();
-        cluster.world.runFor(2 * SECOND);
-        requireReaderToWaitFor(5, standby::resume);
     }
 
     /** Returns the standby's cluster file. */
@@ -494,52 +407,9 @@ class UnequalDisksTest extends ColdScenario {
         return withStandby;
     }
 
-    private Site publishBesideAStandbyThatKeepsAll() {
-        begin(new Disaster(6, 3, false));
-        limitBySize(cluster.sites);
-        Site standby = addStandby();
-        publish(900);
-        return standby;
-    }
-
-    private void requireReaderToWaitFor(int seconds, Runnable comeBack) {
-        Disaster.Reader reader = cluster.reader(From.START);
-        cluster.world.runFor(seconds * SECOND);
-        comeBack.run();
-        assertThat(reader.awaitOrError(writer.acknowledged.lastKey()).error).isNull();
-        assertThat(reader.delivered).isEqualTo(writer.acknowledged);
-    }
-
     private Manifest backUp(Bucket vault, OptionalLong from) {
         return new Recoveries(cluster)
                 .backUp(vault, cluster.key(Grant.Role.ADMIN, 0), members, from, Audit.Progress.NONE)
                 .manifest();
-    }
-
-    private Settings smallDisk() {
-        return cluster.cluster.settings().toBuilder()
-                .expireBySize(true)
-                .diskBudgetBytes(12L * SEGMENT_BYTES)
-                .build();
-    }
-
-    private void limitBySize(List<Site> sites) {
-        Cluster file = cluster.cluster;
-        for (Site site : sites) {
-            site.start(new Cluster(file.id(), file.nodes(), file.relays(), smallDisk()), StartMode.NORMAL);
-            cluster.awaitHealthy();
-        }
-    }
-
-    private void changeMembers(MemberChange change) {
-        members = new Recoveries(cluster).changeMembers(change);
-    }
-
-    private Site addStandby() {
-        Site standby = cluster.new Site(3, cluster.fabric.addMachine());
-        changeMembers(MemberChange.add(Address.toString(standby.host.address(7000))));
-        standby.start(members, StartMode.NORMAL);
-        cluster.world.runFor(SECOND);
-        return standby;
     }
 }

@@ -33,6 +33,7 @@ public final class PeerArchives {
     private final long startedNs;
 
     private volatile long agedEnd;
+    private volatile long coldAgedEnd;
     private volatile long retentionInForceNs = Long.MAX_VALUE;
 
     private volatile boolean hasSeenLoss;
@@ -43,8 +44,6 @@ public final class PeerArchives {
 
     /** How far this process had let the log expire when its limit last rose; -1 if an earlier process reached that limit. */
     private long raisedAt;
-
-    private boolean lacksOwnRecord;
 
     public PeerArchives(NodeContext node) {
         this.node = node;
@@ -57,12 +56,6 @@ public final class PeerArchives {
     }
 
     public synchronized void onAccount(ArchiveStatus status) {
-        // A peer's first account tells a wiped node what its limit was before.
-        if (lacksOwnRecord
-                && status.sizeLimits().get(node.slot()) >= node.geometry().segmentStart(sizeLimits[node.slot()])) {
-            raisedAt = -1;
-        }
-        lacksOwnRecord = false;
         statuses[status.slot()] = status;
         heardNs[status.slot()] = node.nowNs();
         for (int id = 0; id < status.sizeLimits().size(); id++) {
@@ -90,12 +83,11 @@ public final class PeerArchives {
             sizeLimits[node.slot()] = ownBytes;
             for (int id = 0; id < sizeLimits.length; id++) {
                 forgetIfRemoved(id);
-                sizeLimits[id] = takesHearsayOf(id) ? saved.ofSlot(id) : sizeLimits[id];
+                sizeLimits[id] = takesHearsayOf(id) ? recordedLimit(id, saved) : sizeLimits[id];
             }
             if (node.geometry().segmentStart(ownBytes) > (known == null ? saved : known).ofSlot(node.slot())) {
                 raisedAt = letGoEnd;
-                lacksOwnRecord = saved.ofSlot(node.slot()) == 0;
-            } else if (known == null && !saved.isOwnUnreached()) {
+            } else if (known == null && saved.isOwnReached()) {
                 raisedAt = -1;
             }
             boolean isUnreached = letGoEnd == raisedAt;
@@ -103,7 +95,7 @@ public final class PeerArchives {
             Arrays.setAll(
                     starts,
                     id -> statuses[id] == null ? saved.oldestOfSlot(id) : Math.min(oldest, statuses[id].oldest()));
-            present = new SizeLimits(sizeLimits.clone(), isUnreached, starts);
+            present = new SizeLimits(sizeLimits.clone(), !isUnreached, starts);
             known = present;
         }
         if (!present.isSameAs(saved)) {
@@ -132,6 +124,11 @@ public final class PeerArchives {
     /** From {@link io.kestrel.archive.Retention#agedEnd}. */
     public void setAgedEnd(long position) {
         agedEnd = position;
+    }
+
+    /** No tier has anything before this, and all of that is too old, so no silent member is awaited for it. */
+    public void setColdAgedEnd(long position) {
+        coldAgedEnd = position;
     }
 
     /** This node's {@code retention}, or its earlier one: see {@link RetentionGrace}. */
@@ -226,7 +223,7 @@ public final class PeerArchives {
         if (oldest > 0 && (isTooSoon || Math.max(doubtedFrom, aged) < end || (needsMajority && !majorityAnswers()))) {
             return ExpiredEnd.UNKNOWN;
         }
-        awaitedFrom = Math.max(awaitedFrom, aged);
+        awaitedFrom = Math.max(awaitedFrom, Math.max(aged, coldAgedEnd));
         return awaitedFrom < end ? ExpiredEnd.atLeast(awaitedFrom) : end;
     }
 
@@ -259,7 +256,7 @@ public final class PeerArchives {
 
     /** The greatest limit of a voter that answers. One that may just have been raised counts only as far as it is filled. */
     private long mostKeptBytes(long oldest) {
-        long least = known == null || known.isOwnUnreached() ? 0 : sizeLimits[node.slot()];
+        long least = known == null || !known.isOwnReached() ? 0 : sizeLimits[node.slot()];
         long most = filledBytes(node.slot(), oldest, furthest(ArchiveStatus::commit));
         for (int id = 0; id < statuses.length; id++) {
             ArchiveStatus peer = live(id);
@@ -285,6 +282,11 @@ public final class PeerArchives {
             vacated |= Membership.setOf(slot);
         }
         memberIds[slot] = id;
+    }
+
+    /** Earlier releases never asked a standby for its limit, so it may keep everything. */
+    private long recordedLimit(int slot, SizeLimits saved) {
+        return saved.isOfEarlierRelease() && node.members().isStandby(slot) ? Long.MAX_VALUE : saved.ofSlot(slot);
     }
 
     private boolean takesHearsayOf(int slot) {

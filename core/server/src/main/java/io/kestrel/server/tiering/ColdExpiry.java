@@ -105,9 +105,11 @@ public final class ColdExpiry {
             stored.forEach(copy -> copy.extendTo(Math.min(segments.expiry().end(), first)));
         }
         if (!deleted) {
+            long keptFrom = Math.min(first, oldest);
+            parts.peers().setColdAgedEnd(ages.mayExpireBefore(keptFrom) ? keptFrom : 0);
             parts.tier()
-                    .setSecondSegmentStart(ages.startOf(
-                            Math.min(first, oldest) + node.geometry().segmentBytes()));
+                    .setSecondSegmentStart(
+                            ages.startOf(keptFrom + node.geometry().segmentBytes()));
         }
         long gapNs = Math.min(MAX_REVIEW_GAP_NS, node.settings().retentionNs() / 4);
         reviewDueNs = deleted ? Long.MIN_VALUE : node.nowNs() + gapNs;
