@@ -32,6 +32,7 @@ Each has [its note](bugs/README.md).
 | The scrubs are too slow for a large archive, or at the peak, and an unchecked node votes | read | A matter of speed. The paces are settings. |
 | A restore names only the holes among the last 256 segments | run, with 300 segments | A stated limit. The start did not name an older hole, but within 15 s the nodes counted it as damage, a replay failed there, and `verify` found it. |
 | The write after a deletion of `tail` has no guard against a torn sector | run | loss-631. |
+| `expire` just after an accepted loss says "No node supplies the stream" | run | other-751. |
 | `verify` reads the newest segments only from memory | read | Fixed earlier, as wrong-221 and wrong-429. |
 | After a restore, objects that are lost from the store's start pass for expired by the clocks alone | read | Only for segments of file format 1, which have nothing else to go by. |
 | A small file of format 1 that is swapped for another is believed | read | Still so, as that format does not name its files. It takes someone who renames files in the folder. |
@@ -44,7 +45,6 @@ Each has [its note](bugs/README.md).
 
 ## Not tried
 
-- Seen once in the simulator, and not traced: `expire`, begun at the moment when a cluster was healthy after an accepted loss, failed with "No node supplies the stream". Begun 5 s later, it worked.
 - A leaping boot clock adds up to 300 ms to the log's clock at each election.
 - Two earlier fixes lack a test of their harm: a checkpoint just before a gap, and a killed node's polled write.
 - Real buckets, a store that loses power, and two `claim-store` at once.

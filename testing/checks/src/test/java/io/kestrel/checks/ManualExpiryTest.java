@@ -10,10 +10,12 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Connection;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.From;
+import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.ManualExpiry;
 import io.kestrel.server.integrity.ArchiveStatusClient;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.retention.ExpiryOrder;
+import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
@@ -198,6 +200,32 @@ class ManualExpiryTest {
         cluster.world.runFor(5 * SECOND);
 
         requireStreamStartsAt(0);
+    }
+
+    @Test
+    void backupCanBeTakenAsSoonAsALossHasBeenAccepted() {
+        start(true);
+        writer.program.kill();
+        Recoveries operator = new Recoveries(cluster);
+        operator.seal();
+
+        operator.loseEveryDiskAndGoOn();
+
+        var backup =
+                operator.backUp(new Bucket(cluster.world, 0), cluster.key(Grant.Role.ADMIN, 0), Audit.Progress.NONE);
+        assertThat(backup.manifest().start()).isZero();
+    }
+
+    @Test
+    void expiryCanBePlannedAsSoonAsALossHasBeenAccepted() {
+        start(true);
+        writer.program.kill();
+        Recoveries operator = new Recoveries(cluster);
+        operator.seal();
+
+        operator.loseEveryDiskAndGoOn();
+
+        assertThat(plan(From.position(CUT)).end()).isEqualTo(CUT);
     }
 
     @Test

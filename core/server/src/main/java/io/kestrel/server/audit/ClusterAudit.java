@@ -215,7 +215,9 @@ public final class ClusterAudit implements AutoCloseable {
         Upstream upstream = new Upstream(host, own, cluster.settings(), key, feeds, false);
         upstreams.add(upstream);
         upstream.seek(From.LIVE, host.clock().nanoTime());
-        for (long startNs = host.clock().nanoTime(); upstream.latestHistory().id() < id; own.await(ASK_GAP_NS)) {
+        for (long startNs = host.clock().nanoTime();
+                HistorySearch.advance(upstream, id, host.clock().nanoTime()) < id;
+                own.await(ASK_GAP_NS)) {
             long nowNs = host.clock().nanoTime();
             if (nowNs - startNs > PATIENCE_NS) {
                 throw new KestrelException(

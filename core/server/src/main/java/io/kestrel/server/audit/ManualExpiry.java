@@ -147,7 +147,7 @@ public final class ManualExpiry implements AutoCloseable {
     private History historyOf(ArchiveStatus leader) {
         upstream.keepTo(leader.history());
         upstream.seek(From.START, nowNs());
-        if (!await(() -> upstream.latestHistory().id() == leader.history(), timeoutNs)) {
+        if (!await(() -> HistorySearch.advance(upstream, leader.history(), nowNs()) == leader.history(), timeoutNs)) {
             throw new KestrelException("No node supplies the stream; see `kestrel status`.");
         }
         return upstream.latestHistory();

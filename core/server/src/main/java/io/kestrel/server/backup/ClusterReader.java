@@ -14,6 +14,7 @@ import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.Ring;
 import io.kestrel.server.audit.Head;
+import io.kestrel.server.audit.HistorySearch;
 import io.kestrel.server.integrity.ArchiveStatusClient;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.transport.Host;
@@ -107,7 +108,7 @@ final class ClusterReader implements AutoCloseable {
         Place _ = seek(From.LIVE);
         upstream.diagnosis().requireSameSegments();
         require(
-                await(() -> upstream.latestHistory().id() == leader.history(), () -> {}),
+                await(() -> HistorySearch.advance(upstream, leader.history(), nowNs()) == leader.history(), () -> {}),
                 "No node supplies the stream");
         History history = upstream.latestHistory();
         cut = new Cut(leader.streamId(), history, history.offsetOf(leader.commit()));
