@@ -234,6 +234,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-523: `verify` took a standby's word on what had expired](wrong-523-verify-took-a-standbys-expiry.md)
 - [wrong-524: damaged copies were set aside while a standby was down](wrong-524-copies-were-set-aside-while-a-standby-was-down.md)
 - [wrong-530: `expire` took the operator's segment size for the nodes'](wrong-530-expire-took-another-segment-size.md)
+- [other-750: `status` hid a wait for a removed voter](other-750-status-hid-a-wait-for-a-removed-voter.md)
+- [other-751: `expire` failed just after an accepted loss](other-751-tools-failed-just-after-a-loss.md)
 - [wrong-532: a raised budget hid what a silent standby kept](wrong-532-a-raised-budget-hid-a-silent-standby.md)
 - [wrong-534: a store that was made from a backup was called forged at the next loss](wrong-534-a-backups-store-was-forged-at-the-next-loss.md)
 - [wrong-540: a gateway's messages followed its `closed` event](wrong-540-messages-followed-closed.md)

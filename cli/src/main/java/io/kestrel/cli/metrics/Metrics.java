@@ -48,6 +48,7 @@ public final class Metrics {
             Counter.UNPROVEN_BYTES,
             Counter.RETENTION_NS,
             Counter.VOTERS,
+            Counter.VOTERS_LEAVING,
             Counter.STANDBYS,
             Counter.STANDBY_LAG_MILLISECONDS,
             Counter.AWAITING_COLD_CHECK,

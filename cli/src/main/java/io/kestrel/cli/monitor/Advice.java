@@ -255,6 +255,10 @@ record Advice(Cluster cluster, Operator.Answers answers) {
             return "The cluster waits for " + names(awaited) + ": no node that is up has yet copied what survived the"
                     + " accepted loss, so none can lead. Restart what is down on its own data folder, and do not empty that.";
         }
+        if (missing > 0 && awaited.isEmpty() && states().anyMatch(state -> count(state, Counter.VOTERS_LEAVING) > 0)) {
+            return "The election also needs the voter that was being removed, as its removal is not known to be committed."
+                    + " Start that node again, on an empty folder if its own is lost." + onTrust(missing);
+        }
         if (missing <= 0 || awaited.isEmpty()) {
             return (missing <= 0 ? "A majority is in good standing, so an" : "Every node is up, so a unanimous")
                     + " election should end soon; if it does not, check that the nodes can reach each other.";

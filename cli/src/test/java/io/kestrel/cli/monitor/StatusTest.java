@@ -228,6 +228,17 @@ class StatusTest {
     }
 
     @Test
+    void electionThatNeedsARemovedVoterIsNotSaidToEndSoon() {
+        NodeState[] nodes = new NodeState[3];
+        Arrays.setAll(nodes, id -> state(id, NodeState.Role.RECOVERING, 2, 100, 0, 0));
+        nodes[1].counters().put(Counter.VOTERS_LEAVING, 1L);
+
+        assertThat(status(null, nodes).headline())
+                .contains("the voter that was being removed", "--trust-disk")
+                .doesNotContain("Every node is up");
+    }
+
+    @Test
     void leaderWhoseLogIsStillBeingCopiedIsNotBlamedOnAnElection() {
         NodeState leader = holding(0, NodeState.Role.LEADER, 9000, 9100);
 

@@ -115,6 +115,8 @@ public enum Counter {
             "How much of the log that this node loaded it has yet to compare with its peers. Until then it could commit nothing as leader."),
     RETENTION_NS(
             "The retention that this node has in force; or its setting, while it has no record of an earlier one."),
+    VOTERS_LEAVING(
+            "1 while this node does not know that a voter's removal is committed, so that a unanimous election needs that voter."),
     ;
 
     private final String help;

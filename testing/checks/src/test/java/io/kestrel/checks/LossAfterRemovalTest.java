@@ -12,27 +12,51 @@ import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Network;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Until a removal is known to be committed, an election after a power loss needs the removed node too. That node may be gone for good. */
 class LossAfterRemovalTest extends LossScenario {
-    @Test
-    void lossCanBeAcceptedWhenTheElectionWaitsForARemovedNode() {
+    private Site gone;
+    private List<Site> rest;
+
+    @BeforeEach
+    void losePowerInMidRemoval() {
         cluster = new Disaster(1, 5, false);
         writer = cluster.writer(1).publish(100);
         // An accepted loss keeps the positions only of what the disks record as committed.
         cluster.world.runFor(World.SECOND / 10);
-        Site gone = site((leader().id + 1) % 5);
-        List<Site> rest = cluster.sites.stream().filter(site -> site != gone).toList();
+        gone = site((leader().id + 1) % 5);
+        rest = cluster.sites.stream().filter(site -> site != gone).toList();
         gone.wipe();
         beginToRemove(gone, rest);
 
         rest.forEach(site -> site.host.losePower());
         rest.forEach(Site::start);
         cluster.requireNoLeaderForAWhile();
+    }
+
+    @Test
+    void nodesSayThatTheyWaitForTheRemovedNodeAndGoOnOnceItRunsOnAnEmptyFolder() {
+        assertThat(rest).allMatch(site -> site.counter(Counter.VOTERS_LEAVING) == 1);
+
+        gone.start();
+
+        cluster.await(
+                "the removal is committed",
+                () -> rest.stream().allMatch(site -> site.counter(Counter.VOTERS_LEAVING) == 0));
+        requireWholeStream();
+    }
+
+    @Test
+    void lossCanBeAcceptedWhenTheElectionWaitsForARemovedNode() {
         flag(rest.getFirst().id);
 
         cluster.awaitHealthy();
+        requireWholeStream();
+    }
+
+    private void requireWholeStream() {
         assertThat(cluster.reader(From.START).awaitOrError(writer.acknowledged.lastKey()).delivered)
                 .isEqualTo(writer.acknowledged);
     }

@@ -215,6 +215,11 @@ public final class MemberTracker {
         node.directory().replace(next, committed, !mayBeRestored && isOfThisHistory(committed) ? committed : founders);
         node.members().set(next, isOverruled ? next : unlessOutdated(committedInLog), isImposed() || isInLog);
         node.counters().set(Counter.VOTERS, next.voterIds().size());
+        node.counters()
+                .set(
+                        Counter.VOTERS_LEAVING,
+                        Integer.bitCount(
+                                node.members().electorate() & ~node.members().voters()));
         node.counters().set(Counter.STANDBYS, next.standbyIds().size());
         if (!next.members().equals(latest.members())) {
             LOG.info("Node {} has the voters {} and the standbys {}", node.id(), next.voterIds(), next.standbyIds());
