@@ -144,7 +144,7 @@ class BusyDiskScenarioTest {
 
     /** The share is low because of the known issue slow-5, which shows on about five seeds of 16. */
     @Test
-    @OnManySeeds(fastOn = 8)
+    @OnManySeeds(fastOn = 8, excusesDefaultSeed = true)
     void diskThatIsOfferedTwiceWhatItCanWriteSpendsNineTenthsOnTheLogDespiteReplays() {
         start(AMPLE, true);
         long bandwidth = STREAM / 2;

@@ -52,13 +52,13 @@ final class ManySeedsRunner implements InvocationInterceptor {
         if (!wantsAll) {
             runOne(waiting.removeFirst(), test);
             if (runs.getFirst().isSlow() == rule.expectsSlow()) {
-                return judge(runs.subList(0, 1), 1);
+                return judge(runs.subList(0, 1), 1, rule);
             }
         }
         ForkJoinTask.invokeAll(waiting.stream()
                 .map(run -> ForkJoinTask.adapt(() -> runOne(run, test)))
                 .toList());
-        return judge(runs, rule.fastOn());
+        return judge(runs, rule.fastOn(), rule);
     }
 
     /** The failure is no {@link AssertionError}, so that the test of a known shortfall in speed cannot hide it. */
@@ -71,13 +71,14 @@ final class ManySeedsRunner implements InvocationInterceptor {
         }
     }
 
-    private static List<Long> judge(List<Run> runs, int fastOn) {
+    private static List<Long> judge(List<Run> runs, int fastOn, OnManySeeds rule) {
         List<Run> slow = runs.stream().filter(Run::isSlow).toList();
         List<Long> seeds = slow.stream().map(Run::seed).toList();
-        if (runs.size() - slow.size() < fastOn) {
+        boolean missesDefault = !rule.excusesDefaultSeed() && slow.stream().anyMatch(Run::isDefault);
+        if (runs.size() - slow.size() < fastOn || missesDefault) {
             throw new AssertionError(
                     "Slow on seeds " + seeds + ", but " + fastOn + " of " + runs.size()
-                            + " must be fast; repeat one with -Drig.seed=N.",
+                            + " must be fast, the default seed among them; repeat one with -Drig.seed=N.",
                     slow.getFirst().missedLimits().getFirst());
         }
         return seeds;

@@ -36,6 +36,16 @@ class ManySeedsRunnerTest {
     }
 
     @Test
+    void fixturesDefaultSeedIsNeverExcused() {
+        Runnable test = () -> {
+            Seeds.newWorld(2);
+            slowOn(2L).run();
+        };
+
+        assertThatThrownBy(() -> ManySeedsRunner.run(RULE, true, test)).hasMessageContaining("[2]");
+    }
+
+    @Test
     void otherAssertionFailsTheTestOnOneSeedEvenAfterAMissedLimit() {
         Runnable test = () -> {
             slowOn(3L).run();

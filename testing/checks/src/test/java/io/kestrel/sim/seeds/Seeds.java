@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Gives a scripted test its world, and takes note of the limits of speed that the test misses on that world's seed. */
 public final class Seeds {
@@ -13,9 +15,14 @@ public final class Seeds {
     static final ScopedValue<Run> RUN = ScopedValue.newInstance();
 
     /** One seed of a test that is {@link OnManySeeds}. */
-    record Run(long seed, List<AssertionError> missedLimits) {
+    record Run(long seed, List<AssertionError> missedLimits, Set<Long> defaultSeeds) {
         Run(long seed) {
-            this(seed, new ArrayList<>());
+            this(seed, new ArrayList<>(), new HashSet<>());
+        }
+
+        /** Whether the test would have this seed if it ran on only one. */
+        boolean isDefault() {
+            return defaultSeeds.contains(seed);
         }
 
         boolean isSlow() {
@@ -27,7 +34,11 @@ public final class Seeds {
 
     /** The default seed applies unless the test is {@link OnManySeeds} or {@code -Drig.seed} is set. {@code -Dsim.trace=true} prints the trace. */
     public static World newWorld(long defaultSeed) {
-        long seed = RUN.isBound() ? RUN.get().seed : Long.getLong(SEED_PROPERTY, defaultSeed);
+        long seed = Long.getLong(SEED_PROPERTY, defaultSeed);
+        if (RUN.isBound()) {
+            seed = RUN.get().seed;
+            RUN.get().defaultSeeds.add(defaultSeed);
+        }
         return new World(seed, Boolean.getBoolean("sim.trace") ? System.err::println : null);
     }
 
