@@ -29,6 +29,7 @@ final class Aftermath {
     /** Several times the wait for a marker, and for a heartbeat. */
     private static final long REST_NS = SECOND / 5;
 
+    private static final long TIMER_NS = SECOND / 10;
     private static final int PROBE_CLIENT = 900;
 
     private final Venue venue;
@@ -46,12 +47,12 @@ final class Aftermath {
         List<Member> sound = new ArrayList<>(venue.members);
         sound.removeIf(member -> !member.hasStanding() || !member.hasWitness() || member.holder.isFaulty());
         sound.removeIf(member -> member.standing.mayHaveToRecover() || mayBeStopping(member));
-        sound.removeIf(member -> !venue.lists.committed().isVoter(member.id));
-        if (sound.size() < venue.majority() || venue.lists.committedOrAskedFor().size() > 1) {
+        sound.removeIf(member -> !venue.lists.mayVote(member.id));
+        if (!isMajority(sound)) {
             return;
         }
         Collections.shuffle(sound, random);
-        List<Member> chosen = sound.subList(0, venue.majority());
+        List<Member> chosen = bareMajorityOf(sound);
         List<Member> others = new ArrayList<>(venue.members);
         others.removeAll(chosen);
         Faults faults = new Faults(venue);
@@ -109,8 +110,9 @@ final class Aftermath {
                 "every gateway that has gone is reported",
                 LIMIT_NS,
                 () -> events.presentClients().stream().allMatch(this::hasGateway));
-        // A delay would be in vain if a clock that was far ahead has frozen the timestamps.
-        long timeNs = probe.desks.getFirst().requestTimeIn(0);
+        // The delay goes by the slowest clock, as timestamps stand still while they are ahead of the clocks.
+        long slowestNs = venue.members.stream().mapToLong(member -> member.machine.wallTimeNs()).min().orElseThrow();
+        long timeNs = probe.desks.getFirst().requestTimeIn(Math.max(0, slowestNs + TIMER_NS - venue.chronicle.timeNs()));
         probe.network().wake();
         venue.await("the time is written", LIMIT_NS, () -> events.hasTimeFrom(timeNs));
     }
@@ -126,6 +128,20 @@ final class Aftermath {
             }
             return venue.world.nowNs() - grewNs[0] >= REST_NS;
         });
+    }
+
+    private List<Member> bareMajorityOf(List<Member> sound) {
+        List<Member> chosen = sound;
+        for (Member spare : sound.reversed()) {
+            List<Member> fewer = chosen.stream().filter(member -> member != spare).toList();
+            chosen = isMajority(fewer) ? fewer : chosen;
+        }
+        return chosen;
+    }
+
+    /** While a change of members is open, that takes a majority of each list. */
+    private boolean isMajority(List<Member> members) {
+        return venue.lists.isMajorityOfEach(id -> members.stream().anyMatch(member -> member.id == id));
     }
 
     private boolean hasGateway(int client) {

@@ -93,8 +93,13 @@ final class Reader extends Actor {
         return start(venue, venue.anyHost(random), from, new Subscriber.Options(Via.UDP, feed));
     }
 
+    /** Whether its only node has left, and it has been told that it has no source. */
+    boolean knowsThatItIsStranded() {
+        return isKeptToRemovedNode() && subscriber.lacksSource();
+    }
+
     /** Whether its only source is a node that has left the cluster, even one whose host has been vacated since. */
-    boolean isKeptToRemovedNode() {
+    private boolean isKeptToRemovedNode() {
         return namedFeeds.size() == 1 && venue.isOfRemovedNode(namedFeeds.getFirst());
     }
 
@@ -142,7 +147,10 @@ final class Reader extends Actor {
             }
             return work;
         } catch (KestrelException error) {
-            check.onError(error, subscriber.isLocated(), subscriber.position(), isTiedToANodeThatKeepsLess());
+            boolean isToldOfRemoval = isKeptToRemovedNode() && error.getMessage().contains("has left the cluster");
+            if (!isToldOfRemoval) {
+                check.onError(error, subscriber.isLocated(), subscriber.position(), isTiedToANodeThatKeepsLess());
+            }
             subscriber.close();
             program.kill();
             return 0;

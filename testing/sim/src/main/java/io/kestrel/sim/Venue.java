@@ -129,7 +129,7 @@ final class Venue {
                 disks,
                 lists,
                 new Vault(buckets, plan.settings().segmentBytes()),
-                new Clocks(hosts, lists),
+                new Clocks(world, hosts, lists),
                 plan.settings().segmentBytes(),
                 plan::keptFrom);
         this.commits = new CommitHistory(world, chronicle, members::size);
@@ -289,7 +289,7 @@ final class Venue {
         chronicle.audit(audits);
         members.forEach(Member::checkHealing);
         gateways.removeIf(gateway -> !gateway.isAlive());
-        readers.stream().filter(Reader::isKeptToRemovedNode).forEach(reader -> reader.program.kill());
+        readers.stream().filter(Reader::knowsThatItIsStranded).forEach(reader -> reader.program.kill());
         readers.removeIf(reader -> !reader.isAlive());
         world.after(AUDIT_GAP_NS, this::audit);
     }

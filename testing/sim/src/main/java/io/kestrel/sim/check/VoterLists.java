@@ -61,6 +61,14 @@ public final class VoterLists {
         return periods.getLast();
     }
 
+    public boolean mayVote(int id) {
+        return committedOrAskedFor().stream().anyMatch(voters -> voters.contains(id));
+    }
+
+    public boolean isMajorityOfEach(IntPredicate test) {
+        return committedOrAskedFor().stream().allMatch(voters -> isMajority(voters, test));
+    }
+
     /** Counts the committed lists, from 0. */
     int period() {
         return periods.size() - 1;

@@ -152,7 +152,7 @@ public final class Machine {
         return wallTimeNs() / TICK_NS * TICK_NS;
     }
 
-    long wallTimeNs() {
+    public long wallTimeNs() {
         return world.nowNs() + wallOffsetNs;
     }
 
