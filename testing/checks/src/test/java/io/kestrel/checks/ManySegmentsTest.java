@@ -56,6 +56,34 @@ class ManySegmentsTest {
                 .isBetween(2.0, 2.2);
     }
 
+    /** The peak fills four segments a second. An expiry that managed only three would be 25 s late by the end. */
+    @Test
+    void expiryKeepsUpWithThePeaksUploadsThoughCallsTakeFiftyMillisecondsOnAverage() {
+        int retentionSeconds = 20;
+        int segmentsPerSecond = 4;
+        fill(1, retentionSeconds * SECOND);
+        cluster.bucket.trouble(_ -> true, 0, SECOND / 10);
+        cluster.bucket.slowDeletes(SECOND / 20);
+        long startNs = cluster.world.nowNs();
+
+        for (int segment = 1; segment <= 120 * segmentsPerSecond; segment++) {
+            while (writer.acknowledged.lastKey() < (long) segment * SEGMENT_BYTES && writer.failures.isEmpty()) {
+                writer.publish(10);
+            }
+            long dueNs = startNs + segment * SECOND / segmentsPerSecond;
+            assertThat(writer.failures).isEmpty();
+            assertThat(cluster.world.nowNs()).isLessThan(dueNs);
+            cluster.world.runFor(dueNs - cluster.world.nowNs());
+            cluster.trace.clear();
+
+            assertThat(ColdScenario.segmentsIn(cluster.bucket).size())
+                    .isLessThan((retentionSeconds + 12) * segmentsPerSecond);
+        }
+        assertThat(ColdScenario.segmentsIn(cluster.bucket).size())
+                .as("the uploads have kept up too")
+                .isGreaterThan((retentionSeconds - 2) * segmentsPerSecond);
+    }
+
     private Costs costsWith(int segments) {
         fill(segments, Long.MAX_VALUE);
         long idleExpiry = callsOf(EXPIRY, () -> cluster.world.runFor(30 * SECOND));
