@@ -31,17 +31,19 @@ SETTINGS: dict[str, Any] = {
 FORWARDED_CLIENTS = range(GATEWAYS // 2 + 1, GATEWAYS + 1)
 # TallyModel.java repeats these. They send a thirtieth of the messages.
 SERVICE_CLIENT, SERVICE_INPUTS = 900, (40, 49)
-# On tmpfs, where each node keeps 10 GiB, `verify` reads only the last 5 s, and follows the seals before that.
+# Where each node keeps 10 GiB, `verify` reads only the last 5 s, and follows the seals before that.
 VERIFIED_INTERVALS = 50
 
 
 class Venue:
     """`with Venue(...)` starts everything. At the end of the block, even after a failure, the record is completed."""
 
-    def __init__(self, cluster: Cluster, size: int, rate: int, on_disk: bool = False, **settings: Any) -> None:
+    def __init__(
+        self, cluster: Cluster, size: int, rate: int, on_disk: bool = False, verifies_all: bool = False, **settings: Any
+    ) -> None:
         rate = min(rate, int(os.environ.get("KESTREL_PEAK_RATE", rate)))
         require_capacity(rate)
-        self.cluster, self.standby, self.on_disk = cluster, size, on_disk
+        self.cluster, self.standby, self.verifies_all = cluster, size, verifies_all
         self.memory = Path(cluster.memory_folder("files"))
         (self.memory / "cold").mkdir(parents=True)
         if not on_disk:
@@ -154,7 +156,7 @@ class Venue:
     def verify(self, start: int) -> None:
         cluster = self.cluster
         backup = cluster.clients.kestrel("verify", "--backup", self.memory / "backup", "--head", self.backup_head)
-        flags = ["--head", seal(cluster), *(() if self.on_disk else ("--from", start))]
+        flags = ["--head", seal(cluster), *(() if self.verifies_all else ("--from", start))]
         cluster.observe("closing verify", cluster.clients.run("verify", *flags, seconds=CLOSING_S))
         cluster.observe("verified backup", backup.result(CLOSING_S))
 

@@ -7,7 +7,7 @@ from kit.record import Record
 from kit.rules import RULES, demand, demand_none, forged, nodes, rolling, rule, summary
 from kit.rules.clients import demand_revoked_in_use
 
-SCOPE = "peak-three-nodes peak-on-disk peak-five-nodes peak-outages peak-changing-keys peak-doctored"
+SCOPE = "peak-three-nodes peak-defaults peak-on-disk peak-five-nodes peak-outages peak-changing-keys peak-doctored"
 Check = dict[str, Any]
 judged_violations: set[str] = set()
 

@@ -50,10 +50,17 @@ def peak_three_nodes(cluster: Cluster) -> None:
         fail_one_at_a_time(venue)
 
 
+@scenario(150, NEEDS, whole_stream=False)
+def peak_defaults(cluster: Cluster) -> None:
+    """peak-three-nodes with the default lanes and spinning, and a smaller budget. All of every copy is verified."""
+    with Venue(cluster, 3, PEAK_RATE, verifies_all=True, disk_budget="3GiB") as venue:
+        fail_one_at_a_time(venue)
+
+
 @scenario(90, NEEDS, whole_stream=False)
 def peak_on_disk(cluster: Cluster) -> None:
     """The faults of peak-three-nodes with real syncs, at 500,000 a second, as all four nodes share one disk."""
-    with Venue(cluster, 3, DISK_RATE, on_disk=True, disk_budget="3GiB") as venue:
+    with Venue(cluster, 3, DISK_RATE, on_disk=True, verifies_all=True, disk_budget="3GiB") as venue:
         fail_one_at_a_time(venue)
 
 
@@ -138,7 +145,7 @@ def peak_changing_keys(cluster: Cluster) -> None:
 @scenario(70, ["private loopback"], whole_stream=False)
 def peak_doctored(cluster: Cluster) -> None:
     """The peak's recorder makes a small record, and its checker is run on doctored copies of the rows."""
-    with Venue(cluster, 3, 10_000, on_disk=False, **MODEST_SETTINGS) as venue:
+    with Venue(cluster, 3, 10_000, on_disk=False, verifies_all=False, **MODEST_SETTINGS) as venue:
         venue.conclude_backup(venue.start_backup())
         venue.recorder.stall("live", STALL_S)
         venue.recorder.crash_gateways()

@@ -63,7 +63,8 @@ class CheckerTest {
     @Test
     void aTimeThatOnlyAMinoritysClocksHaveReachedIsAViolation() {
         List<Machine> hosts = Tools.hosts(venue.members);
-        Clocks clocks = new Clocks(venue.world, Map.of(0, hosts.get(0), 1, hosts.get(1), 2, hosts.get(2)), new VoterLists(3));
+        Clocks clocks =
+                new Clocks(venue.world, Map.of(0, hosts.get(0), 1, hosts.get(1), 2, hosts.get(2)), new VoterLists(3));
         hosts.getFirst().jumpWallClock(60 * SECOND);
         long aheadNs = hosts.getFirst().furthestWallTimeNs();
 

@@ -111,8 +111,12 @@ final class Aftermath {
                 LIMIT_NS,
                 () -> events.presentClients().stream().allMatch(this::hasGateway));
         // The delay goes by the slowest clock, as timestamps stand still while they are ahead of the clocks.
-        long slowestNs = venue.members.stream().mapToLong(member -> member.machine.wallTimeNs()).min().orElseThrow();
-        long timeNs = probe.desks.getFirst().requestTimeIn(Math.max(0, slowestNs + TIMER_NS - venue.chronicle.timeNs()));
+        long slowestNs = venue.members.stream()
+                .mapToLong(member -> member.machine.wallTimeNs())
+                .min()
+                .orElseThrow();
+        long timeNs =
+                probe.desks.getFirst().requestTimeIn(Math.max(0, slowestNs + TIMER_NS - venue.chronicle.timeNs()));
         probe.network().wake();
         venue.await("the time is written", LIMIT_NS, () -> events.hasTimeFrom(timeNs));
     }
@@ -133,7 +137,8 @@ final class Aftermath {
     private List<Member> bareMajorityOf(List<Member> sound) {
         List<Member> chosen = sound;
         for (Member spare : sound.reversed()) {
-            List<Member> fewer = chosen.stream().filter(member -> member != spare).toList();
+            List<Member> fewer =
+                    chosen.stream().filter(member -> member != spare).toList();
             chosen = isMajority(fewer) ? fewer : chosen;
         }
         return chosen;

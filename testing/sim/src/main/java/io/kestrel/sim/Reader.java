@@ -147,7 +147,8 @@ final class Reader extends Actor {
             }
             return work;
         } catch (KestrelException error) {
-            boolean isToldOfRemoval = isKeptToRemovedNode() && error.getMessage().contains("has left the cluster");
+            boolean isToldOfRemoval =
+                    isKeptToRemovedNode() && error.getMessage().contains("has left the cluster");
             if (!isToldOfRemoval) {
                 check.onError(error, subscriber.isLocated(), subscriber.position(), isTiedToANodeThatKeepsLess());
             }

@@ -29,14 +29,18 @@ public final class Clocks {
 
     /** The batch at that position, which exists by now, has that timestamp. */
     public void requireReached(long timeNs, long position) {
-        lists.since(lists.period()).forEach(voters -> leadNs = Math.max(leadNs, majorityTimeNs(voters) - world.nowNs()));
+        lists.since(lists.period())
+                .forEach(voters -> leadNs = Math.max(leadNs, majorityTimeNs(voters) - world.nowNs()));
         if (timeNs > world.nowNs() + leadNs + TOLERANCE_NS) {
             throw new Violation("the batch at %d has a time that no majority's clocks have reached", position);
         }
     }
 
     private long majorityTimeNs(List<Integer> voters) {
-        long[] timesNs = voters.stream().mapToLong(id -> hosts.get(id).furthestWallTimeNs()).sorted().toArray();
+        long[] timesNs = voters.stream()
+                .mapToLong(id -> hosts.get(id).furthestWallTimeNs())
+                .sorted()
+                .toArray();
         return timesNs[(timesNs.length - 1) / 2];
     }
 }
