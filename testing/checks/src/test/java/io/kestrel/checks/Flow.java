@@ -5,6 +5,7 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.Via;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Key;
@@ -32,7 +33,11 @@ final class Flow implements Publisher.Listener {
 
         /** With a cluster file of its own. */
         Socket(Rig rig, Cluster cluster, Key key) {
-            Program program = rig.outside.start("gateways");
+            this(rig, rig.outside, cluster, key);
+        }
+
+        Socket(Rig rig, Machine host, Cluster cluster, Key key) {
+            Program program = host.start("gateways");
             Connection.Options defaults = Connection.Options.DEFAULTS;
             this.rig = rig;
             this.network = program.host().networks().get();

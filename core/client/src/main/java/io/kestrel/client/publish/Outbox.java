@@ -39,7 +39,7 @@ public final class Outbox {
     /** Entries before this have been reported as unknown. */
     private long givenUp;
 
-    /** The entry that the leader last had to look up. Nothing is sent behind it, as the leader would ignore that. */
+    /** The entry that the leader last had to look up, or -1. The leader ignores all that is sent behind such an entry. */
     private long lookedUp = -1;
 
     public Outbox(Ring ring) {
@@ -96,7 +96,7 @@ public final class Outbox {
      */
     public int sendInto(Pipe pipe, LongPredicate isNeedless) {
         int count = 0;
-        long end = head == lookedUp ? head + 1 : tail;
+        long end = sendableEnd();
         for (int room = pipe.writable(); sent < end; count++) {
             int bytes = requestBytes(sent);
             if (sent < givenUp && isNeedless.test(sent + ENTRY_HEADER_BYTES)) {
@@ -113,12 +113,18 @@ public final class Outbox {
         return count;
     }
 
+    /** Any request that is sent again may need the next look-up. So no more is put at risk than has been settled since the last. */
+    private long sendableEnd() {
+        boolean mayNeedLookUp = head == lookedUp || (lookedUp >= 0 && head < sentBefore);
+        return mayNeedLookUp ? Math.min(tail, head + 1 + (head - lookedUp)) : tail;
+    }
+
     public void resendAll() {
         sentBefore = Math.max(sentBefore, sent);
         sent = head;
     }
 
-    /** Until the oldest request has been answered, it is sent alone. */
+    /** Until the oldest request has been answered, it is sent alone. What is resent behind it then doubles with each round trip. */
     public void awaitLookUp() {
         lookedUp = isEmpty() ? -1 : head;
     }
