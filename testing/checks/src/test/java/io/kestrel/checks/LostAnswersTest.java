@@ -31,8 +31,7 @@ class LostAnswersTest {
                 .toList();
         rig.fabric.throttle(far, 2_500_000, 64 << 10);
         rig.world.runFor(SECOND);
-        Flow other = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, GATEWAYS))
-                .steady(GATEWAYS, 5_000, MS);
+        Flow other = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, GATEWAYS)).steady(GATEWAYS, 5_000, MS);
 
         rig.hosts.forEach(host -> rig.fabric.cut(host, far));
         rig.world.runFor(100 * MS);
