@@ -236,6 +236,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-530: `expire` took the operator's segment size for the nodes'](wrong-530-expire-took-another-segment-size.md)
 - [other-750: `status` hid a wait for a removed voter](other-750-status-hid-a-wait-for-a-removed-voter.md)
 - [other-751: `expire` failed just after an accepted loss](other-751-tools-failed-just-after-a-loss.md)
+- [slow-752: a standby put back one segment a minute](slow-752-a-standby-waited-at-each-segment.md)
 - [wrong-532: a raised budget hid what a silent standby kept](wrong-532-a-raised-budget-hid-a-silent-standby.md)
 - [wrong-534: a store that was made from a backup was called forged at the next loss](wrong-534-a-backups-store-was-forged-at-the-next-loss.md)
 - [wrong-540: a gateway's messages followed its `closed` event](wrong-540-messages-followed-closed.md)

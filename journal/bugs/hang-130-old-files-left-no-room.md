@@ -9,8 +9,11 @@
 **Still open.** The files could be released by the setting and the clock that are in doubt. But if the store has lost those objects, the files are the last copy, and a mistake in either would then delete it.
 The node catches up when the wait ends, and its warning now names the files.
 
-**Weighed again, with no code written.** The store's object `start` and the peers' records say that those segments have expired, but one node's word extends them, so they are no proof. Moving the files into the store would
-need a second kind of object with an expiry of its own, and running past the budget would break its promise.
+**No proof is left.** The store's object `start` and the peers' records say that those segments have expired, but one node's word extends them, so they are no proof. Running past the budget would break its promise, so the node does that only if a majority needs it.
+
+**An attempt that failed.** While room was short, the node was to move each such file into every store, as pieces under `salvage/`, which leave no gap and go by the same rule of age. It would read them back before it deleted the file.
+Such pieces are signed, and are later believed without a seal, so only a file that matches a majority's seal may go there. But a node's seals count as agreed only once its new log has joined the others' chain, and that takes the very room that it lacks.
+So no file moved, and the test still failed. Without that condition, a backup of a fork would be signed as this stream.
 
 **Tests.** In `RetentionGraceTest`: `nodeWhoseOldFilesLeaveItNoRoomNamesThem`, and `nodeWhoseOldFilesLeaveItNoRoomCatchesUpWithNoOperator`, which is expected to fail.
 

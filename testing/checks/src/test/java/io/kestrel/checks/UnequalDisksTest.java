@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Settings;
@@ -30,6 +31,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -139,6 +141,23 @@ class UnequalDisksTest extends UnequalDisksScenario {
         cluster.world.runFor(120 * SECOND);
         assertThat(standby.counter(Counter.COLD_COPIES_MENDED)).isPositive();
         assertThat(standby.counter(Counter.COLD_DAMAGED_SEGMENTS)).isZero();
+    }
+
+    @Test
+    void standbyDoesNotWaitAtEachSegmentForVotersThatMendNone() {
+        begin(new Disaster(4, 3, true));
+        Site standby = addStandby();
+        publish(500);
+        cluster.sites.forEach(site -> site.hold("disk-cold-scrub", 3600 * SECOND));
+        cluster.sites.forEach(site -> site.hold("disk-janitor", 3600 * SECOND));
+        List<Long> lost =
+                LongStream.rangeClosed(1, 8).mapToObj(n -> n * SEGMENT_BYTES).toList();
+
+        lost.forEach(segment -> cluster.bucket.objects().remove(Index.name(segment)));
+        standby.start(members, StartMode.NORMAL);
+        cluster.world.runFor(120 * SECOND);
+
+        assertThat(segmentsIn(cluster.bucket)).containsAll(lost);
     }
 
     @Test

@@ -72,6 +72,7 @@ public final class ScrubSchedule {
     private final Map<Long, Long> referredSinceNs = new HashMap<>();
     private long referredEnd;
     private long referredUntilNs = Long.MIN_VALUE;
+    private long uploadsItselfUntilNs = Long.MIN_VALUE;
     private int chargeBytes = LEAST_CHARGE_BYTES;
 
     public ScrubSchedule(NodeContext node, SmallFiles files) {
@@ -100,13 +101,16 @@ public final class ScrubSchedule {
         }
     }
 
-    /** A standby asks the voters to store that segment. Returns false once they have failed to for too long. */
+    /** A standby asks the voters to store that segment. Returns false once they have failed to for too long, or have just failed so with another. */
     synchronized boolean refer(long segment) {
         long nowNs = node.nowNs();
         referredSinceNs.values().removeIf(sinceNs -> nowNs - sinceNs > MAX_REST_NS);
         referredEnd = segment + segmentBytes;
         referredUntilNs = nowNs + 2 * PeerArchives.MAX_QUERY_GAP_NS;
-        return nowNs - referredSinceNs.computeIfAbsent(segment, _ -> nowNs) < VOTERS_PATIENCE_NS;
+        if (nowNs - referredSinceNs.computeIfAbsent(segment, _ -> nowNs) >= VOTERS_PATIENCE_NS) {
+            uploadsItselfUntilNs = nowNs + VOTERS_PATIENCE_NS;
+        }
+        return nowNs >= uploadsItselfUntilNs;
     }
 
     /** As in this node's accounts: for long enough that every voter asks meanwhile. */
