@@ -6,7 +6,7 @@
 
 **Cause.** After a unanimous election the cold tier was asked whether it is ahead, but no standby was. A follower refused an old leader only by what its start had found committed, and not by what it had learned since.
 
-**Fix.** `StandbyCheck`. A node without a witness listens to the standbys first, and helps to elect no log that lacks what one has committed. If every voter lacks it, they mark their disks as lost until no intact majority is left,
+**Fix.** `RollbackCheck`. A node without a witness listens to the standbys first, and helps to elect no log that lacks what one has committed. If every voter lacks it, they mark their disks as lost until no intact majority is left,
 so the refusal outlasts the standby. A follower that meets an old leader later keeps its log, and says why.
 
 Stopping the winner, as for the cold tier, was rejected: that marks one disk, and the other two still make a majority.

@@ -2,11 +2,21 @@
 
 **Found by** an independent check of the assumptions, by reading. The simulator shows it.
 
-**How it showed.** As [loss-603](loss-603-voters-ignore-a-standby-that-knows-more.md), with only a relay left running. A loss that is accepted with no record of the last one likewise overlooks relays and clients; that part was only read.
+**How it showed.** As [loss-603](loss-603-voters-ignore-a-standby-that-knows-more.md), with only a relay left running.
 
-**Cause.** A reader talks only to a node that serves, and by then the election is over.
+**Cause.** A reader told the nodes nothing of what it had seen. Nor could its bare word count: any holder of a reader's key could then have every disk marked as lost.
 
-**Fix.** None. The standbys' rule does not carry over. A relay or client does not hold `node.key`, so on its bare word any reader could have every disk marked as lost.
-It would have to show a committed marker with the nodes' keyed code, which takes a new message, and readers that keep one. That was not built.
+**Fix.** A current node's `Offer` has a keyed code of its commit position, founders, stream and history (`CommitProofs`). A reader repeats the last one in each `Demand`, and `RollbackCheck` treats it as it does a standby's commit.
+Only nodes can make a proof, and a true one refuses no rightful leader, so the model's rules stand. A node that counts already ignores proofs. No wait was added: the check listens for 250 ms, and a reader retries every 160 ms.
 
-**Test.** `RollbackBesideStandbyTest.votersDoNotGoOnFromLessThanTheirRelayHas`, which is expected to fail.
+A reader keeps the last proof, not the highest. Otherwise one that had missed a rollback would stop the cluster at some later power loss.
+
+**Test.** `RollbackBesideReaderTest`, which also has a forged proof, an earlier stream's and a drill's, and `CopiedFolderIT.subscriberRevealsARollbackThatTheFoldersDoNotShow`.
+The tests of a rollback that nobody sees now stop their relay first, as it gave 25 of them away.
+
+**Cost.** 8 more bytes and one AES block in an offer, and 16 bytes in a demand.
+
+**Still open.**
+
+- **Gateways hold no proof.** An acknowledgment has no room for one, so it would take a new answer on every message's path, or a periodic datagram to each gateway. That is possible, and was not built. Nor do readers of shared memory or of a relay hold one, though their relay does.
+- **A proof of a later history is ignored.** So a loss can still be accepted on folders from before an unrecorded one. A drill's history is a later one of the same stream too, and a relay that had followed it would otherwise stop the real cluster.

@@ -182,6 +182,8 @@
         <field name="isStandby" id="71" type="int8" description="The sender is a node without a vote, so its copy takes nothing from the log's writes"/>
     <field name="relayAddress" id="84" type="int64" description="Where the sender listens, if it is a relay"/>
     <field name="leastRoundTripUs" id="72" type="int32" description="From a standby or a relay, which is paced if that is long; otherwise 0"/>
+    <field name="provenCommit" id="12" type="int64" sinceVersion="8" description="The commit in the last offer that had a proof; otherwise 0"/>
+    <field name="commitProof" id="13" type="int64" sinceVersion="8"/>
   </sbe:message>
   <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its path, if it is a relay, and its history">
     <field name="session" id="1" type="int64"/>
@@ -201,6 +203,7 @@
     <field name="confirmedAgoMs" id="14" type="int16" description="The commit covers all that was committed until so long before timeNs; negative if that is not known"/>
     <field name="bootTimeNs" id="20" type="int64" description="As timeNs, by the clock that counts sleep, which committedNs goes by"/>
     <field name="streamId" id="15" type="int64"/>
+    <field name="commitProof" id="16" type="int64" sinceVersion="8" description="From a current node, the nodes' keyed code for the commit; otherwise 0"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>

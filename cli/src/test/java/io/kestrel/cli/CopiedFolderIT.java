@@ -27,6 +27,30 @@ class CopiedFolderIT {
         }
     }
 
+    /** The old bytes go back into the same files, beside the present anchor, so nothing marks a folder as a copy. */
+    @Test
+    void subscriberRevealsARollbackThatTheFoldersDoNotShow() throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            cluster.publish(1, "kept\n");
+            rebootAll(cluster, "cp -a $0 $0.old && rm $0.old/anchor-*");
+            cluster.awaitHealthy();
+            cluster.publish(1, "rolled back\n");
+            try (Run subscriber = cluster.run("sub", "--from", "start", "--via", "udp")) {
+                Run.until("it has read all", () -> subscriber.stdout().contains("rolled back"));
+
+                rebootAll(cluster, "cp -r $0.old/. $0");
+
+                cluster.await(
+                        "most disks are known to be old",
+                        answers -> answers.nodes().stream()
+                                        .filter(node -> node.isPresent() && node.get().disk() == DiskState.LOST)
+                                        .count()
+                                >= 2);
+                assertThat(cluster.ids()).anyMatch(id -> cluster.node(id).stderr().contains("has proven"));
+            }
+        }
+    }
+
     @Test
     void movedFoldersWaitAsStatusExplainsAndGoOnWithoutAJumpOnTheOperatorsWord() throws Exception {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {

@@ -291,7 +291,8 @@ public final class Node implements AutoCloseable {
                 node.link(),
                 null,
                 settings.multicastGroupOf(node.slot()),
-                node.outdatedClients());
+                node.outdatedClients(),
+                node.provenCommit());
         Feed[] feeds = feedSockets.entrySet().stream()
                 .map(bound -> new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters))
                 .toArray(Feed[]::new);

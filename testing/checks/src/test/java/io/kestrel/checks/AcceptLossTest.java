@@ -397,6 +397,7 @@ class AcceptLossTest {
         restoreOldCopiesEverywhere();
         long storedEnd = (long) cluster.bucket.objects().size() / 2 * Disaster.SEGMENT_BYTES;
 
+        cluster.stopRelayThatWouldRevealARollback();
         cluster.sites.forEach(Site::start);
         cluster.requireNoLeaderForAWhile();
 
@@ -428,6 +429,7 @@ class AcceptLossTest {
     void storeThatIsOutDelaysTheProofButNotTheElection() {
         restoreOldCopiesEverywhere();
         cluster.bucket.trouble(_ -> true, 1, 0);
+        cluster.stopRelayThatWouldRevealARollback();
         cluster.sites.forEach(Site::start);
         cluster.awaitHealthy();
 

@@ -136,6 +136,7 @@ class ColdCheckTest extends LossScenario {
         writer.publish(300);
         cluster.world.runFor(SECOND);
         site(0).kill();
+        cluster.stopRelayThatWouldRevealARollback();
         site(1).comeBackWith(old);
         cluster.bucket.trouble(_ -> true, 1, 0);
 
@@ -161,6 +162,7 @@ class ColdCheckTest extends LossScenario {
         writer.publish(300).program.kill();
         cluster.world.runFor(SECOND);
         others.forEach(Site::wipe);
+        cluster.stopRelayThatWouldRevealARollback();
         vouched.comeBackWith(old);
         vouched.start(cluster.cluster, StartMode.TRUST_DISK);
         others.forEach(other -> cluster.fabric.mend(other.host, woken.host));
@@ -210,6 +212,7 @@ class ColdCheckTest extends LossScenario {
         List<Folder> copies = cluster.sites.stream().map(Site::backUp).toList();
         writer.publish(2000);
         cluster.world.runFor(SECOND);
+        cluster.stopRelayThatWouldRevealARollback();
         cluster.sites.forEach(site -> site.comeBackWith(copies.get(site.id)));
         cluster.bucket.objects().keySet().removeIf(name -> {
             long segment = Index.segmentOf(name) / SEGMENT_BYTES;

@@ -421,6 +421,11 @@ final class Disaster {
         }
     }
 
+    /** For a test of what happens when no reader can prove that the nodes lack commits. */
+    void stopRelayThatWouldRevealARollback() {
+        relay.kill();
+    }
+
     /** A cluster that is formatted again uses positions again. */
     void forgetStream() {
         byPosition.clear();

@@ -71,6 +71,7 @@ class OldCopiesTest extends LossScenario {
         writer.publish(100).program.kill();
         cluster.world.runFor(SECOND);
         Folder latest = site(2).backUp();
+        cluster.stopRelayThatWouldRevealARollback();
         cluster.sites.forEach(site -> site.comeBackWith(old.get(site.id)));
         cluster.sites.forEach(Site::start);
         cluster.awaitHealthy();
@@ -302,6 +303,7 @@ class OldCopiesTest extends LossScenario {
     }
 
     private void startAllOn(List<Folder> folders) {
+        cluster.stopRelayThatWouldRevealARollback();
         cluster.sites.forEach(site -> site.comeBackWith(folders.get(site.id)));
         cluster.sites.forEach(Site::start);
         cluster.awaitHealthy();
@@ -331,6 +333,7 @@ class OldCopiesTest extends LossScenario {
         writer.program.kill();
         current = cluster.sites.stream().map(Site::backUp).toList();
         cluster.bucket.trouble(_ -> true, 1, 0);
+        cluster.stopRelayThatWouldRevealARollback();
         cluster.sites.forEach(site -> site.comeBackWith(old.get(site.id)));
         cluster.sites.forEach(Site::start);
         cluster.awaitHealthy();

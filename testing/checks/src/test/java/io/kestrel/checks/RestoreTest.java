@@ -171,6 +171,7 @@ class RestoreTest extends LossScenario {
         cluster.world.runFor(SECOND);
         assertThat(site(0).state().durable()).isLessThan(lastSegment + SEGMENT_BYTES);
         Folder current = site(0).backUp();
+        cluster.stopRelayThatWouldRevealARollback();
         cluster.sites.forEach(site -> site.comeBackWith(backups.get(site.id)));
         cluster.sites.forEach(Site::start);
         Disaster.Writer meanwhile = cluster.writer(3).publish(200);

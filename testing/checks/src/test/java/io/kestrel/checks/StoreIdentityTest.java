@@ -294,6 +294,7 @@ class StoreIdentityTest {
         restartAll(cluster.cluster);
         publish(3000);
 
+        cluster.stopRelayThatWouldRevealARollback();
         for (Site site : cluster.sites) {
             site.comeBackWith(backups.get(site.id));
             site.mounted = site == first ? underneath : bareMountPoint();

@@ -186,6 +186,7 @@ class StoredTailTest {
         List<Folder> snapshots = cluster.sites.stream().map(Site::backUp).toList();
         writer.publish(10);
         operator.seal();
+        cluster.stopRelayThatWouldRevealARollback();
         cluster.sites.forEach(site -> site.comeBackWith(snapshots.get(site.id)));
         cluster.sites.forEach(Site::start);
         Writer early = cluster.writer(2);

@@ -384,7 +384,11 @@ class TakeOverTest extends StandbyScenario {
 
         secondSite.getFirst().kill();
         cluster.sites.forEach(site -> site.comeBackWith(snapshots.get(site.id)));
+        cluster.stopRelayThatWouldRevealARollback();
+        program.pause();
         cluster.sites.forEach(Site::start);
+        cluster.awaitHealthy();
+        program.resume();
 
         cluster.await("it knows the founders again", () -> relay.cluster().ids().equals(List.of(0, 1, 2)));
     }

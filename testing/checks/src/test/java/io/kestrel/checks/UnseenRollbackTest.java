@@ -107,6 +107,7 @@ class UnseenRollbackTest extends LossScenario {
         begin(1, false);
         List<Folder> snapshots = cluster.sites.stream().map(Site::backUp).toList();
         writer.publish(messagesMeanwhile);
+        cluster.stopRelayThatWouldRevealARollback();
         cluster.sites.forEach(site -> site.comeBackWith(snapshots.get(site.id)));
         cluster.sites.forEach(Site::start);
     }
@@ -155,6 +156,7 @@ class UnseenRollbackTest extends LossScenario {
     private void publishAndRollTheFirstNodeBack(int messages, Folder snapshot) {
         assertThat(writer.publish(messages).failures).isEmpty();
         site(1).kill();
+        cluster.stopRelayThatWouldRevealARollback();
         site(0).comeBackWith(snapshot);
     }
 

@@ -199,6 +199,7 @@ final class SourceListener implements Socket.Listener {
 
         if (!source.isOfOtherHistory) {
             flow.recordCommit(source, offer.knownCommit(), offer.bootTimeNs());
+            statusSender.keepProofOf(offer);
         }
         if (source == sourceSelector.active() && offer.flow() == flow.id() && flow.isOn()) {
             if (source.has(Feeds.STUCK)) {

@@ -6,6 +6,7 @@ import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.DemandEncoder;
+import io.kestrel.transport.wire.OfferDecoder;
 import java.util.concurrent.TimeUnit;
 
 /** What an {@link Upstream} tells its sources of its progress, its room and its gaps, and when. */
@@ -40,6 +41,8 @@ final class StatusSender {
     /** To the active source; 0 unless the reader is a standby or a relay. */
     long leastRoundTripNs;
 
+    private long provenCommit;
+    private long commitProof;
     private long toldReceived;
     private long toldLimit;
     private long toldNs;
@@ -59,6 +62,14 @@ final class StatusSender {
         this.receiveWindow = receiveWindow;
         this.filter = filter;
         this.replayReader = replayReader;
+    }
+
+    /** Every demand repeats the last proof of a commit, so that nodes whose volumes were rolled back learn what they lack. */
+    void keepProofOf(OfferDecoder offer) {
+        if (offer.commitProof() != 0 && offer.commitProof() != OfferDecoder.commitProofNullValue()) {
+            provenCommit = offer.commit();
+            commitProof = offer.commitProof();
+        }
     }
 
     void onNewFlow() {
@@ -128,6 +139,8 @@ final class StatusSender {
                 .flow(flow)
                 .history(filter.historyId())
                 .readPosition(readPosition)
+                .provenCommit(provenCommit)
+                .commitProof(commitProof)
                 .membersVersion(membersVersion)
                 .relayAddress(relayAddress)
                 .isStandby(Wire.flag(isStandby))

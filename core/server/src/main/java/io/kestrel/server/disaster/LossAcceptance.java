@@ -52,7 +52,7 @@ public final class LossAcceptance {
     private final LossRefusals refusals;
     private final OtherHistories otherHistories;
     private final FounderChoice founderChoice;
-    private final StandbyCheck standbyCheck;
+    private final RollbackCheck rollbackCheck;
     private final StartMode mode;
     private final MemberTracker members;
     private final ForkCheck forkCheck;
@@ -107,7 +107,7 @@ public final class LossAcceptance {
         this.otherHistories = new OtherHistories(node, replica, election, announcer);
         this.survey = new MemberSurvey(node, peers.network, replica, members, announcer.absentAfterNs());
         this.founderChoice = new FounderChoice(node, replica, members, announcer, survey, forkCheck, refusals, mode);
-        this.standbyCheck = new StandbyCheck(node, replica, election, announcer.absentAfterNs());
+        this.rollbackCheck = new RollbackCheck(node, replica, election, announcer.absentAfterNs());
         this.awaitsRollCall = storage::awaitsRollCall;
         this.stop = stop;
         this.hasLostBallot = storage.identity.found() == null;
@@ -144,9 +144,9 @@ public final class LossAcceptance {
         return announcer.inStanding(replica.history(), nowNs);
     }
 
-    /** See {@link StandbyCheck}. */
-    public boolean standbysObjectTo(LogEnd log) {
-        return standbyCheck.objectsTo(log);
+    /** See {@link RollbackCheck}. */
+    public boolean mayBeRolledBack(LogEnd log) {
+        return rollbackCheck.objectsTo(log);
     }
 
     public void poll(long nowNs) {
@@ -176,7 +176,7 @@ public final class LossAcceptance {
             announcer.announce(own, peer -> !refusals.holdsWhatWasGivenUp(peer), nowNs);
             refusals.requireUsableCopy(nowNs);
             List<Announcement> answering = announcer.present(own, nowNs);
-            standbyCheck.review(answering, nowNs);
+            rollbackCheck.review(answering, nowNs);
             Survivors survivors =
                     Survivors.of(answering, node.id(), nextVoters(), it -> it.namedVoters() == own.namedVoters());
             if (own.hasLeader() || !meet(announcer.ofOtherHistories(own.history(), nowNs), survivors, nowNs)) {

@@ -16,6 +16,7 @@ import io.kestrel.server.link.MeteredSocket;
 import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.replay.StrideCache;
 import io.kestrel.server.runtime.OutdatedClients;
+import io.kestrel.server.runtime.ProvenCommit;
 import io.kestrel.server.runtime.SharedStream;
 import io.kestrel.server.runtime.VersionMismatchLog;
 import io.kestrel.transport.Acceptor;
@@ -69,7 +70,7 @@ public final class Feed implements Worker {
     /** The link's bucket holds little, so a feed that waits for it must look often. */
     private static final long LINK_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
-    /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. Only a relay's first feed {@code tellsNodes} of revocations. {@code multicastGroup} is 0 unless a node multicasts. Only a node has {@code outdatedClients}. */
+    /** Where the feed stands in the cluster. {@code link} is null on a relay, whose link no publisher waits for. Only a relay's first feed {@code tellsNodes} of revocations. {@code multicastGroup} is 0 unless a node multicasts. Only a node has {@code outdatedClients} and a {@code provenCommit}. */
     public record Station(
             Key key,
             MemberDirectory directory,
@@ -83,7 +84,8 @@ public final class Feed implements Worker {
             LinkScheduler link,
             ChunkDigests digests,
             long multicastGroup,
-            OutdatedClients outdatedClients) {}
+            OutdatedClients outdatedClients,
+            ProvenCommit provenCommit) {}
 
     final Wire wire;
     /** How much of the stream fills a datagram. */
@@ -128,6 +130,9 @@ public final class Feed implements Worker {
     private final Socket.Listener receiver = this::onDatagram;
     private final DemandDecoder demand = new DemandDecoder();
     private final OfferEncoder offer = new OfferEncoder();
+
+    /** Null on a relay. */
+    private final CommitProofs proofs;
 
     /** This relay's ID, and then those of the relays that its stream has come through. A node has none. */
     private volatile int[] relays = {};
@@ -189,6 +194,7 @@ public final class Feed implements Worker {
                 ? new MulticastSender(this, key, station.multicastGroup, host.random(), nowNs)
                 : null;
         this.hintMac = new PacketMac(feedGroup.cookies.derive("reject"));
+        this.proofs = isRelay() ? null : new CommitProofs(station);
         this.auth = isRelay()
                 ? new RelayAuth(this, station, network.open(0), host.random().nextLong())
                 : new NodeAuth(this, key, station.replicatedState.revokedKeys(), station.outdatedClients);
@@ -339,6 +345,9 @@ public final class Feed implements Worker {
         if (type == DemandDecoder.TEMPLATE_ID && wire.read(demand)) {
             subscriberSession.onDemand(demand, nowNs);
             subscriberSessions.onDemand(subscriberSession);
+            if (proofs != null) {
+                proofs.onDemand(demand);
+            }
             if (demand.wantsOffer() != 0) {
                 sendOffer(subscriberSession, demand.timeNs());
                 if (subscriberSession.member != null) {
@@ -425,6 +434,7 @@ public final class Feed implements Worker {
                 .session(subscriberSession.session.id())
                 .oldest(oldestFor(subscriberSession.session))
                 .commit(commit)
+                .commitProof(proofs != null && currentForNs > 0 ? proofs.issue(history.id(), commit) : 0)
                 .sent(subscriberSession.sent())
                 .serial(feedGroup.nextOfferSerial())
                 .streamId(terms.streamId())

@@ -141,7 +141,8 @@ public final class Relay implements AutoCloseable {
                         null,
                         digests,
                         0,
-                        null);
+                        null,
+                null);
                 senders.add(new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters));
             }
             List<Long> feeds = new ArrayList<>(upstreams);

@@ -235,7 +235,7 @@ final class RoleSwitch implements Election.Member {
 
     @Override
     public boolean objectsTo(LogEnd log) {
-        return log.position() < replica.logBreak().statedCommit() || lossAcceptance.standbysObjectTo(log);
+        return log.position() < replica.logBreak().statedCommit() || lossAcceptance.mayBeRolledBack(log);
     }
 
     @Override

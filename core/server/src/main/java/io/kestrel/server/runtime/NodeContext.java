@@ -36,6 +36,7 @@ public record NodeContext(
         Counters counters,
         LinkScheduler link,
         OutdatedClients outdatedClients,
+        ProvenCommit provenCommit,
         Set<Integer> greetedBy) {
     public NodeContext(Host host, Cluster cluster, Key key, int id, Counters counters) {
         this(
@@ -51,6 +52,7 @@ public record NodeContext(
                         counters,
                         host.clock().nanoTime()),
                 new OutdatedClients(key),
+                new ProvenCommit(),
                 ConcurrentHashMap.newKeySet());
     }
 

@@ -15,21 +15,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out from the standbys whether the voters' volumes have been rolled back, which to the voters themselves looks like a power loss.
+ * Finds out from the standbys and the readers whether the voters' volumes have been rolled back, which to the voters themselves looks like a power loss.
  *
- * <p>The check lasts from a start that no witness bears out until a leader has admitted the node. The node first gives the standbys time
- * to answer, and then helps to elect no log that lacks what one of them has committed. That refuses no rightful leader, which has all that
- * is committed. If every voter lacks it, the node marks its disk as {@code --from-backup} would have.
+ * <p>The check lasts from a start that no witness bears out until a leader has admitted the node. The node first gives the others time
+ * to speak, and then helps to elect no log that lacks what a standby has committed, or a reader has proven to be committed. That refuses no
+ * rightful leader, which has all that is committed. If every voter lacks it, the node marks its disk as {@code --from-backup} would have.
  */
-final class StandbyCheck {
-    private static final Logger LOG = LoggerFactory.getLogger(StandbyCheck.class);
+final class RollbackCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(RollbackCheck.class);
     private static final long NOT_YET = Long.MAX_VALUE;
 
     private final NodeContext node;
     private final Replica replica;
     private final Election election;
     private final long absentAfterNs;
-    /** A standby that is newer than this folder is unknown until it greets the node. Whoever vouches for a disk says that there is none. */
+    /** A reader, or a standby that is newer than this folder, is unknown until it greets the node. Whoever vouches for a disk says that there is none. */
     private final long waitForUnknownNs;
 
     private final long history;
@@ -43,7 +43,7 @@ final class StandbyCheck {
     private long lackingSinceNs = NOT_YET;
     private boolean hasReported;
 
-    StandbyCheck(NodeContext node, Replica replica, Election election, long absentAfterNs) {
+    RollbackCheck(NodeContext node, Replica replica, Election election, long absentAfterNs) {
         this.node = node;
         this.replica = replica;
         this.election = election;
@@ -89,11 +89,7 @@ final class StandbyCheck {
         }
         if (!hasReported) {
             hasReported = true;
-            LOG.warn(
-                    "Standby {} has the stream committed up to position {}, and no voter that answers has, so none of them may lead. Start the"
-                            + " voters that are down, on their latest folders. If there are none, accept the loss with --voters, and name that standby there",
-                    furthest.node(),
-                    replica.history().positionOf(furthest.committedEnd()));
+            report(voters);
         }
         // Any minority may lag, so the lack shows a rollback only if the disks that seem intact are a majority.
         long intact =
@@ -107,7 +103,31 @@ final class StandbyCheck {
         }
     }
 
+    private void report(List<Announcement> voters) {
+        if (voters.stream().allMatch(it -> lacksStandbysCommits(it.log()))) {
+            LOG.warn(
+                    "Standby {} has the stream committed up to position {}, and no voter that answers has, so none of them may lead. Start the"
+                            + " voters that are down, on their latest folders. If there are none, accept the loss with --voters, and name that standby there",
+                    furthest.node(),
+                    replica.history().positionOf(furthest.committedEnd()));
+        } else {
+            LOG.warn(
+                    "A relay or subscriber has proven that the stream was committed up to position {}, and no voter that answers has that much, so"
+                            + " none of them may lead. Start the voters that are down, on their latest folders. If there are none, start"
+                            + " each node with --from-backup, and accept the loss",
+                    replica.history().positionOf(provenEnd()));
+        }
+    }
+
     private boolean lacksCommits(LogEnd log) {
+        return lacksStandbysCommits(log) || log.position() < provenEnd();
+    }
+
+    private long provenEnd() {
+        return node.provenCommit().endIn(node.identity(replica.replicatedState.streamId(), history));
+    }
+
+    private boolean lacksStandbysCommits(LogEnd log) {
         return furthest != null
                 && (log.position() < furthest.committedEnd()
                         || log.epoch() < furthest.commit().epoch());
