@@ -481,6 +481,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-617: a second restore gave up an absent node](loss-617-a-second-restore-gave-up-an-absent-node.md)
 - [loss-619: `last-loss` did not make a restore wait for an absent node](loss-619-last-loss-did-not-make-a-restore-wait.md)
 - [loss-620: completing a founding gave up an absent founder](loss-620-completing-a-founding-gave-up-an-absent-founder.md)
+- [loss-730: completing a founding gave up a node that had joined later](loss-730-completing-a-founding-gave-up-a-latecomer.md)
 - [hang-724: a restored folder called the flag left over](hang-724-a-restored-folder-called-the-flag-left-over.md)
 - [hang-618: a voter that was only behind marked its disk as lost](hang-618-a-lagging-voter-marked-its-disk.md)
 - [hang-633: a damaged segment in a larger disk's log was never mended](hang-633-salvage-missed-a-larger-disk.md)

@@ -10,6 +10,7 @@ import io.kestrel.client.status.NodeState;
 import io.kestrel.log.From;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Folder;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +60,45 @@ class InterruptedLossTest {
                 () -> site(2).state().history() > 0 && !site(2).is(NodeState.Role.RECOVERING));
 
         goOnWithoutNodeTwoAndRestoreBesideIt(backup);
+    }
+
+    @Test
+    void secondRestoreOfFiveWaitsForAnAbsentNodeThatJoinedAfterTheFounding() {
+        Disaster five = new Disaster(1, 5, false);
+        List<Site> sites = five.sites;
+        five.writer(1).publish(2000).program.kill();
+        five.world.runFor(SECOND);
+        List<Folder> backups = sites.stream().map(Site::backUp).toList();
+        Runnable restore = () -> {
+            sites.subList(1, 3).forEach(Site::wipe);
+            sites.subList(1, 3).forEach(Site::start);
+            sites.get(0).comeBackWith(backups.get(0));
+            sites.get(0).start(five.cluster, StartMode.ACCEPT_LOSS);
+        };
+        Site founder = sites.get(3);
+        Site latecomer = sites.get(4);
+        sites.forEach(Site::wipe);
+        founder.comeBackWith(backups.get(3));
+        founder.start(five.cluster, StartMode.NORMAL.fromBackup());
+        restore.run();
+        five.await("it is a founder", () -> founder.state().history() > 0 && !founder.is(NodeState.Role.RECOVERING));
+        founder.kill();
+        five.awaitHealthy();
+        latecomer.start();
+        five.awaitHealthy();
+        Writer later = five.writer(2).publish(10);
+        five.world.runFor(SECOND);
+        latecomer.kill();
+        five.relay.kill();
+
+        restore.run();
+        founder.start();
+
+        assertThat(five.world.runUntil(five::hasLeader, 25 * SECOND)).isFalse();
+        latecomer.start();
+        five.awaitHealthy();
+        assertThat(five.reader(From.START).awaitOrError(later.acknowledged.lastKey()).delivered)
+                .containsAllEntriesOf(later.acknowledged);
     }
 
     private void goOnWithoutNodeTwoAndRestoreBesideIt(Folder backup) {

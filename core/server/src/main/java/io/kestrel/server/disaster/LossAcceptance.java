@@ -21,6 +21,7 @@ import io.kestrel.transport.wire.RevocationsDecoder;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -287,7 +288,7 @@ public final class LossAcceptance {
 
     private boolean mayGiveUpAbsent(Survivors survivors) {
         List<Integer> absent = founderChoice.absentMembers(survivors);
-        String reason = absent.isEmpty() || hasEveryFounder(survivors) ? null : reasonToWaitFor(absent, survivors);
+        String reason = absent.isEmpty() || completesAnUnusedHistory(survivors) ? null : reasonToWaitFor(absent, survivors);
         if (reason != null && survivors.areAMajority() && !reason.equals(lastReasonToWait)) {
             lastReasonToWait = reason;
             LOG.warn("{}", reason);
@@ -295,9 +296,16 @@ public final class LossAcceptance {
         return reason == null;
     }
 
-    /** Then the absent nodes were given up at that founding. An absent founder may have gone on, unknown to the others. */
-    private boolean hasEveryFounder(Survivors survivors) {
+    /**
+     * Then the absent nodes were given up at that founding, and cannot have gained anything since. A history's first commit takes a
+     * majority of founders, so too few may be left beside those whose intact logs have nothing of it.
+     */
+    private boolean completesAnUnusedHistory(Survivors survivors) {
+        LogEnd start = LogEnd.founding(replica.history());
+        IntPredicate hasNothingOfIt = slot -> survivors.present().stream()
+                .anyMatch(it -> it.slot() == slot && it.disk() == DiskState.INTACT && !start.isBehind(it.log()));
         return completing.founders().stream().anyMatch(founder -> founder != 0)
+                && !survivors.members().hasMajorityThat(slot -> completing.founder(slot) != 0 && !hasNothingOfIt.test(slot))
                 && founderChoice.absent(completing.founders()).containsAll(founderChoice.absent(survivors.nonces()));
     }
 
