@@ -455,6 +455,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-295: after a loss, an operator could not read without a majority](other-295-no-reading-without-a-majority-after-a-loss.md)
 - [other-296: a legal hold on a segment's index did not keep its data](other-296-a-hold-on-an-index-lost-its-data.md)
 - [other-297: a standby writes to the cold store](other-297-a-standby-writes-to-the-store.md)
+- [other-731: a refused start with `--moved` cleared a copy's mark](other-731-a-refused-start-cleared-a-copys-mark.md)
 - [other-298: two steps for a lost site were refused as written](other-298-steps-for-a-lost-site-were-refused.md)
 - [other-299: the Python reader printed `None` for each filtered message](other-299-python-printed-none.md)
 - [other-430: one FIX broker's backlog got another disconnected](other-430-a-busy-fix-broker-disconnected-another.md)

@@ -83,6 +83,16 @@ class DrillBesideClusterTest extends StandbyScenario {
     }
 
     @Test
+    void copiesStayMarkedAsSuchAfterAStartWithMovedWasRefused() {
+        copiesOfFilesDoNotGoOnAsAfterAPowerLossThoughTheyAreCalledMoved();
+        cluster.sites.forEach(site -> site.comeBackWith(spares.get(site.id).backUp()));
+
+        cluster.sites.forEach(Site::start);
+
+        assertThat(cluster.sites).allMatch(site -> site.state().disk() == DiskState.COPIED);
+    }
+
+    @Test
     void founderGetsANewAddressBesideAListedStandbyWhichNeedNotStayListed() {
         begin(false);
         cluster.sites.getLast().kill();

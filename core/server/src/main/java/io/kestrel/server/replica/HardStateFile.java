@@ -133,13 +133,13 @@ public final class HardStateFile {
     }
 
     /**
-     * From the next save on, the folder is of the cluster file's founders, unless it has a mark that a later start may take back. A disk that may be current and comes from other founders
+     * A disk that may be current and comes from other founders
      * means either a founder's new address, or a snapshot of a cluster that still runs. Only in the first are the log's added members
      * this cluster's own, so this throws unless the cluster file lists them.
      *
      * @param logged the log's latest list, or null
      */
-    void adoptFounders(DiskState disk, MemberList logged) {
+    void requireOwnMembers(DiskState disk, MemberList logged) {
         if (founders != (int) cluster.membersChecksum() && disk == DiskState.INTACT && logged != null) {
             List<String> unlisted = logged.members().stream()
                     .filter(member ->
@@ -153,6 +153,10 @@ public final class HardStateFile {
                                 + " has a new address, list them under `added` instead.");
             }
         }
+    }
+
+    /** From the next save on, the folder is of the cluster file's founders, unless it has a mark that a later start may take back. */
+    void adoptFounders() {
         adoptsFounders = true;
     }
 

@@ -268,7 +268,7 @@ public final class NodeStorage implements AutoCloseable {
             segments.setUnexpiredAside();
         }
         startup.begin();
-        identity.adoptFounders(state().disk(), replicatedState.members().latest());
+        identity.adoptFounders();
         if (guard != null && startup.standing().isWitnessed() && witness.clearedStore() == storeHash()) {
             guard.resumeWriting();
         }
