@@ -455,7 +455,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-295: after a loss, an operator could not read without a majority](other-295-no-reading-without-a-majority-after-a-loss.md)
 - [other-296: a legal hold on a segment's index did not keep its data](other-296-a-hold-on-an-index-lost-its-data.md)
 - [other-297: a standby writes to the cold store](other-297-a-standby-writes-to-the-store.md)
-- [other-731: a refused start with `--moved` cleared a copy's mark](other-731-a-refused-start-cleared-a-copys-mark.md)
 - [other-298: two steps for a lost site were refused as written](other-298-steps-for-a-lost-site-were-refused.md)
 - [other-299: the Python reader printed `None` for each filtered message](other-299-python-printed-none.md)
 - [other-430: one FIX broker's backlog got another disconnected](other-430-a-busy-fix-broker-disconnected-another.md)
@@ -483,6 +482,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-619: `last-loss` did not make a restore wait for an absent node](loss-619-last-loss-did-not-make-a-restore-wait.md)
 - [loss-620: completing a founding gave up an absent founder](loss-620-completing-a-founding-gave-up-an-absent-founder.md)
 - [loss-730: completing a founding gave up a node that had joined later](loss-730-completing-a-founding-gave-up-a-latecomer.md)
+- [loss-731: a refused start with `--moved` cleared a copy's mark](loss-731-a-refused-start-cleared-a-copys-mark.md)
+- [loss-732: `last-loss` was ignored with a cold tier](loss-732-last-loss-was-ignored-with-a-cold-tier.md)
 - [hang-724: a restored folder called the flag left over](hang-724-a-restored-folder-called-the-flag-left-over.md)
 - [hang-618: a voter that was only behind marked its disk as lost](hang-618-a-lagging-voter-marked-its-disk.md)
 - [hang-633: a damaged segment in a larger disk's log was never mended](hang-633-salvage-missed-a-larger-disk.md)

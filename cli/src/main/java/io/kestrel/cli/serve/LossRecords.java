@@ -49,8 +49,9 @@ final class LossRecords {
             lastLoss.requireWritable();
         }
         usedFlag.requireWritable();
-        StartMode noted = mode.withRecords(trustsHistory, hasColdTier ? History.ORIGINAL : lastLoss.read());
-        History pending = hasColdTier ? History.ORIGINAL : lastLoss.pending().read();
+        // A cold store that was set up since an earlier loss may have no record of it.
+        StartMode noted = mode.withRecords(trustsHistory, lastLoss.read());
+        History pending = lastLoss.pending().read();
         return pending.id() > noted.lastLoss().id() ? noted.withPendingLoss(pending) : noted;
     }
 
