@@ -43,10 +43,12 @@ class CopiedFolderIT {
                 cluster.await(
                         "most disks are known to be old",
                         answers -> answers.nodes().stream()
-                                        .filter(node -> node.isPresent() && node.get().disk() == DiskState.LOST)
+                                        .filter(node ->
+                                                node.isPresent() && node.get().disk() == DiskState.LOST)
                                         .count()
                                 >= 2);
-                assertThat(cluster.ids()).anyMatch(id -> cluster.node(id).stderr().contains("has proven"));
+                assertThat(cluster.ids())
+                        .anyMatch(id -> cluster.node(id).stderr().contains("has proven"));
             }
         }
     }

@@ -167,7 +167,9 @@ class RollbackBesideReaderTest extends LossScenario {
         }
 
         assertThat(forger.sessions).isNotEmpty();
-        rig.await("one leads", () -> Stream.of(rig.nodes).anyMatch(node -> node.state().role() == Role.LEADER));
+        rig.await(
+                "one leads",
+                () -> Stream.of(rig.nodes).anyMatch(node -> node.state().role() == Role.LEADER));
     }
 
     private void goOnFromSnapshots(boolean hasColdTier) {

@@ -288,7 +288,8 @@ public final class LossAcceptance {
 
     private boolean mayGiveUpAbsent(Survivors survivors) {
         List<Integer> absent = founderChoice.absentMembers(survivors);
-        String reason = absent.isEmpty() || completesAnUnusedHistory(survivors) ? null : reasonToWaitFor(absent, survivors);
+        String reason =
+                absent.isEmpty() || completesAnUnusedHistory(survivors) ? null : reasonToWaitFor(absent, survivors);
         if (reason != null && survivors.areAMajority() && !reason.equals(lastReasonToWait)) {
             lastReasonToWait = reason;
             LOG.warn("{}", reason);
@@ -305,7 +306,9 @@ public final class LossAcceptance {
         IntPredicate hasNothingOfIt = slot -> survivors.present().stream()
                 .anyMatch(it -> it.slot() == slot && it.disk() == DiskState.INTACT && !start.isBehind(it.log()));
         return completing.founders().stream().anyMatch(founder -> founder != 0)
-                && !survivors.members().hasMajorityThat(slot -> completing.founder(slot) != 0 && !hasNothingOfIt.test(slot))
+                && !survivors
+                        .members()
+                        .hasMajorityThat(slot -> completing.founder(slot) != 0 && !hasNothingOfIt.test(slot))
                 && founderChoice.absent(completing.founders()).containsAll(founderChoice.absent(survivors.nonces()));
     }
 

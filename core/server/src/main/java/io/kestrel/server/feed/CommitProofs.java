@@ -51,7 +51,8 @@ final class CommitProofs {
         if (macs == null || stream != keyedStream) {
             keyedStream = stream;
             macs = station.key().roots().accepted().stream()
-                    .map(root -> new BlockMac(root.derive("commits", station.key().clusterId(), founders, stream)))
+                    .map(root ->
+                            new BlockMac(root.derive("commits", station.key().clusterId(), founders, stream)))
                     .toArray(BlockMac[]::new);
         }
         return macs;

@@ -142,7 +142,7 @@ public final class Relay implements AutoCloseable {
                         digests,
                         0,
                         null,
-                null);
+                        null);
                 senders.add(new Feed(host, settings, bound.getKey(), bound.getValue(), station, archive, counters));
             }
             List<Long> feeds = new ArrayList<>(upstreams);

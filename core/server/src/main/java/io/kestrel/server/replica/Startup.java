@@ -168,7 +168,8 @@ final class Startup implements Recovery.Listener {
             // Nothing is recorded, so a supervisor's next start with the flag is refused too.
             throw new KestrelException(Standing.Remark.EARLY_MOVED.text);
         }
-        hardStateFile.requireOwnMembers(standing.state().disk(), replicatedState.members().latest());
+        hardStateFile.requireOwnMembers(
+                standing.state().disk(), replicatedState.members().latest());
         if (!standing.isWitnessed()) {
             DiskState mark = standing.state().disk();
             witness.withdraw();
