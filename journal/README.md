@@ -219,3 +219,4 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Suspects: the archive, cold stores and backups](suspects-store.md)
 - [Suspects: clients and readers](suspects-clients.md)
 - [Suspects: serving, and tests that were eased](suspects-serve.md)
+- [Eased tests, and what became of each](eased-tests.md)
