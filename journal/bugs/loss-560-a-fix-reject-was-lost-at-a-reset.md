@@ -17,4 +17,7 @@ The ClOrdID is taken from the message's text: an independent check found that th
 **Test.** `FixSessionIT.malformedRequestsWhoseRejectsAResetHasDiscardedAreReportedUnlessTheyAreMendedFirst`.
 
 **Cost.** In such sessions, a TestRequest and two synced writes of a small file for each group of Rejects. A broker that got a Reject but did not confirm it gets a report too.
-A message with no ClOrdID of its own cannot be named after a reset, so a Reject remains its only answer.
+
+**A message with no ClOrdID of its own** cannot be named after a reset. Its MsgSeqNum names another message by then, and a ClOrdID that is in use names an order which may be live.
+That breaks no promise. The message was never entered, and to its broker it is an order that was on the wire at the reset. The remedy for those, a PossResend, gets the Reject again
+(`FixSessionIT.ordersThatNoReportCanNameGetTheirRejectsWhenTheyAreResentAfterAReset`).

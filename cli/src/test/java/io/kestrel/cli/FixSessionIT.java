@@ -109,6 +109,44 @@ class FixSessionIT extends FixVenue {
     }
 
     @Test
+    void ordersThatNoReportCanNameGetTheirRejectsWhenTheyAreResentAfterAReset() throws IOException {
+        restartWith("NonStopSession=Y\nResetOnLogon=Y");
+        List<String> unnamed = List.of(
+                order(3, "").replace("11= ", ""),
+                order(4, "x".repeat(129)),
+                order(5, "used").replace("44=100", "44=cheap"));
+        RawFixConnection first = connect().send(RESET, order(2, "used"));
+        unnamed.forEach(first::send);
+        first.await("45=5");
+        restartGateway();
+
+        RawFixConnection second = connect().send(RESET, order(2, "next"));
+        unnamed.forEach(order -> second.send(order.replaceFirst(" ", " 97=Y ")));
+        second.send(order(6, "last")).await("11=last 150=0");
+
+        assertThat(List.of("45=3", "45=4", "45=5"))
+                .allSatisfy(reject -> assertThat(second.received(reject)).hasSize(1));
+    }
+
+    @Test
+    void mendedOrderThatTheGatewayHasForgottenIsNotReportedAsRejected() throws IOException {
+        restartWith("NonStopSession=Y\nResetOnLogon=Y");
+        connect()
+                .send(RESET, order(2, "a1").replace("44=100", "44=cheap"), order(3, "a1"))
+                .await("11=a1 150=0");
+        killGateway();
+        expireAllSoFar(orders);
+        Files.delete(venue.resolve("fix-store/client-5.orders"));
+        Files.delete(venue.resolve("fix-store/client-6.orders"));
+        restartGateway();
+
+        RawFixConnection again = connect().send(RESET, order(2, "a2"));
+        again.send(answerTo(again.await("35=1"), 3), order(4, "a3")).await("11=a3 150=0");
+
+        assertThat(again.received("11=a1 150=8")).isEmpty();
+    }
+
+    @Test
     void connectionThatIsResetDuringItsLogonLeavesNoOrderInTheBook() throws IOException {
         for (int i = 0; i < 12; i++) {
             RawFixConnection crashing = connect().send(RESET, order(2, "a" + i));

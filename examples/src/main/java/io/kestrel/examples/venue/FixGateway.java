@@ -125,6 +125,8 @@ public final class FixGateway {
         Path doubt = fileOf(client, "doubt");
         if (Files.notExists(copy) && hasRunBefore(client, messages)) {
             Files.write(doubt, new byte[0]);
+            // Only the copy could tell whether a mended order has since been entered under such a request's ClOrdID.
+            Files.deleteIfExists(fileOf(client, "rejects"));
             messages.syncFolder();
         }
         return new FixOrderEntry(orders, client, copy, doubt);
