@@ -26,4 +26,4 @@
 | A byte-order mark, or no last newline, spoils `revoked-keys`. A rewritten file changes its owner. | Run, and tested by `OperatorFileTest`. | No longer. |
 | The error for a cluster file in Windows-1252 does not say what is wrong. | Run. | True. It now names UTF-8. |
 | A date, or a number with a thousands' dot, is misread. | Run. | `expire --before 20270108` takes a position, and `2.555d` is accepted as a decimal. Both are the documented forms. |
-| A capped gateway is told that there is no majority. | Run. | True for messages that are larger than the cap allows in the timeout, which [time out](../docs/changing-keys.md#cap-a-key). A client is not told its cap, so it cannot name that. Not changed. |
+| A capped gateway is told that there is no majority. | Run. | True for messages that are larger than the cap allows in the timeout, which [time out](../docs/changing-keys.md#cap-a-key). That was [other-773](bugs/other-773-a-cap-was-blamed-on-the-majority.md). |

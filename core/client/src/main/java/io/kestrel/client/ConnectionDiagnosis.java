@@ -6,7 +6,7 @@ import java.util.Objects;
 /** Why a {@link GatewayWorker}'s connection gets no answer. The worker's thread updates it, and any thread may read it. */
 final class ConnectionDiagnosis {
     static final String NOT_SENT =
-            "no majority could be reached in time, or the cluster is overloaded; check `kestrel status`, then retry";
+            "no majority could be reached in time, or an overload or this key's cap held it back; check `kestrel status`, then retry";
 
     private static final String LOOKING_UP =
             "this connection is held up by a retry of an old number, whose first copy the leader has not"

@@ -10,12 +10,10 @@ import io.kestrel.transport.Worker;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
@@ -50,9 +48,7 @@ final class GatewayWorker implements Worker {
     private final HandOver handOver;
     private final ConnectionDiagnosis diagnosis;
     private final GatewayOpener opener;
-
-    /** The latest gateway of each client ID, unless it has ended. An earlier one may never learn that it was fenced. */
-    private final Map<Integer, GatewayState> gateways = new ConcurrentHashMap<>();
+    private final LiveClientIds liveIds = new LiveClientIds();
 
     private final Queue<PendingMessage> arriving = new ConcurrentLinkedQueue<>();
     /** The gateways that have a backlog, and some whose backlog has just gone. */
@@ -114,7 +110,7 @@ final class GatewayWorker implements Worker {
     /** Any thread. */
     GatewayState open(int client, boolean twin, FenceRequest terms) {
         GatewayState gatewayState = new GatewayState(client, twin, terms, overdue);
-        gateways.put(client, gatewayState);
+        liveIds.add(gatewayState);
         var _ = opener.wishOpen(gatewayState);
         return gatewayState;
     }
@@ -264,9 +260,9 @@ final class GatewayWorker implements Worker {
     private int countGateways() {
         if (connection.hasEndedPublisher) {
             connection.hasEndedPublisher = false;
-            gateways.values().removeIf(gateway -> gateway.endedBy().isPresent());
+            liveIds.removeEnded();
         }
-        return gateways.size();
+        return liveIds.count();
     }
 
     private void abandon(PendingMessage pendingMessage) {

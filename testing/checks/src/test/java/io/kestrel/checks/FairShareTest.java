@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -302,14 +303,52 @@ class FairShareTest {
         assertThat(latest.isHeld()).isFalse();
     }
 
-    private void requireNoLossInABurstOfManyGateways(long afterNs) {
+    @Test
+    void gatewaysKeepTheirShareOfTheRoomThoughTheirClientFailsToTakeThemOver() {
+        PlainClient client = cappedClient(10_000);
+        List<Caller> callers = IntStream.range(0, 40).mapToObj(client::gateway).toList();
+        rig.await("all are open", () -> callers.stream().allMatch(Caller::hasOpened));
+        List<Caller> rivals =
+                callers.stream().map(holder -> client.replace(holder, 0, false)).toList();
+        rig.world.runFor(3 * SECOND);
+        assertThat(rivals).allMatch(rival -> rival.endedBy().isPresent());
+
+        requireNoLossInABurstOf(callers);
+    }
+
+    @Test
+    void messagesThatTimeOutBehindOneTooLargeForTheCapAreToldOfTheCap() {
+        Caller caller = cappedClient(2_000).gateway(1);
+        rig.await("it is open", caller::hasOpened);
+        rig.world.runFor(SECOND);
+
+        for (int i = 0; i < 8; i++) {
+            caller.publish(new byte[60_000]);
+        }
+        rig.world.runFor(6 * SECOND);
+
+        assertThat(caller.outcomes.stream().map(CompletableFuture::join))
+                .filteredOn(outcome -> !(outcome instanceof Outcome.Sequenced))
+                .hasAtLeastOneElementOfType(Outcome.Unknown.class)
+                .hasAtLeastOneElementOfType(Outcome.Refused.class)
+                .allSatisfy(outcome -> assertThat(outcome).asString().contains("key's cap"));
+    }
+
+    private PlainClient cappedClient(int bytesPerSecond) {
         Key key = key();
-        rig.administer(rig.nodeKey, AdminChange.cap(key.grant().keyId(), 10_000));
-        PlainClient client = new PlainClient(rig.outside.start("gateway"), rig.cluster, key, 5 * SECOND);
-        List<PlainClient.Caller> callers =
-                IntStream.range(0, 40).mapToObj(client::gateway).toList();
+        rig.administer(rig.nodeKey, AdminChange.cap(key.grant().keyId(), bytesPerSecond));
+        return new PlainClient(rig.outside.start("gateway"), rig.cluster, key, 5 * SECOND);
+    }
+
+    private void requireNoLossInABurstOfManyGateways(long afterNs) {
+        List<Caller> callers =
+                IntStream.range(0, 40).mapToObj(cappedClient(10_000)::gateway).toList();
         rig.world.runFor(afterNs);
 
+        requireNoLossInABurstOf(callers);
+    }
+
+    private void requireNoLossInABurstOf(List<Caller> callers) {
         for (PlainClient.Caller caller : callers) {
             while (!caller.isHeld()) {
                 caller.publish(new byte[120]);
