@@ -8,6 +8,6 @@
 
 **Fix.** The copy opens again, once a second, on the same connection: an independent check found that new ones took 5 MB a second. After 10 s with an output waiting, it alerts as any other does.
 
-**Test.** `StaleRoomTest.serviceThatFindsNoRoomToOpenWaitsForIt`.
+**Test.** `StaleRoomTest.serviceThatFindsNoRoomToOpenWaitsForIt` and `serviceTakesNoMoreMemoryWhileItWaitsForRoom`.
 
 **Cost.** None.

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
+import io.kestrel.log.Memory;
 import io.kestrel.service.ServiceCopy;
 import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A refusal to open ends a publisher, so it must rest on a measurement of the room from after that publisher asked. */
 class StaleRoomTest {
     private final Rig rig = new Rig();
+    private final List<String> alerts = new ArrayList<>();
 
     @Test
     void publisherThatFindsNoRoomToOpenSaysWhyItHasEnded() {
@@ -34,21 +38,37 @@ class StaleRoomTest {
     void serviceThatFindsNoRoomToOpenWaitsForIt(@TempDir Path snapshots) {
         fillDisks();
         Program program = rig.outside.start("service");
-        ServiceCopy.Access access =
-                new ServiceCopy.Access(program.host(), rig.cluster, rig.key(Grant.Role.PUBLISH_SUBSCRIBE, 900));
-        List<String> alerts = new ArrayList<>();
-        ServiceCopy copy = new ServiceCopy(
-                new ServiceCopy.Setup(access, access, 900, 0, snapshots),
-                new ServiceLimitsTest.Answering(),
-                alerts::add);
-        copy.promote();
-        program.run(copy);
+        ServiceCopy copy = startService(program, program.host(), snapshots);
         rig.world.runFor(12 * SECOND);
         assertThat(alerts).singleElement().asString().contains("no room");
 
         rig.drives.forEach(Drive::makeRoom);
 
         rig.await("it publishes", () -> copy.matchedOutputs() > 0);
+    }
+
+    @Test
+    void serviceTakesNoMoreMemoryWhileItWaitsForRoom(@TempDir Path snapshots) {
+        fillDisks();
+        Program program = rig.outside.start("service");
+        Memory memory = program.host().memory();
+        List<Object> allocations = new ArrayList<>();
+        Memory counted = (Memory) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Memory.class}, (_, method, arguments) -> {
+                    if (method.getName().startsWith("allocate")) {
+                        allocations.add(arguments[0]);
+                    }
+                    return method.invoke(memory, arguments);
+                });
+        startService(program, program.host().with(counted), snapshots);
+        rig.world.runFor(2 * SECOND);
+        assertThat(allocations).isNotEmpty();
+        allocations.clear();
+
+        rig.world.runFor(10 * SECOND);
+
+        assertThat(alerts).singleElement().asString().contains("no room");
+        assertThat(allocations).isEmpty();
     }
 
     @Test
@@ -64,6 +84,18 @@ class StaleRoomTest {
         rig.drives.forEach(Drive::makeRoom);
 
         assertThat(open(3)).isEqualTo(Publisher.State.OPEN);
+    }
+
+    private ServiceCopy startService(Program program, Host host, Path snapshots) {
+        ServiceCopy.Access access =
+                new ServiceCopy.Access(host, rig.cluster, rig.key(Grant.Role.PUBLISH_SUBSCRIBE, 900));
+        ServiceCopy copy = new ServiceCopy(
+                new ServiceCopy.Setup(access, access, 900, 0, snapshots),
+                new ServiceLimitsTest.Answering(),
+                alerts::add);
+        copy.promote();
+        program.run(copy);
+        return copy;
     }
 
     private void fillDisks() {
