@@ -495,6 +495,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [crash-671: a snapshot that could not be downloaded hid the older ones](crash-671-a-failed-download-hid-older-snapshots.md)
 - [other-672: a slow handler was blamed on the cluster](other-672-a-slow-handler-was-blamed-on-the-cluster.md)
 - [other-673: a service got a gateway's advice after an accepted loss](other-673-a-service-got-a-gateways-advice.md)
+- [access-771: forged rejections stopped a service's copy](access-771-forged-rejections-stopped-a-service.md)
 - [other-773: messages that a key's cap held back were told that there was no majority](other-773-a-cap-was-blamed-on-the-majority.md)
 - [other-772: a failed take-over took a live gateway out of its connection's count](other-772-a-failed-take-over-hid-a-live-gateway.md)
 - [wrong-770: a kept FIX Reject was reported against an order that had been entered](wrong-770-a-kept-reject-named-an-entered-order.md)

@@ -222,9 +222,14 @@ public final class Connection implements AutoCloseable {
         return members.rejection();
     }
 
-    /** Whether no node accepts the key, and several have said so. Unlike a revocation, that is not authenticated. */
-    public boolean isKeyRejected() {
-        return members.isKeyRejected();
+    /** Whether this connection has a session with any node, as far as it has noticed. */
+    public boolean hasSession() {
+        for (NodeSession line : lines) {
+            if (!line.handshake.isRunning()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A clause for an error message, if this connection knows of no leader that it can talk to, and some node speaks another wire version. */

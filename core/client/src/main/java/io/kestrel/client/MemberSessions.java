@@ -100,13 +100,6 @@ final class MemberSessions {
                 .min(Comparator.comparing(why -> why != Rejection.REVOKED));
     }
 
-    boolean isKeyRejected() {
-        return Arrays.stream(sessions).allMatch(session -> session.handshake.isRunning())
-                && Rejection.agreeOnBadKey(Arrays.stream(sessions)
-                        .map(session -> session.handshake.standingRejection())
-                        .toList());
-    }
-
     /** A clause for an error message, if some node speaks another wire version. */
     Optional<String> versionMismatch() {
         return Arrays.stream(sessions)

@@ -303,13 +303,6 @@ public final class Subscriber implements AutoCloseable {
                 .flatMap(upstream -> upstream.diagnosis().rejection());
     }
 
-    /** Whether no source accepts the key, and several have said so. Unlike a revocation, that is not authenticated. */
-    public boolean isKeyRejected() {
-        return lacksSource()
-                && sources.upstream() != null
-                && sources.upstream().diagnosis().isKeyRejected();
-    }
-
     /** A sentence for an error message, if no source serves this subscriber and one speaks another wire version. */
     public Optional<String> versionMismatch() {
         return Optional.ofNullable(sources.upstream())

@@ -50,22 +50,19 @@ final class CopyPublisher implements AutoCloseable {
         CloseHelper.closeAll(twin, timeRequester);
     }
 
-    /** Whether outputs wait that the stream lacks, and none has come back since the last call. */
-    boolean isStuck(Subscriber outputs) {
+    /** Whether outputs wait that the stream lacks, and none has come back since the last call; or the copy reads, but could ask no node for the time. */
+    boolean isStuck(Subscriber inputs, Subscriber outputs) {
         boolean hasMoved = matcher.matched() != matchedBefore;
         matchedBefore = matcher.matched();
-        return !hasMoved
+        boolean outputsWait = !hasMoved
                 && !matcher.computed.isEmpty()
                 && outputs.isLocated()
                 && !outputs.lacksSource()
                 && outputs.lagBytes() < CatchUpGate.LEVEL_BYTES;
-    }
-
-    boolean isKeyRejected() {
-        return twin.isKeyRejected() || timeRequester.isKeyRejected();
+        return outputsWait || (!inputs.lacksSource() && !timeRequester.hasSession());
     }
 
     String whyStuck() {
-        return twin.whyUnanswered();
+        return (timeRequester.hasSession() ? twin : timeRequester).whyUnanswered();
     }
 }

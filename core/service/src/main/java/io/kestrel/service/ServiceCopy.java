@@ -57,7 +57,6 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     private final Consumer<String> alerts;
     private final LastingTrouble cannotRead;
     private final LastingTrouble cannotPublish;
-    private final KeyWatch keyWatch;
     private final SnapshotFolder snapshots;
     private final SnapshotFolder.Mark start;
     private final OutputMatcher matcher;
@@ -94,7 +93,6 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         this.alerts = alerts;
         this.cannotRead = new LastingTrouble(setup.inputs.host.clock());
         this.cannotPublish = new LastingTrouble(setup.inputs.host.clock());
-        this.keyWatch = new KeyWatch(setup.inputs.host.clock(), setup.client, this::isKeyRejected);
         this.snapshots = new SnapshotFolder(setup.snapshots, setup.client);
         this.matcher = new OutputMatcher(setup.client);
         this.dispatcher = new InputDispatcher(
@@ -176,7 +174,6 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         work += isPromoted ? publish(precedesLoss) : 0;
         work += wantsOutputs() ? poll(outputs, matcher) : 0;
         work += earlierOutputs.poll(outputs);
-        keyWatch.poll();
         Subscriber reader = wantsOutputs() && outputs.lacksSource() ? outputs : inputs;
         if (cannotRead.needsAlert(reader.lacksSource())) {
             alerts.accept("Service " + setup.client + " cannot read. " + reader.whyNoSource());
@@ -225,12 +222,6 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         return start;
     }
 
-    private boolean isKeyRejected() {
-        return (wantsInputs() && inputs.isKeyRejected())
-                || (wantsOutputs() && outputs.isKeyRejected())
-                || (publisher != null && publisher.isKeyRejected());
-    }
-
     private boolean wantsInputs() {
         return draft == null && dispatcher.wantsInputs();
     }
@@ -267,7 +258,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         if (publisher == null) {
             publisher = new CopyPublisher(setup, network, matcher);
         }
-        if (cannotPublish.needsAlert(publisher.isStuck(outputs))) {
+        if (cannotPublish.needsAlert(publisher.isStuck(inputs, outputs))) {
             alerts.accept("Service " + setup.client + " cannot publish: " + publisher.whyStuck() + ".");
         }
         return publisher.poll(inputs, outputs, dispatcher.timers.firstNs());

@@ -50,8 +50,8 @@ final class Twin implements Publisher.Listener, AutoCloseable {
         return work;
     }
 
-    boolean isKeyRejected() {
-        return connection.isKeyRejected();
+    boolean hasSession() {
+        return connection.hasSession();
     }
 
     /** A clause for an alert. */

@@ -46,7 +46,6 @@ public final class Handshake {
     private long cookieEndsNs;
     private long dueNs;
     private Rejection rejection;
-    private long hellosSinceRejection;
     private int gateway = NO_GATEWAY;
     /** The gateway was named after this attempt had begun, so its port was chosen without it. */
     private boolean isGatewayLate;
@@ -178,11 +177,6 @@ public final class Handshake {
         return rejection;
     }
 
-    /** As {@link #rejection}, but null once the server has stopped repeating it. */
-    public Rejection standingRejection() {
-        return hellosSinceRejection <= TRIES_PER_COOKIE ? rejection : null;
-    }
-
     /** Tells whether the server is silent because it speaks another version. It must be given the datagrams that the wire refuses. */
     public VersionProbe versionProbe() {
         return probe;
@@ -216,7 +210,6 @@ public final class Handshake {
         wire.out().putBytes(wire.extend(ticket.length), ticket);
         wire.send(socket, target, mac);
         probe.onRequest(wire, nowNs);
-        hellosSinceRejection++;
         dueNs = nowNs + Math.min(MAX_RETRY_NS, FIRST_RETRY_NS << Math.min(tries++, TRIES_PER_COOKIE));
     }
 
@@ -230,7 +223,6 @@ public final class Handshake {
             Rejection claimed = Rejection.of(reject.reason());
             boolean counts = claimed == Rejection.REVOKED ? wire.bears(mac) : rejection != Rejection.REVOKED;
             rejection = counts && claimed != null ? claimed : rejection;
-            hellosSinceRejection = 0;
             if (claimed == Rejection.FULL && reject.attempt() == attempt && wire.bears(mac)) {
                 onFull(nowNs);
             }

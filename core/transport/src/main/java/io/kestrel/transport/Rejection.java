@@ -1,7 +1,5 @@
 package io.kestrel.transport;
 
-import java.util.List;
-
 /** Why a handshake failed. The order is part of the wire format. */
 public enum Rejection {
     OTHER_CLUSTER("it belongs to another cluster; check the cluster file"),
@@ -27,17 +25,6 @@ public enum Rejection {
     /** {@link #REVOKED} ends a subscription, so it is not said of a revocation that may yet be cut from the log. */
     public static Rejection ofRevokedKey(boolean isCommitted) {
         return isCommitted ? REVOKED : REVOKING;
-    }
-
-    /**
-     * Whether those claims, one or null from each server, show that a key is not the cluster's. One server's is not enough unless there
-     * is no other, as its own key may be the wrong one.
-     */
-    public static boolean agreeOnBadKey(List<Rejection> claims) {
-        return claims.stream()
-                        .filter(why -> why == BAD_KEY || why == OTHER_CLUSTER)
-                        .count()
-                >= Math.clamp(claims.size(), 1, 2);
     }
 
     public String advice() {

@@ -13,8 +13,12 @@ import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Roots;
 import io.kestrel.transport.Secret;
+import io.kestrel.transport.wire.HelloDecoder;
+import io.kestrel.transport.wire.RejectEncoder;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -157,7 +161,7 @@ class ServiceLimitsTest {
 
     @ParameterizedTest
     @CsvSource({"true, true", "false, true", "false, false"})
-    void copyWhoseKeyIsRetiredStopsAndSaysSo(boolean sharesMemory, boolean publishes) {
+    void copyWhoseKeyIsRetiredSaysSoThoughItHasNothingToPublish(boolean sharesMemory, boolean publishes) {
         rig = new Rig();
         Key switched = switchNodesKey();
         ServiceCopy copy = start(sharesMemory ? rig.hosts.getFirst() : rig.outside, new Answering(), 0).copy;
@@ -169,7 +173,26 @@ class ServiceLimitsTest {
         rig.handOut(switched.with(new Roots(switched.root())));
         rig.world.runFor(20 * SECOND);
 
-        assertThat(deaths).singleElement().asString().contains("do not accept its key");
+        assertThat(alerts).singleElement().asString().contains("does not accept this key");
+    }
+
+    @Test
+    void copyGoesOnAfterEveryNodesAnswersWereReplacedWithForgedRejections() {
+        rig = new Rig();
+        Machine far = rig.fabric.addMachine();
+        ServiceCopy copy = start(far, new Answering(), 0).copy;
+        copy.promote();
+        rig.world.runFor(SECOND);
+
+        rig.hosts.forEach(node -> rig.fabric.cut(node, far));
+        rejectEveryHelloUntil(rig.world.nowNs() + 20 * SECOND);
+        rig.world.runFor(20 * SECOND);
+        rig.hosts.forEach(node -> rig.fabric.mend(node, far));
+        new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+
+        assertThat(deaths).isEmpty();
+        assertThat(alerts).anyMatch(alert -> alert.contains("not accept"));
+        rig.await("its output is in", () -> copy.matchedOutputs() == 1);
     }
 
     @Test
@@ -222,6 +245,18 @@ class ServiceLimitsTest {
         rig.world.runFor(25 * SECOND);
 
         assertThat(alerts).singleElement().asString().contains("cannot publish");
+    }
+
+    private void rejectEveryHelloUntil(long endNs) {
+        Forger forger = new Forger(rig);
+        PacketMac strangers = new PacketMac(Secret.random(rig.world.random()));
+        HelloDecoder hello = new HelloDecoder();
+        forger.onEach(hello, datagram -> {
+            if (rig.world.nowNs() < endNs) {
+                forger.wire.begin(new RejectEncoder()).session(hello.session()).reason(Rejection.BAD_KEY.ordinal());
+                forger.send(datagram.to(), datagram.from(), strangers);
+            }
+        });
     }
 
     private Key switchNodesKey() {

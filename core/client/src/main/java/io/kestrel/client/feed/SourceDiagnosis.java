@@ -96,10 +96,6 @@ public final class SourceDiagnosis {
         return monitor.judge().rejection();
     }
 
-    public boolean isKeyRejected() {
-        return monitor.judge().isKeyRejected();
-    }
-
     /** A clause for an error message, if no source serves this reader and one speaks another wire version. */
     public Optional<String> versionMismatch() {
         return monitor.isServed() ? Optional.empty() : sourceSelector.versionMismatch();

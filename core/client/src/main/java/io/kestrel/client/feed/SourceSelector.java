@@ -238,13 +238,6 @@ final class SourceSelector {
                 .min(Comparator.comparing(why -> why != Rejection.REVOKED));
     }
 
-    boolean isKeyRejected() {
-        return Arrays.stream(sources).allMatch(source -> fitness(source) == Fitness.SILENT)
-                && Rejection.agreeOnBadKey(Arrays.stream(sources)
-                        .map(source -> source.handshake.standingRejection())
-                        .toList());
-    }
-
     /** Takes a datagram that the wire has refused to open, as it may answer a version probe. */
     void onRefused(DirectBuffer datagram, int offset, int length) {
         for (FeedSource source : sources) {
