@@ -21,7 +21,7 @@
 | Revoked keys and renewals fill the table of caps. | Simulated, and run. | [other-674](bugs/other-674-needless-caps-filled-the-table.md) |
 | Full tables overflow a checkpoint. | Tested by `ReplicatedStateTest`. | They fit. |
 | `key rotate finish` overlooks readers of shared memory. | Run, by `KeyChangesIT`. | No longer. |
-| A SoupBinTCP session name from before 0.2.0 opens another client ID. | Run. | As it was issued, it is rejected. Put into lower case, at number 1 and with a key for any client, it opened client 14854 in place of 12. It is then a well-formed name of today, which the relay cannot tell apart. Not changed. |
+| A SoupBinTCP session name from before 0.2.0 opens another client ID. | Run. | As it was issued, it is rejected. Put into lower case, at number 1 and with a key for any client, it opened client 14854 in place of 12. It is then a well-formed name of today, which the relay cannot tell apart. That breaks no promise: each release asks for the name in the last Login Accepted, and the key allows that ID. To refuse it would refuse names that 0.2.0 issues. |
 | `key list` calls a key `revoking` that only `revoked-keys` names. | Run. | True, as documented. |
 | A byte-order mark, or no last newline, spoils `revoked-keys`. A rewritten file changes its owner. | Run, and tested by `OperatorFileTest`. | No longer. |
 | The error for a cluster file in Windows-1252 does not say what is wrong. | Run. | True. It now names UTF-8. |

@@ -4,7 +4,7 @@
 |---|---|---|
 | A crowd that no follower can serve starves one of its readers. | Run, on 16 seeds, watching all 40 readers. The links carry a twentieth of what they want. | [It did](bugs/slow-601-lost-repairs-hid-a-full-link.md). The test now has a floor for every reader on every seed. |
 | A distant standby does not catch up near the peak while its source's writes are late. | Run in the simulator, with writes that stall at random. | [It did not](bugs/slow-690-a-stalls-backlog-starved-a-standby.md). |
-| Readers that are lapped on one host each fetch their own copy, and stay behind. | Run on one seed: 40 readers of a relay's memory paused for 9 s of a stream of 1 MB/s. | Over a wide link all were level within 5 s. Over paths of 3 MB/s they lost 0.9 MB each second. That link has no room for 40 copies, and a relay has no archive to share one from, so this stays a limit. |
+| Readers that are lapped on one host each fetch their own copy, and stay behind. | Run on one seed: 40 readers of a relay's memory paused for 9 s of a stream of 1 MB/s. | Over a wide link all were level within 5 s. Over paths of 3 MB/s they lost 0.9 MB each second. That link has no room for 40 copies, and a relay has no archive to share one from, so this is [slow-18](many-hosts.md#slow-18), and has an expected failure. |
 | A new standby gets less than a replay beside it. | Run, with a trace of the turns. | [It gets as much](bugs/slow-402-replays-get-unequal-turns.md). |
 | The commit window shrinks without end when commits stall. | Run in the simulator. | [Only rarely](peak-audit.md#a-guess-that-the-simulator-hardly-supports). |
 | Overload ends in timeouts, not back-pressure. | Traced on real processes, and run in the simulator. | It did, [after a change of leader](bugs/slow-720-a-new-leader-undid-every-cut.md) and [while gateways joined](bugs/slow-721-one-burst-earned-the-next.md). |

@@ -12,4 +12,7 @@
 
 **Cost.** Two more answers of 16 bytes in a new session, and publishers learn that path. Subscribers and `Via.AUTO` still use UDP until they have the new file.
 
+**A subscriber with `Via.SHM`** goes on over UDP with no gap, and a live start with the old file fails and names the folder. Both are what `Via.SHM` and the runbook promised in 0.2.0 too, so that is no bug
+(`RollingRestartTest.subscriberThatInsistsOnSharedMemoryGoesOnOverUdp...`).
+
 **Not taken.** Reading the file again would help only a client that shares the node's copy. Going on over UDP would break what `Via.SHM` promises.

@@ -7,13 +7,17 @@ import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient;
 import io.kestrel.client.Settings;
+import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
+import io.kestrel.log.From;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,13 +90,7 @@ class RollingRestartTest {
         rig.programs[leader].kill();
         // A dead process's socket refuses offers, which a simulated inbox does not.
         program.host().memory().remove(Cluster.inboxName(rig.cluster.laneAddress(leader, 0)));
-        Settings moved = rig.cluster.settings().toBuilder()
-                .sharedMemory("/run/kestrel/memory")
-                .build();
-        rig.start(
-                leader,
-                program.host().memory().under(moved.sharedMemory()),
-                new Cluster(rig.cluster.id(), rig.cluster.nodes(), List.of(), moved));
+        startWithNewFolder(leader, program);
         for (int i = 0; rig.leader() != leader; i++) {
             Objects.checkIndex(i, 100);
             rig.world.runFor(World.SECOND);
@@ -106,6 +104,40 @@ class RollingRestartTest {
         rig.await("it has its outcome", gateway.outcomes.getLast()::isDone);
 
         assertThat(gateway.outcomes.getLast().join()).isInstanceOf(Outcome.Sequenced.class);
+    }
+
+    @Test
+    void subscriberThatInsistsOnSharedMemoryGoesOnOverUdpAfterANewFolderAndALiveStartSaysWhyItCannot() {
+        int node = rig.follower();
+        Program program = rig.hosts.get(node).start("subscriber");
+        List<Long> seen = new ArrayList<>();
+        Supplier<Subscriber> live = () -> rig.subscribe(
+                program, From.LIVE, new Subscriber.Options(Via.SHM, List.of()), message -> seen.add(message.seq()));
+        Subscriber running = live.get();
+        rig.await("it has started", running::isLocated);
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+
+        rig.programs[node].kill();
+        sender.publish(1);
+        startWithNewFolder(node, program);
+        sender.publish(1);
+        Subscriber late = live.get();
+        rig.world.runFor(3 * World.SECOND);
+
+        assertThat(seen).containsExactly(1L, 2L, 3L);
+        assertThat(running.via()).isEqualTo(Via.UDP);
+        assertThat(late.lacksSource()).isTrue();
+        assertThat(late.whyNoSource()).contains("shared_memory folder");
+    }
+
+    private void startWithNewFolder(int id, Program neighbour) {
+        Settings moved = rig.cluster.settings().toBuilder()
+                .sharedMemory("/run/kestrel/memory")
+                .build();
+        rig.start(
+                id,
+                neighbour.host().memory().under(moved.sharedMemory()),
+                new Cluster(rig.cluster.id(), rig.cluster.nodes(), List.of(), moved));
     }
 
     private void restart(int id, int mtu, int windowBytes) {
