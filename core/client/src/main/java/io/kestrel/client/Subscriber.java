@@ -13,7 +13,6 @@ import io.kestrel.log.History;
 import io.kestrel.log.Marker;
 import io.kestrel.log.Place;
 import io.kestrel.log.StreamId;
-import io.kestrel.log.TermBuffers;
 import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -39,9 +38,6 @@ import org.agrona.concurrent.NanoClock;
  * }</pre>
  */
 public final class Subscriber implements AutoCloseable {
-
-    /** Several times what a live start takes. The source on this host may be cut off, and current for seconds yet. */
-    private static final long CONFIRMATION_PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long MIN_NAP_NS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long MAX_NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -102,10 +98,7 @@ public final class Subscriber implements AutoCloseable {
 
     private final CloseGuard guard;
     private final NanoClock clock;
-    private final long createdNs;
-    private final From from;
-    private final Via via;
-    private final StartLocator locator;
+    private final SubscriberStart start;
     private final SubscriberSources sources;
     private final LocalStream local;
     private final BatchReader reader;
@@ -125,10 +118,8 @@ public final class Subscriber implements AutoCloseable {
         this.guard = network.closeGuard(this::release);
         this.clock = host.clock();
         NanoClock tick = host.ticks().get();
-        this.from = from;
-        this.createdNs = clock.nanoTime();
+        long createdNs = clock.nanoTime();
         this.pauses = new ReaderPauses(createdNs);
-        this.via = options.via();
 
         this.chain = new Chain(cluster.settings().geometry());
         this.backlog =
@@ -137,7 +128,7 @@ public final class Subscriber implements AutoCloseable {
         this.sources = new SubscriberSources(host, network, cluster, key, options, chain, cursor, backlog);
         this.local = sources.local;
         Supplier<StatusClient> statusClients = () -> new StatusClient(host, network, sources.directory.cluster(), key);
-        this.locator = new StartLocator(from, statusClients);
+        this.start = new SubscriberStart(from, options.via(), sources, statusClients, clock, this::enter, this::startAt);
         this.sourceWatch = new SourceWatch(
                 sources, cursor, statusClients, cluster.settings().behindAfterNs());
         cursor.tellMembersTo(sources.directory);
@@ -193,7 +184,7 @@ public final class Subscriber implements AutoCloseable {
         if (!cursor.isInBatch() && followHistory(nowNs)) {
             work = 1;
         } else if (!located) {
-            work = locate(nowNs);
+            work = start.poll(nowNs);
         } else if (cursor.isInBatch()) {
             cursor.deliver(handler);
             work = 1;
@@ -313,7 +304,7 @@ public final class Subscriber implements AutoCloseable {
 
     /** A sentence for an error message, if it has not started only because it insists on shared memory. */
     public Optional<String> whyNoSharedMemory() {
-        return located || via != Via.SHM || from.kind() != From.Kind.LIVE
+        return located || !start.needsSharedMemory()
                 ? Optional.empty()
                 : Optional.of(
                         "This subscriber insists on shared memory, and no node or relay on this host shares a current"
@@ -372,7 +363,7 @@ public final class Subscriber implements AutoCloseable {
         if (!cursor.isClosed()) {
             cursor.close();
             backlog.leaveSource(cursor.offset());
-            locator.close();
+            start.close();
             sourceWatch.close();
             sources.close();
         }
@@ -399,7 +390,7 @@ public final class Subscriber implements AutoCloseable {
             throw ContinuityCheck.otherStream(streamId(), id);
         }
         cursor.forgetHistory();
-        locator.enter(cursor.history());
+        start.enter(cursor.history());
         sources.upstream().keepToStream(id);
         sources.keepToHistory(cursor.history().id());
     }
@@ -429,48 +420,9 @@ public final class Subscriber implements AutoCloseable {
         }
         reader.onNewHistory(located);
         backlog.onNewHistory();
-        locator.enter(later);
+        start.enter(later);
         sources.keepToHistory(later.id());
         return true;
-    }
-
-    private int locate(long nowNs) {
-        if (from.kind() == From.Kind.LIVE && (local.terms() != null || local.tryAttach(-1, false, nowNs))) {
-            return locateInMemory(nowNs);
-        }
-        if (from.kind() == From.Kind.LIVE && via == Via.SHM) {
-            return 0;
-        }
-        Upstream upstream = sources.openUpstream();
-        Place place = locator.poll(upstream, nowNs);
-        if (place == null) {
-            return 0;
-        }
-        keepToStream(upstream.streamOfPlace());
-        start(place);
-        upstream.follow(sources.ring, place.batch(), nowNs);
-        return 1;
-    }
-
-    /** Waits for a confirmation that is later than this subscriber, as a feed does for one that asks it. */
-    private int locateInMemory(long nowNs) {
-        enter(local.laterHistory(nowNs));
-        TermBuffers terms = local.terms();
-        long confirmedNs = terms.confirmedNs();
-        long end = terms.confirmedEnd();
-        boolean isByAnotherClock = confirmedNs > clock.nanoTime();
-        boolean isOverdue = confirmedNs <= createdNs && nowNs - createdNs > CONFIRMATION_PATIENCE_NS;
-        if (isByAnotherClock || isOverdue || !terms.isCurrent(nowNs) || !local.isOfOwnHistory()) {
-            local.closeForAWhile(nowNs);
-            return 1;
-        }
-        if (confirmedNs <= createdNs) {
-            return 0;
-        }
-        keepToStream(terms.streamId());
-        start(Place.at(end));
-        sources.stopUpstream();
-        return 1;
     }
 
     /** Once it is located: as {@link Place#hasPassedTime}. */
@@ -480,12 +432,12 @@ public final class Subscriber implements AutoCloseable {
 
     void locateAgain() {
         located = false;
-        locator.enter(cursor.history());
+        start.enter(cursor.history());
     }
 
-    private void start(Place place) {
+    private void startAt(Place place) {
         startPlace = place;
-        locator.close();
+        start.close();
         located = true;
         cursor.startAt(place.position());
         chain.startAt(place.batch());
