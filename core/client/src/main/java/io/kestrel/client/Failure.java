@@ -16,7 +16,9 @@ public enum Failure {
     OTHER_STREAM(
             false,
             "the cluster has been formatted again, and its new stream has none of this client's messages; reconcile them, then connect again"),
-    TIMED_OUT(false, "no majority confirmed it in time, or an overload or this key's cap held it back; check `kestrel status`, then retry with the same number"),
+    TIMED_OUT(
+            false,
+            "no majority confirmed it in time, or an overload or this key's cap held it back; check `kestrel status`, then retry with the same number"),
     FENCED(false, "a newer publisher has taken this client ID; stop this one"),
     UNSETTLED(false, "the cluster has no room, but an earlier copy may have got in; retry with the same number"),
     CLOSED(false, "the connection was closed first; retry with the same number"),

@@ -128,7 +128,8 @@ public final class Subscriber implements AutoCloseable {
         this.sources = new SubscriberSources(host, network, cluster, key, options, chain, cursor, backlog);
         this.local = sources.local;
         Supplier<StatusClient> statusClients = () -> new StatusClient(host, network, sources.directory.cluster(), key);
-        this.start = new SubscriberStart(from, options.via(), sources, statusClients, clock, this::enter, this::startAt);
+        this.start =
+                new SubscriberStart(from, options.via(), sources, statusClients, clock, this::enter, this::startAt);
         this.sourceWatch = new SourceWatch(
                 sources, cursor, statusClients, cluster.settings().behindAfterNs());
         cursor.tellMembersTo(sources.directory);

@@ -112,8 +112,8 @@ class RestartedRelayTest {
     }
 
     private void requireAllReturnWithin(long limitNs) {
-        speed(() -> assertThat(rig.world.runUntil(
-                        () -> subscribers.stream().allMatch(this::isLevelInSharedMemory), limitNs))
+        speed(() -> assertThat(
+                        rig.world.runUntil(() -> subscribers.stream().allMatch(this::isLevelInSharedMemory), limitNs))
                 .isTrue());
     }
 
