@@ -226,6 +226,19 @@ class FixGatewayIT extends FixVenue {
     }
 
     @Test
+    void gatewaySaysWhyItCanNeitherReadNorPublish() {
+        results.kill(results.ids());
+        orders.kill(orders.ids());
+
+        alice.send(limit("a1", BUY, "1", "1"));
+
+        Run.until(
+                "the reason for the results",
+                () -> gateway.stderr().contains("client-5.results is held up: Waiting for a source"));
+        Run.until("the reason for the order", () -> gateway.stderr().contains("client 5 is held up: no majority"));
+    }
+
+    @Test
     void secondGatewayOnTheSameFolderStopsAndLeavesTheFirstAlone() {
         alice.send(limit("a1", SELL, "100", "10")).expect("150=0");
 

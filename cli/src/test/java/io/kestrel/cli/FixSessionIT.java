@@ -109,6 +109,45 @@ class FixSessionIT extends FixVenue {
     }
 
     @Test
+    void ordersThatCannotBeParsedAreRejectedAndHoldNothingUp() {
+        RawFixConnection first = connect()
+                .send(
+                        RESET,
+                        order(2, "a1") + " 355=note",
+                        order(3, "a2") + " 453=x",
+                        order(4, "a3") + " 5x=1",
+                        order(5, "a4").replaceFirst(" ", " 213=xml "),
+                        logout(6))
+                .awaitEnd();
+
+        assertThat(List.of("35=3 45=2", "35=3 45=3", "35=3 45=4", "35=3 45=5"))
+                .allSatisfy(reject -> assertThat(first.received(reject)).hasSize(1));
+        connect().send(logon(7), order(8, "a1")).await("11=a1 150=0");
+    }
+
+    @Test
+    void reportOfAMalformedOrderNamesNoClOrdIdThatItOnlyQuotes() throws IOException {
+        restartWith("NonStopSession=Y\nResetOnLogon=Y");
+        connect()
+                .send(
+                        RESET,
+                        order(2, "unnamed").replace("11=", "355=1=a 11=parent 11="),
+                        order(3, "child")
+                                .replace("11=", "354=13 355=1=a 11=parent 11=")
+                                .replace("44=100", "44=cheap"),
+                        order(4, "unparsed") + " 453=x",
+                        logout(5))
+                .awaitEnd();
+
+        RawFixConnection again = connect().send(RESET);
+        again.send(answerTo(again.await("35=1"), 2), order(3, "parent"));
+
+        assertThat(again.await("11=parent")).contains("150=0");
+        assertThat(again.received("11=child 150=8")).hasSize(1);
+        assertThat(again.received("11=unparsed 150=8")).hasSize(1);
+    }
+
+    @Test
     void ordersThatNoReportCanNameGetTheirRejectsWhenTheyAreResentAfterAReset() throws IOException {
         restartWith("NonStopSession=Y\nResetOnLogon=Y");
         List<String> unnamed = List.of(

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import quickfix.MessageUtils;
 import quickfix.field.ClOrdID;
 import quickfix.field.MsgType;
 import quickfix.field.OrdRejReason;
@@ -101,7 +100,7 @@ record FixRequest(
 
     /** From the message's text, as QuickFIX/J stops parsing at the first fault. */
     private static Optional<String> textOf(String message, int tag, int maxLength) {
-        return Optional.ofNullable(MessageUtils.getStringField(message, tag))
+        return FixText.field(message, tag)
                 .filter(text -> !text.isEmpty() && text.length() <= maxLength);
     }
 

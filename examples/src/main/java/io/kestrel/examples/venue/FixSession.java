@@ -248,6 +248,11 @@ final class FixSession extends ApplicationAdapter implements Responder {
         try {
             return MessageUtils.parse(session, text);
         } catch (InvalidMessage e) {
+            // A resend would bring the same fault, and every later message would wait behind it for good.
+            if (FixText.hasRightChecksum(text)) {
+                session.getLog().onErrorEvent("Cannot parse a message: " + e.getMessage());
+                return new UnparsableMessage(text);
+            }
             if (session.isRejectGarbledMessage() && e.getFixMessage() != null) {
                 return e.getFixMessage();
             }

@@ -25,12 +25,14 @@ final class RequestPipeline {
     private record Attempt(long seq, Request request, CompletableFuture<Outcome> outcome) {}
 
     private final Gateway gateway;
+    private final TroubleNotice notice;
     private final Queue<Request> waiting = new ConcurrentLinkedQueue<>();
     private final Semaphore arrivals = new Semaphore(0);
     private CompletableFuture<Long> latest = CompletableFuture.completedFuture(-1L);
 
     RequestPipeline(Gateway gateway) {
         this.gateway = gateway;
+        this.notice = new TroubleNotice("The publisher of client " + gateway.client());
     }
 
     /** For any thread. The result gives the request's position once it is in the stream. The bytes may wait for an earlier request's position. */
@@ -73,8 +75,13 @@ final class RequestPipeline {
         for (Outcome outcome = attempt.outcome.join();
                 ;
                 outcome = gateway.publish(attempt.seq, attempt.request.bytes.join())) {
-            if (outcome instanceof Outcome.Sequenced done) {
-                return done.position();
+            switch (outcome) {
+                case Outcome.Sequenced done -> {
+                    notice.update(null);
+                    return done.position();
+                }
+                case Outcome.Refused refused -> notice.update(refused.reason());
+                case Outcome.Unknown unknown -> notice.update(unknown.reason());
             }
             if (gateway.hasEnded()) {
                 throw new KestrelException("Client " + gateway.client() + " cannot go on after " + outcome + ".");

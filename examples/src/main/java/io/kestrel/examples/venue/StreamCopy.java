@@ -34,6 +34,7 @@ final class StreamCopy {
     private final Consumer<Delivery> reader;
     private final RandomAccessFile file;
     private final Subscription subscription;
+    private final TroubleNotice notice;
     private long streamId;
     private long lastNumber;
 
@@ -41,6 +42,7 @@ final class StreamCopy {
     StreamCopy(Kestrel cluster, Filter filter, Path path, Consumer<Delivery> reader) throws IOException {
         this.path = path;
         this.reader = reader;
+        notice = new TroubleNotice("The reader for " + path.getFileName());
         file = new RandomAccessFile(path.toFile(), "rw");
         file.setLength(replay());
         file.seek(file.length());
@@ -82,6 +84,7 @@ final class StreamCopy {
             if (message == null) {
                 beforeWaiting.run();
                 message = subscription.next(patience).orElse(null);
+                notice.update(subscription.whyNoSource().orElse(null));
             }
             long number = message == null ? subscription.lastNumber() : message.number();
             if (number > lastNumber) {
