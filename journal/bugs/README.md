@@ -495,6 +495,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [crash-671: a snapshot that could not be downloaded hid the older ones](crash-671-a-failed-download-hid-older-snapshots.md)
 - [other-672: a slow handler was blamed on the cluster](other-672-a-slow-handler-was-blamed-on-the-cluster.md)
 - [other-673: a service got a gateway's advice after an accepted loss](other-673-a-service-got-a-gateways-advice.md)
+- [slow-692: reordering passed for a queue](slow-692-reordering-passed-for-a-queue.md)
 - [hang-776: the FIX gateway waited for a cluster without a word](hang-776-the-fix-gateway-waited-in-silence.md)
 - [wrong-775: the report of a malformed FIX order named a ClOrdID that it only quoted](wrong-775-a-report-named-a-quoted-clordid.md)
 - [hang-774: a FIX order that could not be parsed held up its session for good](hang-774-an-unparsable-order-wedged-its-session.md)

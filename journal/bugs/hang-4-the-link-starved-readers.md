@@ -66,6 +66,14 @@ In the simulator half a millisecond is enough to show that. These are the MB by 
 | 40% | 6 to 10 | 2 to 5 |
 | 50% | 10 | 9 |
 
-At 50% the link's controller no longer holds them back, and doubling a reader's allowance of repairs and its tolerated loss changes nothing. We suspect each reader's own window, and waits for repairs that are several round trips long.
+At 50% the link's controller no longer holds them back, and doubling a reader's allowance of repairs and its tolerated loss changes nothing.
+
+A trace shows two causes.
+
+- **The link's trial takes one to two seconds,** during which readers get a third or less of what they need. That alone makes them fall behind at 15%. A shorter trial might take a crowd's overflow for the path's loss.
+- **The unluckiest gap holds up the window.** At 40% a reader's window recovered to 100 KB, but a round took over 100 ms, as the waits between its requests double.
+
+We tried doubling the wait only at every third request, and only while no repair of any gap arrives. After 12 s, readers were then level at 40%, where they had trailed by 3 to 6 MB, and trailed by 4 to 8 MB at 50%, against 10.
+That is not kept. They still fell behind at first, and it changes how replication and publishers ask for repairs on every lossy or full link, which we have not measured.
 
 **Limit.** Loss well above a half is still taken for an overrun, on purpose: a link that is sent three times what it carries looks the same.

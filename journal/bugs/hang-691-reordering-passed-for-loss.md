@@ -15,5 +15,4 @@ A mere duplicate is no such proof, as a receiver often asks several times within
 
 **Cost.** For 8 s after a path has reordered, a real loss is repaired later by about that reordering, and by 25 ms at most. Longer reordering still passes for loss.
 
-**Open: slow-692.** With no distance at all, the same reordering also looks like a short queue to the node's link. In one trace the receivers had learned most of their wait in 250 ms, but the link's rate stayed near 3 MB/s for 4 s,
-probably because a delay is not learned as jitter while the rate is near its best. The readers then caught up, but on another seed only after 22 s. No fix has been tried.
+The same reordering also passed for a queue, which is [slow-692](slow-692-reordering-passed-for-a-queue.md).

@@ -70,6 +70,11 @@ public final class ReceiveWindow {
         return gapCount > 0;
     }
 
+    /** About how long the path has lately held up a datagram that others overtook; 0 if it keeps their order. */
+    public long reorderNs(long nowNs) {
+        return reorderWait.ns(nowNs);
+    }
+
     /** Everything before this has arrived. */
     public long received() {
         return gapCount == 0 ? highest : gaps[0].from;

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 final class ReorderWait {
     private static final long MAX_NS = TimeUnit.MILLISECONDS.toNanos(25);
     /** Beyond this the wait at most doubles, as a pause of the receiver makes a datagram seem very late. */
-    private static final long FIRST_STEP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long FIRST_STEP_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private static final int MARGIN = 2;
     /** Longer than a round trip, so that every repair of the watched byte has come. */

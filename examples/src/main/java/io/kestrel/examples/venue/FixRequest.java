@@ -100,8 +100,7 @@ record FixRequest(
 
     /** From the message's text, as QuickFIX/J stops parsing at the first fault. */
     private static Optional<String> textOf(String message, int tag, int maxLength) {
-        return FixText.field(message, tag)
-                .filter(text -> !text.isEmpty() && text.length() <= maxLength);
+        return FixText.field(message, tag).filter(text -> !text.isEmpty() && text.length() <= maxLength);
     }
 
     FixRequest with(Problem other) {

@@ -149,8 +149,6 @@ class IdleLinkTest implements Subscriber.Handler {
     }
 
     @Test
-    @OnManySeeds(expectsSlow = true)
-    @KnownIssue("slow-692")
     void nearSubscribersNeverFallBehindThoughTheirPathReordersDatagrams() {
         subscribeOverReorderingPath(0, 5);
 

@@ -134,6 +134,8 @@ final class StatusSender {
     }
 
     private DemandEncoder begin(FeedSource source, int flow, boolean wantsOffer, long nowNs) {
+        // An acknowledgment also waits for a datagram that was overtaken. That is no queue, as a queue keeps the order.
+        boolean mayHaveWaited = wasAway || receiveWindow.reorderNs(nowNs) >= AWAY_NS;
         return wire.begin(demand)
                 .session(source.session.id())
                 .flow(flow)
@@ -146,7 +148,7 @@ final class StatusSender {
                 .isStandby(Wire.flag(isStandby))
                 .leastRoundTripUs((int) TimeUnit.NANOSECONDS.toMicros(leastRoundTripNs))
                 .wantsOffer(Wire.flag(wantsOffer))
-                .wasAway(Wire.flag(wasAway))
+                .wasAway(Wire.flag(mayHaveWaited))
                 .timeNs(nowNs);
     }
 }
