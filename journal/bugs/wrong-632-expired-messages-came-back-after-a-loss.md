@@ -6,15 +6,18 @@
 
 **Cause.** A history may not delete inherited objects until the hand-over, and the order was kept only on the disks.
 
-**Not fixed.** Claim the store before `kestrel expire`, or give the order again after the next loss.
+An independent check found the same with a surviving disk, if the store had been out since the order: an order names its history, so the founder dropped its own.
 
-**Tried, and undone.** Such a history also wrote the order to the store, signed, under its own ID, and its descendants carried it out. An independent check found two ways in which that deleted real messages, on real processes:
+**Fix.** A history that does not own the store writes its order there, signed, and deletes that at the hand-over (`StoredOrder`). The next founder restates that order, or its own, under the new history's ID (`InheritedOrder`).
+It does so once, only for the very history that was lost, and not if any folder within reach may be a backup.
+
+**Tried first, and undone.** Every descendant read the stored order at each start, and carried it out. An independent check found two ways in which that deleted real messages, on real processes:
 
 - **A restored backup.** A backup is the only way to undo a mistaken order. The restored nodes read the order from the store, though that had long been claimed, and deleted 640 of the 1,500 messages again. Nothing retired the object, and it bound a descendant whatever that was founded on.
 - **A given-up history's order.** Given-up hosts were run once more, before any claim, and were told to expire. The real cluster deleted 512 old messages at its next restart. After its next restore it deleted all 1,135, and 1,189 of the 2,010 that it had acknowledged itself. The order was limited by the latest loss, not by where the two histories had parted.
 
 Both are worse than the bug, which deletes nothing.
 
-**Left to try.** Settle an inherited order once, when a history is founded: none if that is on a backup, or if the order was given after the histories parted.
+**Still open.** Every doubt is settled by deleting nothing. A folder that `restore` made from the store, or that was restarted after copying from it, looks like a backup, so the order lapses. So does one that neither the store nor the founder has. Give it again.
 
-**Test.** `ManualExpiryTest.whatExpiredBeforeTheHandOverStaysExpiredAfterAnotherLoss`, which is expected to fail.
+**Test.** `ManualExpiryTest.whatExpiredBeforeTheHandOver...` and `orderThatWasGivenWhileTheStoreWasOut...`. That class also has both cases that undid the first fix, a drill on the real store, and objects that were put back.

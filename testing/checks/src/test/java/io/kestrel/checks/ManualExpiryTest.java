@@ -13,6 +13,7 @@ import io.kestrel.log.From;
 import io.kestrel.server.audit.Audit;
 import io.kestrel.server.audit.ManualExpiry;
 import io.kestrel.server.integrity.ArchiveStatusClient;
+import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.retention.ExpiryOrder;
 import io.kestrel.sim.world.Bucket;
@@ -24,9 +25,11 @@ import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code kestrel expire} does, in a cluster whose retention is infinite. */
@@ -229,18 +232,9 @@ class ManualExpiryTest {
     }
 
     @Test
-    @KnownIssue("wrong-632")
     void whatExpiredBeforeTheHandOverStaysExpiredAfterAnotherLoss() {
-        start(true);
-        writer.program.kill();
-        Recoveries operator = new Recoveries(cluster);
-        operator.seal();
-        operator.loseEveryDiskAndGoOn();
-        cluster.world.runFor(5 * SECOND);
-        carryOut(plan(From.position(CUT)));
-        cluster.world.runFor(2 * SECOND);
-        requireStreamStartsAt(CUT);
-        operator.seal();
+        Recoveries operator = goOnAfterALossWithNoHandOver();
+        expireAndSeal(operator);
 
         operator.loseEveryDiskAndGoOn();
         cluster.world.runFor(2 * SECOND);
@@ -249,6 +243,177 @@ class ManualExpiryTest {
         cluster.handStoreOver();
         cluster.await("it is deleted", () -> !cluster.bucket.objects().containsKey(Index.name(CUT - SEGMENT_BYTES)));
         requireStreamStartsAt(CUT);
+    }
+
+    @Test
+    void whatExpiredBeforeTheHandOverStaysExpiredAfterALossThatOneDiskSurvives() {
+        Recoveries operator = goOnAfterALossWithNoHandOver();
+        expireAndSeal(operator);
+
+        cluster.sites.subList(0, 2).forEach(Site::wipe);
+        operator.acceptLoss();
+
+        requireStartAfterHandOver(CUT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false, 0", "0, true, 0", "1, false, 0", "0, false, 300", "1, false, 300"})
+    void backupUndoesAnOrderFromBeforeTheHandOver(int restored, boolean isHandedOver, int publishedSince) {
+        Recoveries operator = goOnAfterALossWithNoHandOver();
+        Bucket backup = new Bucket(cluster.world, 0);
+        operator.backUp(backup, cluster.nodeKey(), Audit.Progress.NONE);
+        cluster.writer(2).publish(publishedSince).program.kill();
+        expireAndSeal(operator);
+        if (isHandedOver) {
+            requireStartAfterHandOver(CUT);
+        }
+
+        cluster.sites.forEach(Site::wipe);
+        operator.restore(cluster.sites.get(restored), backup, null, Audit.Progress.NONE);
+        operator.acceptLoss();
+
+        requireStartAfterHandOver(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "2"})
+    void orderThatWasGivenWhileTheStoreWasOutOutlastsALossThatOneDiskSurvives(int survivor) {
+        start(true);
+        writer.program.kill();
+        Recoveries operator = new Recoveries(cluster);
+        operator.seal();
+        cluster.bucket.trouble(_ -> true, 1, 0);
+        carryOut(plan(From.position(CUT)));
+        cluster.world.runFor(SECOND);
+        cluster.sites.stream().filter(site -> site.id != survivor).forEach(Site::wipe);
+        cluster.sites.forEach(Site::kill);
+        cluster.bucket.heal();
+
+        operator.acceptLoss();
+
+        requireStartAfterHandOver(CUT);
+    }
+
+    @Test
+    @KnownIssue("wrong-632")
+    void whatExpiredBeforeTheHandOverStaysExpiredInAFolderThatIsRestoredFromTheStore() {
+        Recoveries operator = goOnAfterALossWithNoHandOver();
+        expireAndSeal(operator);
+        cluster.sites.forEach(Site::wipe);
+        cluster.storeCommands().claim(false, new StoreClaims.Heir(cluster.historyId(), true));
+
+        operator.restore(cluster.sites.getFirst(), cluster.bucket, null, Audit.Progress.NONE);
+        operator.acceptLoss();
+
+        requireStartAfterHandOver(CUT);
+    }
+
+    @Test
+    void orderThatWasCarriedOutDoesNotDeleteObjectsThatWerePutBack() {
+        Recoveries operator = goOnAfterALossWithNoHandOver();
+        var before = Map.copyOf(cluster.bucket.objects());
+        expireAndSeal(operator);
+        requireStartAfterHandOver(CUT);
+        cluster.sites.forEach(Site::kill);
+        before.keySet().stream()
+                .filter(name -> Index.segmentOf(name) >= 0)
+                .forEach(name -> cluster.bucket.objects().putIfAbsent(name, before.get(name)));
+
+        operator.loseEveryDiskAndGoOn();
+
+        requireStartAfterHandOver(0);
+    }
+
+    @Test
+    void orderThatGivenUpHostsTookBindsNoRestartOrRestoreOfTheRealCluster() {
+        Recoveries operator = goOnAfterALossWithNoHandOver();
+        operator.seal();
+        List<Folder> givenUp = folders();
+        cluster.sites.subList(1, 3).forEach(Site::wipe);
+        operator.acceptLoss();
+        operator.seal();
+        List<Folder> real = folders();
+        cluster.relay.kill();
+        rebootOn(givenUp);
+        carryOut(plan(From.position(CUT)));
+        awaitStoredOrder();
+
+        rebootOn(real);
+        cluster.world.runFor(15 * SECOND);
+        requireStreamStartsAt(0);
+        operator.loseEveryDiskAndGoOn();
+
+        requireStartAfterHandOver(0);
+    }
+
+    @Test
+    void orderOfADrillOnTheRealStoreBindsNoRestartOrRestoreOfTheRealCluster() {
+        start(true);
+        writer.program.kill();
+        cluster.relay.kill();
+        Recoveries operator = new Recoveries(cluster);
+        operator.seal();
+        List<Folder> real = folders();
+        operator.loseEveryDiskAndGoOn();
+        cluster.world.runFor(5 * SECOND);
+        expireAndSeal(operator);
+        cluster.sites.forEach(Site::kill);
+        cluster.storeCommands().claim(false, new StoreClaims.Heir(0, true));
+
+        rebootOn(real);
+        cluster.world.runFor(15 * SECOND);
+        requireStreamStartsAt(0);
+        operator.loseEveryDiskAndGoOn();
+
+        requireStartAfterHandOver(0);
+    }
+
+    private Recoveries goOnAfterALossWithNoHandOver() {
+        start(true);
+        writer.program.kill();
+        Recoveries operator = new Recoveries(cluster);
+        operator.seal();
+        operator.loseEveryDiskAndGoOn();
+        cluster.world.runFor(5 * SECOND);
+        return operator;
+    }
+
+    private void expireAndSeal(Recoveries operator) {
+        carryOut(plan(From.position(CUT)));
+        cluster.world.runFor(2 * SECOND);
+        requireFirstWritersMessagesFrom(CUT);
+        operator.seal();
+        awaitStoredOrder();
+    }
+
+    private void awaitStoredOrder() {
+        cluster.await(
+                "the store has the order",
+                () -> cluster.bucket.objects().keySet().stream().anyMatch(name -> name.startsWith("expiry-order")));
+    }
+
+    private void requireStartAfterHandOver(long position) {
+        cluster.handStoreOver();
+        cluster.world.runFor(25 * SECOND);
+        requireFirstWritersMessagesFrom(position);
+    }
+
+    private void requireFirstWritersMessagesFrom(long position) {
+        long last = writer.acknowledged.lastKey();
+        Disaster.Reader reader = cluster.reader(From.START).awaitOrError(last);
+        reader.program.kill();
+        assertThat(reader.delivered.firstKey()).isEqualTo(writer.acknowledged.ceilingKey(position));
+        assertThat(reader.delivered.headMap(last, true)).isEqualTo(writer.acknowledged.tailMap(position));
+    }
+
+    private List<Folder> folders() {
+        return cluster.sites.stream().map(Site::backUp).toList();
+    }
+
+    private void rebootOn(List<Folder> folders) {
+        cluster.sites.forEach(site -> site.comeBackWith(folders.get(site.id)));
+        cluster.sites.forEach(site -> site.start(cluster.cluster, StartMode.NORMAL.skippingColdCheck()));
+        cluster.awaitHealthy();
     }
 
     private void start(boolean hasColdTier) {

@@ -17,8 +17,10 @@ import io.kestrel.transport.wire.RevocationsEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Sends and receives {@link Announcement}s. The messages of elections and of replication are under a key that depends on the
@@ -161,6 +163,11 @@ final class Announcer {
                         isRecent(peer, nowNs) && peer.announcement.history().id() != own.id())
                 .map(Heard::announcement)
                 .toList();
+    }
+
+    /** The last announcement of each peer, of any history and age. */
+    Stream<Announcement> lastOfEach() {
+        return Arrays.stream(heard).filter(Objects::nonNull).map(Heard::announcement);
     }
 
     /** Whether a peer has lately announced a leader in that history. */

@@ -12,6 +12,7 @@ import io.kestrel.log.MemberList;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.ForkCheck;
 import io.kestrel.server.replica.Founding;
+import io.kestrel.server.replica.InheritedOrder;
 import io.kestrel.server.replica.MemberTracker;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.replica.Replica;
@@ -54,6 +55,7 @@ public final class LossAcceptance {
     private final OtherHistories otherHistories;
     private final FounderChoice founderChoice;
     private final RollbackCheck rollbackCheck;
+    private final InheritedOrder inheritedOrder;
     private final StartMode mode;
     private final MemberTracker members;
     private final ForkCheck forkCheck;
@@ -99,6 +101,7 @@ public final class LossAcceptance {
         this.election = election;
         this.peers = peers;
         this.announcer = new Announcer(node, peers);
+        this.inheritedOrder = storage.inheritedOrder;
         this.mode = mode;
         this.members = storage.members;
         this.forkCheck = forkCheck;
@@ -282,7 +285,11 @@ public final class LossAcceptance {
             }
             survivors.present().forEach(refusals::requireNoEndInAHole);
             Founding how = new Founding(survivors.nonces(), survivors.longest().disk() == DiskState.RESTORED, null);
-            joinAsFounder(HistoryStart.after(replica, survivors, node), how, survivors, nowNs);
+            History next = HistoryStart.after(replica, survivors, node);
+            if (announcer.lastOfEach().noneMatch(peer -> InheritedOrder.mayBeBackup(peer.disk(), peer.log()))) {
+                inheritedOrder.onFounding(survivors.longest().disk(), replica.history(), next, node.geometry());
+            }
+            joinAsFounder(next, how, survivors, nowNs);
         }
     }
 

@@ -107,6 +107,7 @@ public final class DigestWorker implements Worker {
                 new ArchiveStatusClient(node.host(), network, node.directory(), node.key(), this::onAccount);
         statusClient.includeStandbys();
         this.ranges = new RangeResponder(node, network, parts.storage, parts.writer::durable);
+        parts.storage.inheritedOrder.follow(parts.expiryRule::order);
         this.orders = new UnconfirmedOrders(
                 parts.storage.terms, parts.storage.replicatedState::isRevoked, parts.expiryRule::take);
     }
@@ -131,6 +132,7 @@ public final class DigestWorker implements Worker {
             complain(e);
         }
         orders.poll();
+        takeInheritedOrder();
         socket.receive(receiver);
         socket.flush();
         statusClient.poll();
@@ -161,6 +163,15 @@ public final class DigestWorker implements Worker {
     @Override
     public boolean latencyMatters() {
         return false;
+    }
+
+    /** Readers have been told of that expiry already, so they are told again before the cold tier has followed. */
+    private void takeInheritedOrder() {
+        ExpiryOrder inherited = parts.storage.inheritedOrder.settled();
+        if (inherited.end() > parts.expiryRule.orderedEnd()) {
+            parts.expiryRule.take(inherited);
+            parts.storage.segments.expiry().extendTo(parts.expiryRule.orderedEnd());
+        }
     }
 
     /** The catalog was cut before the history was saved. It is cut again, as this thread may have been writing to it then. */

@@ -21,6 +21,7 @@ import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.ColdAccess;
 import io.kestrel.server.tiering.StoredExpiry;
+import io.kestrel.server.tiering.StoredOrder;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +69,11 @@ final class ColdRestore {
         if (latest.id() > storage.history().id()) {
             enter(latest);
         }
+        if (!InheritedOrder.mayBeBackup(startup.standing().state().disk(), startup.logEnd())) {
+            storage.inheritedOrder.onFound(
+                    StoredOrder.readFrom(store, storage.history().id(), node));
+        }
+
         ColdImport cold = compare(toRestore);
         if (cold.end() > replicatedState.commit() && !storage.mode.trustsUnsigned()) {
             long backupEnd = cold.goesOnOnlyAsABackup()

@@ -57,6 +57,7 @@ public final class NodeStorage implements AutoCloseable {
 
     public final StartMode mode;
     public final MemberTracker members;
+    public final InheritedOrder inheritedOrder = new InheritedOrder();
     public final TailClearance clearance;
 
     private final NodeContext node;

@@ -33,6 +33,7 @@ public final class ColdExpiry {
     private final ColdReader cold;
     private final SegmentAges ages;
     private final List<StoredExpiry> stored;
+    private final StoredOrder storedOrder;
     private final ColdStart start;
     private final StartWithinReach startWithinReach;
     private final ColdJob job;
@@ -56,6 +57,7 @@ public final class ColdExpiry {
         this.ages = parts.newAges(node, cold, reader);
         SegmentAges gapAges = parts.newAges(node, cold, reader);
         this.stored = StoredExpiry.ofEachStore(node, parts, gapAges);
+        this.storedOrder = new StoredOrder(node, parts);
         this.start = new ColdStart(node, parts, cold, gapAges);
         this.startWithinReach = new StartWithinReach(node, parts);
         this.job = new ColdJob(node, parts.tier(), this::review);
@@ -91,6 +93,7 @@ public final class ColdExpiry {
         reviewedOnPeers = onPeers;
         List<String> names = oldestNames();
         long first = ColdReader.firstIn(names);
+        storedOrder.review();
         for (StoredExpiry copy : stored) {
             copy.explainStart(first);
             start.passInherited(first, copy.end());

@@ -1,6 +1,5 @@
 package io.kestrel.server.tiering;
 
-import io.kestrel.archive.ExpiryRule;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.SegmentAges;
 import io.kestrel.archive.SegmentDigester;
@@ -12,6 +11,7 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.ownership.StoreGuard;
 import io.kestrel.server.retention.ArchiveStatus;
+import io.kestrel.server.retention.ClusterExpiryRule;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
@@ -33,7 +33,7 @@ public record TieringContext(
         SegmentDigester digester,
         LongSupplier agreedEnd,
         Retention retention,
-        ExpiryRule expiryRule,
+        ClusterExpiryRule expiryRule,
         Store store,
         StoreGuard guard,
         ColdTier tier,
