@@ -156,8 +156,9 @@ final class LogMatcher {
     private void refuse(long differsFrom) {
         if (!hasRefused) {
             LOG.error(
-                    "Node {} has the stream committed up to position {}, and its leader's differs from position {} at the latest, so the"
-                            + " others run on old copies. It keeps its log, and does not join them. Stop them, keep their folders aside, and"
+                    "Node {} has the stream committed up to position {}, and its leader's differs from position {} at the latest. Either the"
+                            + " others run on old copies, or somebody has changed a folder. It keeps its log, and does not join them."
+                            + " Only if their folders are old, stop them, keep those aside, and"
                             + " accept the loss with this folder and empty ones; or, to give this folder's messages up, start it on an empty one",
                     node.id(),
                     replica.history().positionOf(replica.hasStanding() ? replica.commit() : replica.provenCommit()),
