@@ -7,7 +7,7 @@
 **Cause.** Gateways keep their small credit for a new leader's first 100 ms. So its queue was short, it saw room to spare, and it gave each of them up to 1 MiB.
 They all had a backlog, and accepted 25 s of the cluster's work before the leader could cut again.
 
-**Fix.** `Credit.onNewLeader`: a credit that was cut doubles every 500 ms, which is how long a leader needs to recognise an overload. With 250 ms, 223 messages still timed out on one of four runs, before [slow-721](slow-721-one-burst-earned-the-next.md) was mended.
+**Fix.** `Credit.onNewSession`: a credit that was cut doubles every 500 ms, which is how long a leader needs to recognise an overload. With 250 ms, 223 messages still timed out on one of four runs, before [slow-721](slow-721-one-burst-earned-the-next.md) was mended.
 A leader cannot know the earlier credit, so the rule is the client's, and clients of 0.2.0 lack it.
 
 **That was not enough.** An independent check still got 150,000 timeouts on real processes, 8 s after the change. In a trace, the new leader's probe had taken 549 ms, so no commit looked slow, and the doublings ran out before it cut.

@@ -438,10 +438,10 @@ public final class Connection implements AutoCloseable {
         KnownLeader.Change change = leader.onLeading(line, leaderEpoch);
         if (change == KnownLeader.Change.NEW_LEADER) {
             requests.onNewLeader();
-            requests.credit.onNewLeader(nowNs);
             presence.onNewLeader();
         }
         if (change != KnownLeader.Change.NONE) {
+            requests.credit.onNewSession(nowNs);
             beginAgain(nowNs);
         }
     }

@@ -52,7 +52,7 @@ public final class Credit {
     private final int maxPayloadBytes;
     private long grantedBytes = Request.FIRST_CREDIT_BYTES;
     private long limitBytes = Long.MAX_VALUE;
-    /** What is left of an earlier leader's cut, and when that next doubles. */
+    /** What is left of an earlier session's cut, and when that next doubles. */
     private long inheritedBytes = Long.MAX_VALUE;
 
     private long doublesAtNs = Long.MAX_VALUE;
@@ -74,7 +74,7 @@ public final class Credit {
         this.maxPayloadBytes = maxPayloadBytes;
     }
 
-    /** What the leader last granted, unless the connection's own link or an earlier leader's cut allows less. */
+    /** What the leader last granted, unless the connection's own link or an earlier session's cut allows less. */
     public long bytes() {
         return creditBytes;
     }
@@ -85,10 +85,10 @@ public final class Credit {
     }
 
     /**
-     * A new leader knows nothing of an overload, as the cuts that it inherits keep its queue short. It would give every
-     * gateway full credit at once, and more would be accepted than drains within the timeout. So a cut ends by steps.
+     * A leader's cut ends with its session, and the cuts have kept the queue short. So new sessions would all get
+     * full credit at once, and more would be accepted than drains within the timeout. So a cut ends by steps.
      */
-    public void onNewLeader(long nowNs) {
+    public void onNewSession(long nowNs) {
         inherit(Math.min(grantedBytes, inheritedBytes), nowNs);
     }
 

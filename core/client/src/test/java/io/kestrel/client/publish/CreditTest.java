@@ -13,7 +13,7 @@ class CreditTest {
     void earlierLeadersCutEndsOnlyWhileAnswersComePromptly(long queuedMs, long creditBytes) {
         Credit credit = new Credit(1000);
         credit.onGranted(2048);
-        credit.onNewLeader(0);
+        credit.onNewSession(0);
         credit.onGranted(1 << 20);
 
         for (long nowNs = 0; nowNs < 5000 * MS; nowNs += MS) {

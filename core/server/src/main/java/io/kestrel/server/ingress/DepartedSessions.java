@@ -3,7 +3,7 @@ package io.kestrel.server.ingress;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** A lane's sessions that have lately said {@code Bye}, which can overtake the notice that their gateways have closed. They hold no place. */
+/** A lane's sessions that have lately ended. A {@code Bye} or a new {@code Hello} can precede the notice that their gateways have closed. They hold no place. */
 final class DepartedSessions {
     private record Departure(PublisherSession session, long atNs) {}
 

@@ -48,7 +48,6 @@ public final class Lane implements Worker, AutoCloseable {
 
     private final Network coreNetwork;
     private final PublisherSessions publisherSessions;
-    private final DepartedSessions departed;
     private final Acceptor acceptor;
     private final PresenceReceiver presence;
     private final CarryingDecoder carrying = new CarryingDecoder();
@@ -87,8 +86,6 @@ public final class Lane implements Worker, AutoCloseable {
         this.socket = node.open(sequencerPipe.laneNetwork, address);
         sequencerPipe.laneNetwork.prepareForBursts();
         this.publisherSessions = new PublisherSessions(node, this, index, directory, replicatedState);
-        this.departed =
-                new DepartedSessions(directory.placesPerLane, node.settings().gatewayTimeoutNs());
         this.acceptor = new Acceptor(
                 node.cluster().id(),
                 grant -> node.key().issue(grant).write(),
@@ -150,7 +147,6 @@ public final class Lane implements Worker, AutoCloseable {
             sweepDueNs = nowNs + SWEEP_NS;
             sequencerPipe.isLaneSaturated = coalescingDelay.isSaturated();
             publisherSessions.sweep(terms.isCurrent(nowNs), nowNs);
-            departed.sweep(nowNs);
             publisherSessions.noteKeysInTouch(sequencerPipe.keys, nowNs);
             callEveryone();
         }
@@ -216,8 +212,9 @@ public final class Lane implements Worker, AutoCloseable {
     }
 
     private PublisherSession senderOf(int type) {
-        PublisherSession open = publisherSessions.get(wire.session());
-        return open == null && type == PresenceDecoder.TEMPLATE_ID ? departed.get(wire.session()) : open;
+        PublisherSession ended =
+                type == PresenceDecoder.TEMPLATE_ID ? publisherSessions.departed(wire.session()) : null;
+        return ended != null && wire.bears(ended.session.seal()) ? ended : publisherSessions.get(wire.session());
     }
 
     private boolean onSessionDatagram(int type, PublisherSession publisherSession) {
@@ -226,7 +223,6 @@ public final class Lane implements Worker, AutoCloseable {
         }
         if (type == ByeDecoder.TEMPLATE_ID) {
             publisherSessions.close(publisherSession);
-            departed.add(publisherSession, nowNs);
             return true;
         }
         if (type == CarryingDecoder.TEMPLATE_ID && wire.read(carrying)) {

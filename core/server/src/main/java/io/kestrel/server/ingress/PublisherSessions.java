@@ -55,6 +55,7 @@ final class PublisherSessions implements Acceptor.Sessions {
     private final int laneIndex;
     private final LaneDirectory directory;
     private final Long2ObjectHashMap<PublisherSession> byId = new Long2ObjectHashMap<>();
+    private final DepartedSessions departed;
     final SessionCounts counts = new SessionCounts();
     private final Queue<UnsafeBuffer> spareRings = new ArrayDeque<>();
 
@@ -77,6 +78,8 @@ final class PublisherSessions implements Acceptor.Sessions {
         this.windowBytes = node.settings().sessionWindowBytes();
         this.laneIndex = laneIndex;
         this.directory = directory;
+        this.departed =
+                new DepartedSessions(directory.placesPerLane, node.settings().gatewayTimeoutNs());
         this.oldestHeardNs = node.nowNs();
         this.sweptNs = oldestHeardNs;
         publishRoom();
@@ -84,6 +87,12 @@ final class PublisherSessions implements Acceptor.Sessions {
 
     PublisherSession get(long id) {
         return byId.get(id);
+    }
+
+    /** The last session of that ID to have ended lately; null if there is none, or its key is revoked. */
+    PublisherSession departed(long id) {
+        PublisherSession ended = departed.get(id);
+        return ended == null || replicatedState.isRevoked(ended.keyId()) ? null : ended;
     }
 
     @Override
@@ -258,6 +267,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         sweptNs = nowNs;
         closeIf(session -> session.silenceNs > Feeds.SESSION_TIMEOUT_NS || session.isReplaced, nowNs);
         forgetDrained();
+        departed.sweep(nowNs);
         String trouble = inbox == null ? null : inbox.trouble();
         if (trouble != null && !trouble.equals(loggedTrouble)) {
             LOG.warn("{}", trouble);
@@ -305,6 +315,7 @@ final class PublisherSessions implements Acceptor.Sessions {
         publisherSession.isClosed = true;
         publisherSession.onClosed();
         byId.remove(publisherSession.session.id());
+        departed.add(publisherSession, node.nowNs());
         publishRoom();
         forgetPlace(publisherSession);
         slots.set(publisherSession.slot, null);
