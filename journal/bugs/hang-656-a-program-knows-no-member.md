@@ -12,5 +12,7 @@
 
 **Cost.** Such a program needs a restart, with today's cluster file.
 
-**Not built.** The first case needs a thread, which the polling API promises not to start. For the second, a program could ask its file's founders again once all members are silent.
-But former founders are the likeliest hosts for a drill, whose later history would then draw in a client that is merely cut off, and keep it. That would turn a wait into a wrong answer.
+**No fix is possible for the first case.** The program runs no code during the move, as the polling API starts no thread. Afterwards no address that it knows has a node, and no node knows of it.
+
+**Tried for the second.** A reader kept its file's founders among its sources, and that test passed. But a reader that was merely cut off from the real members then failed for good once a drill ran on those hosts.
+It sees the same in both runs: silent members, and a later history on the founders. So any rule that follows a restore also follows a drill, which turns a wait into a wrong answer.

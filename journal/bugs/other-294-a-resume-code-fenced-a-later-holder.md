@@ -18,3 +18,8 @@ The wait now stays with its ticket (`FencingTest.openingThatBeganOverARoundTripE
 
 **Still open.** The count starts again at random where no gateway is replaced: after twins, a freed ID or an accepted loss. It also does so with a client or leader of 0.2.0. Two gateways on either side of such a break share a code once in 524,288 times.
 A twin's token has no room for the count, so closing the first break needs a new field in every fence and checkpoint. `Kestrel.resume(holder, firstSeq)` is exact.
+
+**Tried.** The client took its ticket's generation as its code. That closed the break at twins, but two tests of resumption failed, which was not traced.
+It was dropped as generations are used again after a freed ID or a loss, so codes would repeat there regularly, and not once in 524,288 times.
+
+No rule can close the break at a loss: nothing that survives shows which codes the lost part gave out, and a gateway of 0.2.0 may draw any.
