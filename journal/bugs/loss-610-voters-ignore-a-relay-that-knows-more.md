@@ -19,4 +19,6 @@ The tests of a rollback that nobody sees now stop their relay first, as it gave 
 **Still open.**
 
 - **Gateways hold no proof.** An acknowledgment has no room for one, so it would take a new answer on every message's path, or a periodic datagram to each gateway. That is possible, and was not built. Nor do readers of shared memory or of a relay hold one, though their relay does.
+- **While a voter is down, a proof is only in memory.** The voters that answer may just lag, so none marks its disk. They tell each other ([loss-840](loss-840-one-voters-proof-is-forgotten.md)), but forget it if the reader ends and all restart.
+  Saving it takes a new record on the disk, which was not built. `RollbackBesideReaderTest.proofThatCameWhileAVoterWasDownOutlastsARestartOfAll` shows it.
 - **A proof of a later history is ignored.** So a loss can still be accepted on folders from before an unrecorded one. A drill's history is a later one of the same stream too, and a relay that had followed it would otherwise stop the real cluster.

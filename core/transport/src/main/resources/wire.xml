@@ -405,6 +405,8 @@
     <field name="owesForkCheck" id="24" type="int8"/>
     <field name="highestHistory" id="25" type="int64"/>
         <field name="namedVoters" id="70" type="uint8" description="A bit for the slot of each node that --voters named at the sender; otherwise 0"/>
+    <field name="streamId" id="71" type="int64" sinceVersion="8"/>
+    <field name="provenEnd" id="72" type="int64" sinceVersion="8" description="How far a reader has proven that stream to be committed, while the sender checks for a rollback; otherwise 0"/>
   </sbe:message>
   <sbe:message name="Revocations" id="42" description="Under the same key as an Announcement. Followed by IDs of revoked keys">
     <field name="sender" id="1" type="int32"/>

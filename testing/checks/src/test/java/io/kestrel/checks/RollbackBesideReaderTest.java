@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.checks.Disaster.Reader;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.status.NodeState.Role;
 import io.kestrel.log.DiskState;
@@ -75,6 +76,47 @@ class RollbackBesideReaderTest extends LossScenario {
         rebootOn(folders());
 
         cluster.requireNoLeaderForAWhile();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void proofThatReachedOneVoterOutlastsItsRestart(int voter) {
+        Reader reader = goOnWithOnlyAReaderOf(voter);
+        rebootOn(snapshots);
+        cluster.requireNoLeaderForAWhile();
+        reader.program.kill();
+
+        site(voter).start();
+
+        cluster.requireNoLeaderForAWhile();
+        assertThat(cluster.sites)
+                .filteredOn(site -> site.state().disk() == DiskState.LOST)
+                .hasSizeGreaterThan(1);
+    }
+
+    @Test
+    @KnownIssue("loss-610")
+    void proofThatCameWhileAVoterWasDownOutlastsARestartOfAll() {
+        Reader reader = goOnWithOnlyAReaderOf(0);
+        cluster.sites.forEach(site -> site.comeBackWith(snapshots.get(site.id)));
+        cluster.sites.subList(0, 2).forEach(Site::start);
+        cluster.requireNoLeaderForAWhile();
+        reader.program.kill();
+
+        rebootOn(folders());
+
+        cluster.requireNoLeaderForAWhile();
+    }
+
+    @Test
+    void oneLatestFolderSuppliesWhatWasProvenToAnotherVoter() {
+        goOnWithOnlyAReaderOf(0);
+
+        rebootOn(List.of(snapshots.get(0), snapshots.get(1), site(2).backUp()));
+
+        cluster.awaitHealthy();
+        assertThat(cluster.historyId()).isZero();
+        assertThat(cluster.writer(2).publish(1).acknowledged.firstKey()).isGreaterThan(writer.acknowledged.lastKey());
     }
 
     @Test
@@ -177,6 +219,13 @@ class RollbackBesideReaderTest extends LossScenario {
         snapshots = folders();
         writer.publish(50);
         cluster.world.runFor(SECOND);
+    }
+
+    private Reader goOnWithOnlyAReaderOf(int voter) {
+        goOnFromSnapshots(false);
+        cluster.relay.kill();
+        Reader reader = cluster.new Reader(cluster.outside, From.START, List.of(cluster.cluster.feedAddress(voter)));
+        return reader.awaitOrError(writer.acknowledged.lastKey());
     }
 
     private List<Folder> folders() {

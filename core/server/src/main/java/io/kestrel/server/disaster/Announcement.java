@@ -19,6 +19,7 @@ import io.kestrel.server.replica.Founding;
  * @param owesForkCheck it has yet to compare its committed log with the cold tier: see {@link io.kestrel.server.replica.ForkCheck}
  * @param highestHistory if it has the flag, the highest ID of any history that the cold tier or the operator has a record of
  * @param namedVoters the set of nodes that the operator has named as the voters of the next history; otherwise 0
+ * @param provenEnd if positive, how far a reader has proven that stream to be committed: see {@link RollbackCheck}
  */
 record Announcement(
         int node,
@@ -37,7 +38,9 @@ record Announcement(
         LogEnd stored,
         boolean owesForkCheck,
         long highestHistory,
-        int namedVoters) {
+        int namedVoters,
+        long streamId,
+        long provenEnd) {
     long committedEnd() {
         return Math.min(commit.position(), log.position());
     }

@@ -95,6 +95,8 @@ final class Announcer {
                 .owesForkCheck(Wire.flag(own.owesForkCheck()))
                 .highestHistory(own.highestHistory())
                 .namedVoters((short) own.namedVoters())
+                .streamId(own.streamId())
+                .provenEnd(own.provenEnd())
                 .fromStore(Wire.flag(own.founding().fromStore()));
         for (int peer = 0; peer < Membership.SLOTS; peer++) {
             out.founders(peer, own.founding().founder(peer));
@@ -233,6 +235,8 @@ final class Announcer {
                 new LogEnd(in.storedEpoch(), in.storedEnd()),
                 in.owesForkCheck() != 0,
                 in.highestHistory(),
-                in.namedVoters());
+                in.namedVoters(),
+                in.streamId(),
+                in.provenEnd());
     }
 }

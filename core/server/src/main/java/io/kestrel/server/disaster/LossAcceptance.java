@@ -224,7 +224,9 @@ public final class LossAcceptance {
                 accepts ? stored : LogEnd.EMPTY,
                 forkCheck.isOwed(replica.committedEnd()),
                 highestHistory,
-                namesVoters() ? nextVoters().voters() : 0);
+                namesVoters() ? nextVoters().voters() : 0,
+                replica.replicatedState.streamId(),
+                rollbackCheck.provenEndToPassOn());
     }
 
     /** For a node without a leader. Returns whether it has joined another history, or must stop because of one. */

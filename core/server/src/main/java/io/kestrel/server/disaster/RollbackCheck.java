@@ -8,6 +8,7 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.StreamId;
 import io.kestrel.server.peer.PeerHandshake;
 import io.kestrel.server.replica.Replica;
+import io.kestrel.server.runtime.Identity;
 import io.kestrel.server.runtime.NodeContext;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -59,12 +60,21 @@ final class RollbackCheck {
         return isOwed && !isSettled() && (!hasListened || lacksCommits(log));
     }
 
+    /** A reader may reach only one node, but a majority must mark their disks. A node that ignores proofs passes none on. */
+    long provenEndToPassOn() {
+        return isOwed && !isSettled() ? provenEnd() : 0;
+    }
+
     /** Takes the nodes of this history that answer, this one included. */
     void review(List<Announcement> answering, long nowNs) {
         isOwed &= !isSettled();
         if (!isOwed) {
             return;
         }
+        Identity identity = identity();
+        answering.stream()
+                .filter(it -> it.streamId() == identity.stream())
+                .forEach(it -> node.provenCommit().raise(identity, it.provenEnd()));
         Membership members = node.members();
         List<Announcement> standbys =
                 answering.stream().filter(it -> members.isStandby(it.slot())).toList();
@@ -124,7 +134,11 @@ final class RollbackCheck {
     }
 
     private long provenEnd() {
-        return node.provenCommit().endIn(node.identity(replica.replicatedState.streamId(), history));
+        return node.provenCommit().endIn(identity());
+    }
+
+    private Identity identity() {
+        return node.identity(replica.replicatedState.streamId(), history);
     }
 
     private boolean lacksStandbysCommits(LogEnd log) {
