@@ -6,6 +6,6 @@
 
 **Cause.** Since the fix of hang-274, the leader's expiry by age waits up to 10 s for a member that has yet to copy the segment. It does so even if it cannot supply that segment. The member starts afresh only once the segment has gone.
 
-**Not fixed.** It ends by itself. In a trial, `Retention.expiresByAge` held no damaged segment back, and the test then passed.
+**Fix.** `Retention.expiresByAge` holds no damaged segment back. That segment is too old already, so nothing is lost.
 
-**Test.** `DamagedLastCopyTest.expiryDoesNotWaitForAVoterToCopyBytesThatNoNodeCanSupply`, which is expected to fail.
+**Test.** `DamagedLastCopyTest.expiryDoesNotWaitForAVoterToCopyBytesThatNoNodeCanSupply`.

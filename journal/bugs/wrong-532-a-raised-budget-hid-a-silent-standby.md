@@ -28,3 +28,7 @@ Now the file says that a budget *is* filled, and nothing else does. A standby th
 
 So after an upgrade, a replay from the start waits for a member that has not been heard since, if that may keep more than the others hold. It does not wait for what is too old. With a cold tier, a node takes up to 10 s from its start to know that.
 The tests are `budgetsThatGrewUnderAnEarlierRelease...`, `budgetsThatGrewBeforeTheirRecordWasLost...` and `standbyThatHasBeenSilentSinceBeforeAnUpgradeIsAwaited`. The first used to write a file of format 1, which a folder of format 2 ignores. It now writes what 0.2.0 did.
+
+**Still open.** An independent check upgraded every voter on an empty folder while the standby was down, and a replay gave 732 of 1,500 messages. Losing every voter's file does the same.
+We tried taking any standby without a record to keep everything. That passed `silentStandbyOfWhichNoVoterHasARecordIsAwaited`, but replays then waited for a member that had been added and not yet started, which is plain use. So it was dropped, and that test is expected to fail.
+To tell the two apart, a node would have to know whether the standby joined before its own folder was made.

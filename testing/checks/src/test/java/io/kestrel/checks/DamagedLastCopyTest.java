@@ -21,7 +21,6 @@ class DamagedLastCopyTest {
     }
 
     @Test
-    @KnownIssue("slow-790")
     void expiryDoesNotWaitForAVoterToCopyBytesThatNoNodeCanSupply() {
         requireVoterToCatchUp(true);
     }

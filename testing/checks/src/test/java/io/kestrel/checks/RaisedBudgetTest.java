@@ -141,6 +141,24 @@ class RaisedBudgetTest extends UnequalDisksScenario {
     }
 
     @Test
+    @KnownIssue("wrong-532")
+    void silentStandbyOfWhichNoVoterHasARecordIsAwaited() {
+        begin(new Disaster(6, 3, false));
+        limitBySize(cluster.sites);
+        Site standby = addStandby();
+        publish(900);
+        standby.pause();
+
+        cluster.sites.forEach(Site::kill);
+        for (Site site : cluster.sites) {
+            site.drive.folder().lose(SizeLimits.TYPE.name());
+            startWithSmallDisk(site);
+        }
+
+        requireReaderToWaitFor(8, standby::resume);
+    }
+
+    @Test
     void voterThatIsDownHoldsUpNoReplayAfterAnUpgrade() {
         begin(new Disaster(6, 3, false));
         limitBySize(cluster.sites);
@@ -181,11 +199,15 @@ class RaisedBudgetTest extends UnequalDisksScenario {
 
     private void upgradeWithSmallDisks(List<Site> started) {
         cluster.sites.forEach(Site::kill);
-        Cluster file = cluster.cluster;
         for (Site site : started) {
             downgradeSizeLimits(site);
-            site.start(new Cluster(file.id(), file.nodes(), file.relays(), smallDisk()), StartMode.NORMAL);
+            startWithSmallDisk(site);
         }
+    }
+
+    private void startWithSmallDisk(Site site) {
+        Cluster file = cluster.cluster;
+        site.start(new Cluster(file.id(), file.nodes(), file.relays(), smallDisk()), StartMode.NORMAL);
     }
 
     private void upgradeSizeLimits() {
