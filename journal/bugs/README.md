@@ -509,6 +509,8 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-661: a far gateway behind a NAT never opened](hang-661-a-far-gateway-behind-a-nat.md)
 - [other-674: caps that nobody needed filled their table](other-674-needless-caps-filled-the-table.md)
 - [crash-675: a service's copy that started on a full cluster stopped](crash-675-a-service-died-on-a-full-cluster.md)
+- [hang-810: a service that was refused its client ID retried for ever](hang-810-a-service-waited-on-a-full-client-table.md)
+- [other-811: a service that waited for its outputs used a whole core](other-811-a-waiting-service-used-a-core.md)
 - [other-616: a removed node left its stream in shared memory](other-616-a-removed-node-left-its-stream.md)
 - [hang-691: reordering passed for loss](hang-691-reordering-passed-for-loss.md)
 - [wrong-725: a source that was cut off made a filtered reader level](wrong-725-a-cut-off-source-made-a-reader-level.md)

@@ -63,6 +63,7 @@ final class OpenRequests {
             return;
         }
         publisher.opening.isAsking = false;
+        publisher.foundClientTableFull = kind == Answer.TABLE_FULL;
         switch (kind) {
             case RACED, HOLDER -> {}
             case OPENED -> publisher.onOpened(value, generation);

@@ -83,6 +83,8 @@ public final class Publisher {
     /** As {@link #confirmThrough}. */
     long confirmedThrough;
 
+    boolean foundClientTableFull;
+
     private final Connection connection;
     private final int client;
     /** Only a twin's are noted. Its message is never refused, so a number is new to it only once. */
@@ -126,6 +128,11 @@ public final class Publisher {
     /** Why this publisher can never publish again, once it knows that. Any thread may ask. */
     public Optional<Failure> endedBy() {
         return Optional.ofNullable(endedBy);
+    }
+
+    /** Whether its opening was refused because the cluster has no room for another client ID. Free space does not mend that. */
+    public boolean foundClientTableFull() {
+        return foundClientTableFull;
     }
 
     /** Once open: the highest number known to be in the stream, an earlier process's included; 0 for a new client. */

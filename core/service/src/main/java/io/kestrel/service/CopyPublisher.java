@@ -59,10 +59,10 @@ final class CopyPublisher implements AutoCloseable {
                 && outputs.isLocated()
                 && !outputs.lacksSource()
                 && outputs.lagBytes() < CatchUpGate.LEVEL_BYTES;
-        return outputsWait || (!inputs.lacksSource() && !timeRequester.hasSession());
+        return outputsWait || (!inputs.lacksSource() && !timeRequester.isReady());
     }
 
     String whyStuck() {
-        return (timeRequester.hasSession() ? twin : timeRequester).whyUnanswered();
+        return (timeRequester.isReady() ? twin : timeRequester).whyUnanswered();
     }
 }

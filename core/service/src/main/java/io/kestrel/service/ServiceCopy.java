@@ -62,6 +62,8 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     private final OutputMatcher matcher;
     private final InputDispatcher dispatcher;
     private final Network network;
+    private final ReaderSockets inputSockets;
+    private final ReaderSockets outputSockets;
     private final Subscriber inputs;
     private final Subscriber outputs;
     private final EarlierOutputs earlierOutputs;
@@ -111,10 +113,12 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         position.set(start.input().position());
         this.startTimeNs = start.timeNs();
         this.network = setup.inputs.host.networks().get();
+        this.inputSockets = new ReaderSockets(network, setup.inputs.host.clock());
+        this.outputSockets = new ReaderSockets(network, setup.inputs.host.clock());
         try {
-            this.inputs =
-                    subscribe(setup.inputs, start.input(), service.inputs().withEvents());
-            this.outputs = subscribe(setup.outputs, start.output(), Filter.client(setup.client));
+            this.inputs = subscribe(
+                    setup.inputs, inputSockets, start.input(), service.inputs().withEvents());
+            this.outputs = subscribe(setup.outputs, outputSockets, start.output(), Filter.client(setup.client));
             this.earlierOutputs = new EarlierOutputs(setup, network, matcher);
         } catch (RuntimeException e) {
             network.close();
@@ -166,12 +170,14 @@ public final class ServiceCopy implements Worker, AutoCloseable {
      */
     @Override
     public int doWork() {
+        inputSockets.onCycle(wantsInputs());
         // Offering comes before reading the outputs, which would only delay a new one.
         int work = wantsInputs() ? pollInputs() : 0;
         long handledEnd = handledEnd();
         matcher.match(handledEnd);
         boolean precedesLoss = inputLosses.hasSeenLoss(inputs) || outputLosses.hasSeenLoss(outputs);
         work += isPromoted ? publish(precedesLoss) : 0;
+        outputSockets.onCycle(wantsOutputs());
         work += wantsOutputs() ? poll(outputs, matcher) : 0;
         work += earlierOutputs.poll(outputs);
         Subscriber reader = wantsOutputs() && outputs.lacksSource() ? outputs : inputs;
@@ -311,8 +317,9 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         }
     }
 
-    private Subscriber subscribe(Access access, SnapshotFolder.Place place, Filter filter) {
-        Subscriber subscriber = access.subscribe(network, place.from(), filter);
+    private static Subscriber subscribe(
+            Access access, ReaderSockets sockets, SnapshotFolder.Place place, Filter filter) {
+        Subscriber subscriber = access.subscribe(sockets.network, place.from(), filter);
         subscriber.keepToStream(place.streamId());
         return subscriber;
     }

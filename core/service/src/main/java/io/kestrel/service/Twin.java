@@ -4,12 +4,16 @@ import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Publisher;
+import io.kestrel.transport.Grant;
 import io.kestrel.transport.Network;
 import java.util.concurrent.TimeUnit;
 
 /** A copy's share in the service's client ID. Outcomes are ignored: the client resends a twin's messages until they are in, and the copy reads them back. */
 final class Twin implements Publisher.Listener, AutoCloseable {
     private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final String TABLE_FULL =
+            "the cluster has no room for another client ID; revoke the key that has filled its table, or try a key for at most "
+                    + Grant.MAX_NARROW_CLIENTS + " IDs, for which it keeps a reserve";
 
     /** It is replaced only before it has opened. */
     Publisher publisher;
@@ -32,6 +36,9 @@ final class Twin implements Publisher.Listener, AutoCloseable {
     /** @throws KestrelException if it can never publish again. After a conflict it does not, as the {@link OutputMatcher} is about to say more. */
     int poll() {
         int work = connection.poll();
+        if (publisher.foundClientTableFull()) {
+            throw cannotPublish(publisher.client(), TABLE_FULL);
+        }
         if (publisher.state() == Publisher.State.REFUSED && publisher.endedBy().orElse(null) == Failure.FULL) {
             if (access.host().clock().nanoTime() >= retryNs) {
                 open(publisher.client());
@@ -50,8 +57,9 @@ final class Twin implements Publisher.Listener, AutoCloseable {
         return work;
     }
 
-    boolean hasSession() {
-        return connection.hasSession();
+    /** Whether it has the client ID, and a session with some node. */
+    boolean isReady() {
+        return publisher.state() == Publisher.State.OPEN && connection.hasSession();
     }
 
     /** A clause for an alert. */
@@ -82,6 +90,10 @@ final class Twin implements Publisher.Listener, AutoCloseable {
         String reason = why == Failure.LOST || why == Failure.INTERRUPTED
                 ? "the cluster has lost part of the stream; reconcile the outputs that survive, and start the service under a new client ID, with a firstPosition"
                 : why.reason();
+        return cannotPublish(client, reason);
+    }
+
+    private static KestrelException cannotPublish(int client, String reason) {
         return new KestrelException("Service " + client + " cannot publish: " + reason + ".");
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Message;
+import io.kestrel.client.PlainClient;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.service.Context;
 import io.kestrel.service.Service;
@@ -23,9 +24,12 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.agrona.LangUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -257,6 +261,46 @@ class ServiceLimitsTest {
                 forger.send(datagram.to(), datagram.from(), strangers);
             }
         });
+    }
+
+    @Test
+    void copyWhoseClientIdFindsNoRoomInTheTableStopsAndSaysSo() {
+        rig = new Rig();
+        Key wide = rig.key(Grant.Role.PUBLISH_SUBSCRIBE, 0, Integer.MAX_VALUE);
+        PlainClient greedy = new PlainClient(rig.outside.start("plain"), rig.cluster, wide, 5 * SECOND);
+        IntStream.range(1, 400).forEach(greedy::gateway);
+        rig.world.runFor(SECOND);
+
+        start(rig.outside, rig.cluster, wide, new Answering(), 0).copy.promote();
+        rig.world.runFor(SECOND);
+
+        assertThat(deaths).singleElement().asString().contains("no room for another client ID");
+    }
+
+    @Test
+    void copyThatWaitsWithASnapshotSleepsAndMissesNoInput() {
+        rig = new Rig();
+        Answering service = new Answering();
+        Copy saver = start(rig.outside, service, 0);
+        saver.copy.snapshotEvery(Duration.ofSeconds(1));
+        Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen();
+        int idleCycles = cyclesInASecond(saver);
+
+        gateway.publish(1);
+        rig.world.runFor(3 * SECOND);
+        gateway.publish(9);
+
+        assertThat(cyclesInASecond(saver)).isLessThanOrEqualTo(idleCycles);
+        assertThat(service.handled).isEqualTo(1);
+        start(rig.outside, new Answering(), 0).copy.promote();
+        rig.await("it has every input", () -> saver.copy.matchedOutputs() == 10);
+    }
+
+    private int cyclesInASecond(Copy copy) {
+        AtomicInteger cycles = new AtomicInteger();
+        copy.program.tasks().forEach(task -> task.afterEachCycle(cycles::incrementAndGet));
+        rig.world.runFor(SECOND);
+        return cycles.get();
     }
 
     private Key switchNodesKey() {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class StaleRoomTest {
     private final Rig rig = new Rig();
     private final List<String> alerts = new ArrayList<>();
+    private long firstPosition;
 
     @Test
     void publisherThatFindsNoRoomToOpenSaysWhyItHasEnded() {
@@ -45,6 +46,18 @@ class StaleRoomTest {
         rig.drives.forEach(Drive::makeRoom);
 
         rig.await("it publishes", () -> copy.matchedOutputs() > 0);
+    }
+
+    @Test
+    void serviceThatCouldNotAskForTheTimeAlertsThoughNoOutputWaits(@TempDir Path snapshots) {
+        fillDisks();
+        firstPosition = rig.nodes[rig.leader()].state().commit();
+        Program program = rig.outside.start("service");
+        startService(program, program.host(), snapshots);
+
+        rig.world.runFor(25 * SECOND);
+
+        assertThat(alerts).singleElement().asString().contains("no room");
     }
 
     @Test
@@ -90,7 +103,7 @@ class StaleRoomTest {
         ServiceCopy.Access access =
                 new ServiceCopy.Access(host, rig.cluster, rig.key(Grant.Role.PUBLISH_SUBSCRIBE, 900));
         ServiceCopy copy = new ServiceCopy(
-                new ServiceCopy.Setup(access, access, 900, 0, snapshots),
+                new ServiceCopy.Setup(access, access, 900, firstPosition, snapshots),
                 new ServiceLimitsTest.Answering(),
                 alerts::add);
         copy.promote();

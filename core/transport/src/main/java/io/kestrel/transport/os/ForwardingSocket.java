@@ -32,7 +32,7 @@ public abstract class ForwardingSocket implements Socket {
     }
 
     @Override
-    public final void close() {
+    public void close() {
         socket.close();
     }
 }
