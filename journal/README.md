@@ -214,6 +214,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [An independent check of shared threads, bursts, wide windows and two-thread sealing](check-of-shared-threads-and-bursts.md)
 - [Trying to refute the "impossible" known issues](assumptions.md)
 - [The fixes since 9013643: what they have passed, and what they cost](checks-of-the-fixes.md)
+- [The fixes since 2467017b: the last checks](checks-since-2467017b.md)
 - [Suspects: services and the FIX gateway](suspects-engine.md)
 - [Suspects: keys and the operator's files](suspects-keys.md)
 - [Suspects: the archive, cold stores and backups](suspects-store.md)

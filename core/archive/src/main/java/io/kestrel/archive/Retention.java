@@ -290,7 +290,9 @@ public final class Retention {
 
     private boolean expiresByAge(long end, long durable, long nowNs) {
         boolean isTooOld = ages.mayExpireBefore(end);
-        boolean isHeld = copyHold.holds(end, isTooOld, nowNs) && hasRoomToSpare(durable) && !segments.damaged().hasAnyIn(0, end);
+        boolean isHeld = copyHold.holds(end, isTooOld, nowNs)
+                && hasRoomToSpare(durable)
+                && !segments.damaged().hasAnyIn(0, end);
         return isTooOld && !isHeld;
     }
 

@@ -402,6 +402,7 @@ class ManualExpiryTest {
         long last = writer.acknowledged.lastKey();
         Disaster.Reader reader = cluster.reader(From.START).awaitOrError(last);
         reader.program.kill();
+        assertThat(reader.error).isNull();
         assertThat(reader.delivered.firstKey()).isEqualTo(writer.acknowledged.ceilingKey(position));
         assertThat(reader.delivered.headMap(last, true)).isEqualTo(writer.acknowledged.tailMap(position));
     }

@@ -47,7 +47,6 @@ class SecondSiteTest {
     }
 
     @Test
-    @KnownIssue("slow-693")
     void standbyCatchesUpAsSoonThoughEveryLinkLosesADatagramInEachMegabyte() {
         connect(1_250_000_000);
         catchUp(startStandby(), 0.01, 3 * SECOND);

@@ -178,6 +178,7 @@ class ServiceLimitsTest {
         rig.world.runFor(20 * SECOND);
 
         assertThat(alerts).singleElement().asString().contains("does not accept this key");
+        assertThat(deaths).isEmpty();
     }
 
     @Test

@@ -1,0 +1,44 @@
+# The fixes since 2467017b: the last checks
+
+All of these ran on 2c8a1413, on a crowded host. They were not repeated after the fixes that followed it.
+
+| check | result |
+|---|---|
+| The 124 cases that showed the bugs of 2467017b | 102 held. One expects an answer that wrong-224 showed to be false. 21, mostly of FIX and services, gave no verdict, as they make a key without `--read` |
+| The 168 cases that showed those of 9013643 | 166 held. Two leave `--accept-loss` in place between two losses, and held once they followed today's steps |
+| Clients' records: 9.65 million messages under 104 faults, mostly on five voters and a standby | Nothing was lost, moved, doubled or altered. It found hang-820, wrong-821 and slow-822. Messages also timed out with a majority up, which was not traced |
+| `ops/drill` | Every acknowledged message was in place after each step |
+| 92,000 new simulator seeds, from 2100000001 | At least 14 failed, as below. None of those reported a lost or altered message |
+
+## Open without a test
+
+- **hang-841,** found by an independent check with a QuickFIX/J initiator. For an order with `1128=FIX.4.4`, QuickFIX/J throws an unchecked error, and `FixSession.take` disconnects without counting the message. 0.2.0 fails that case too. No fix was tried.
+- **other-842,** seen by an independent check. `Advice.acceptLoss` counts only absent voters, and does not read `last-loss`. No fix was tried.
+- **other-843** is these seeds. `kestrel sim --seed N` repeats each on 2c8a1413.
+
+| seeds | failure | cause |
+|---|---|---|
+| 2100001343, 2100029291, 2100032748, 2100055039, 2100067098, 2100068914, 2100086393, 2100090697 | A notice of falling behind at 190 to 199 ms, against 200 | In the first three, clocks were made to drift, by up to 8%, which probably outran the estimate of their offset. The first passes without drift. The others were not examined |
+| 2100033028, 2100038247 | A standby had no standing after 5 s | It was full, and waited for the voters to mend a stored segment, which the simulator kept damaging during the wait. Both pass if that ends first |
+| 2100064639, 2100070997, 2100080842 | A node or a subscriber lacked part of the stream after 5 s | Not traced |
+| 2100046664, 2100052698 | A reader was told that all its nodes had left | Not traced |
+
+## Leads
+
+- A cluster with a cold tier never writes `last-loss`. In one run the store was lost too, and a bare `--accept-loss` on an older backup gave up an absent node with 100 acknowledged messages.
+- In one run with a store that held given-up messages, two refusals each advised the state that the other refuses.
+- A `--moved` start that fails at its metrics port may still clear the copy's mark.
+- A change of leader in an overload still timed out 249 and 3,150 messages, at a load of 50 to 100.
+
+## A run at the peak that fell behind
+
+One of three runs of 2c8a1413 at 2M a second sequenced only 1.45M, with a p99 of 11 s. We blamed [slow-721's fix](bugs/slow-721-one-burst-earned-the-next.md), and found nothing to bear that out.
+After all nodes had been paused for 1.5 s at the peak, the release, 2c8a1413 and a build without that fix each made up the backlog within 2 s, in two runs each.
+On a freshly started VM all three fell behind in their first ten seconds, before segments are recycled, and the two that were rerun with a longer warm-up did not. Storage that is slow when first written is a likely cause, but that was not shown.
+
+It did not recur in eight more runs of each, alternately, of `kestrel bench --rate 2000000 --warmup 10s --seconds 10`:
+
+| | p99 in ms |
+|---|---|
+| 2467017b | 7.6, 5.8, 2.6, 3.2, 2.6, 2.7, 3.0, 2.9 |
+| 2c8a1413 | 5.3, 4.0, 3.4, 4.1, 2.6, 4.1, 3.4, 3.9 |
