@@ -514,3 +514,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-616: a removed node left its stream in shared memory](other-616-a-removed-node-left-its-stream.md)
 - [hang-691: reordering passed for loss](hang-691-reordering-passed-for-loss.md)
 - [wrong-725: a source that was cut off made a filtered reader level](wrong-725-a-cut-off-source-made-a-reader-level.md)
+- [loss-840: a rollback that was proven to one voter was forgotten at its restart](loss-840-one-voters-proof-is-forgotten.md)
