@@ -7,6 +7,7 @@ The bugs that are open now are the [known issues](../../docs/known-issues.md).
 
 - [A crowd of replays hid the queue that it made](a-crowd-hid-its-queue.md)
 - [A marker passed for a subscriber's lag](a-marker-passed-for-lag.md)
+- [A node mended a forged seal before `verify` asked for it](a-seal-was-mended-before-verify-asked.md)
 - [A cluster that could elect, but never commit](a-stale-commit.md)
 - [The bugs that were found up to 9013643](bugs.md)
 - [After an accepted loss, one more wiped disk could stop uploads for good](chain-of-seals-lost-after-a-loss.md)

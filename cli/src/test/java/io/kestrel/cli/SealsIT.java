@@ -79,10 +79,20 @@ class SealsIT {
             Tampering.rewrite(cluster.data(2), position);
             cluster.run("verify").failsWith(1, "position is " + SEGMENT, "node 2", "not the one that was sealed");
             awaitContent(Tampering.segment(cluster.data(2), position), original);
+        }
+    }
 
+    @Test
+    void forgedSealOnARunningNodeIsOutvotedThroughTheCluster() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "scrub_per_second=0")) {
+            long position = seal(cluster, 10);
             Tampering.rewrite(cluster.data(2), position);
             Tampering.reseal(cluster.data(2), position);
-            cluster.run("verify").failsWith(1, "position is " + SEGMENT, "node 0 and node 1 against node 2");
+
+            // A node mends the seal of a segment that it has just read, and it reads ahead of an earlier start.
+            cluster.run("verify", "--from", SEGMENT)
+                    .failsWith(1, "position is " + SEGMENT, "node 0 and node 1 against node 2");
+            cluster.run("verify").failsWith(1, "position is " + SEGMENT, "node 2");
         }
     }
 
