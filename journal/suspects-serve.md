@@ -14,7 +14,7 @@
 | `@OnManySeeds` excuses a lack of progress on two seeds of 16. | Each of its limits was read, and those on an amount of work were run with a floor. | No seed needed the excuse. It now ends at half of the aim (`Seeds.progress`), and three waits for a reader or a node have none. |
 | `DeadSourceTest` no longer shows that its fault bites. | Run with the old lower bound. | It holds in the three cases that had it, and is back. |
 | `Homecoming` came to allow 90% of `replay_per_second` in a half second, not 95%. | Run: 14 replays from one node for 8 s, on four seeds, and the random simulator with the strict rule. | Every half second had 100%. The strict rule is back, and `ReplayShareTest` holds it too. The old seed's 94.6% was not traced. |
-| `SecondSiteTest` lost its loss between the voters. | Run with loss on every link again. | The relay's case passes, and is strict again. The standby's passes on five seeds of six, but on its own seed it is still 63 MB behind after 3 s, against 44. That is slow-693, an expected failure. Its undisturbed p99 ranged from 1.0 to 2.1 ms, so that comparison says little. |
+| `SecondSiteTest` lost its loss between the voters. | Run with loss on every link again. | The relay's case passes, and is strict again. The standby's passes on five seeds of six, but on its own seed it is still 63 MB behind after 3 s, against 44. That is slow-693, an expected failure. On f3187bbf its own seed passes, by chance: of seeds 2 to 11, three were 86 to 102 MB behind, and three more missed the limit on p99. So the expected failure now runs those first three. Its undisturbed p99 ranged from 1.0 to 2.1 ms, so that comparison says little. |
 | `FullLeaderTest` came to allow a hand-over while the store is down for all. | Run in its old form, on 8 seeds each with three and five nodes. | One run handed over, and so committed a segment for which the old leader had no room. That is promised, so we think the old form wrong. The test now also requires such a gain of each hand-over. |
 | The test of slow-5 passes, as it asks for only half of its seeds. | Run. | It is slow on 5 of 16. A form that asks for all is now an expected failure. |
 | `ListOfStoresTest`, `ColdRotTest`, `CurrentSourceTest`, `EmptyStandingTest` and `SoupBinTcpIT` were eased. | Only the changes or their journal entries were read. | Earlier checks found four of the changes fair, and `EmptyStandingTest` was seen to fail without its rule. They stay. |

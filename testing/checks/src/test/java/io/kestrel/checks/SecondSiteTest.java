@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.server.Node;
 import io.kestrel.server.relay.Relay;
+import io.kestrel.sim.seeds.Seeds;
 import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
@@ -50,6 +51,16 @@ class SecondSiteTest {
     void standbyCatchesUpAsSoonThoughEveryLinkLosesADatagramInEachMegabyte() {
         connect(1_250_000_000);
         catchUp(startStandby(), 0.01, 3 * SECOND);
+    }
+
+    @Test
+    @KnownIssue("slow-693")
+    void standbyCatchesUpAsSoonOnOtherSeeds() {
+        for (long seed : List.of(4, 7, 9)) {
+            Seeds.runOn(
+                    seed,
+                    () -> new SecondSiteTest().standbyCatchesUpAsSoonThoughEveryLinkLosesADatagramInEachMegabyte());
+        }
     }
 
     @Test

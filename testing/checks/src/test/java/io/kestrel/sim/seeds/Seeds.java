@@ -42,6 +42,15 @@ public final class Seeds {
         return new World(seed, Boolean.getBoolean("sim.trace") ? System.err::println : null);
     }
 
+    /** Runs a test, which must make its own fixture, on that seed. For one that is too large for {@link OnManySeeds}. */
+    public static void runOn(long seed, Runnable test) {
+        Run run = new Run(seed);
+        ScopedValue.where(RUN, run).run(test);
+        if (run.isSlow()) {
+            throw run.missedLimits().getFirst();
+        }
+    }
+
     /** Checks a limit of speed. Under {@link OnManySeeds} the test goes on after a miss, so that its later checks of safety still run. */
     public static void speed(Runnable assertion) {
         try {
