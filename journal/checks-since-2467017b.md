@@ -12,7 +12,6 @@ All of these ran on 2c8a1413, on a crowded host. They were not repeated after th
 
 ## Open without a test
 
-- **hang-841,** found by an independent check with a QuickFIX/J initiator. For an order with `1128=FIX.4.4`, QuickFIX/J throws an unchecked error, and `FixSession.take` disconnects without counting the message. 0.2.0 fails that case too. No fix was tried.
 - **other-842,** seen by an independent check. `Advice.acceptLoss` counts only absent voters, and does not read `last-loss`. No fix was tried.
 - **other-843** is these seeds. `kestrel sim --seed N` repeats each on 2c8a1413.
 

@@ -515,4 +515,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-616: a removed node left its stream in shared memory](other-616-a-removed-node-left-its-stream.md)
 - [hang-691: reordering passed for loss](hang-691-reordering-passed-for-loss.md)
 - [wrong-725: a source that was cut off made a filtered reader level](wrong-725-a-cut-off-source-made-a-reader-level.md)
+- [wrong-860: an answer from before a pause made a subscriber level](wrong-860-an-old-answer-made-a-reader-level.md)
+- [wrong-861: the end of a cut-off relay's memory made a subscriber level](wrong-861-a-cut-off-relays-end-made-a-reader-level.md)
+- [hang-841: a FIX message whose header could not be read cut its session at each resend](hang-841-an-unreadable-fix-header-cut-its-session.md)
 - [loss-840: a rollback that was proven to one voter was forgotten at its restart](loss-840-one-voters-proof-is-forgotten.md)

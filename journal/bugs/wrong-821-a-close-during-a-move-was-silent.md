@@ -8,6 +8,9 @@
 
 **Fix.** `PublisherSessions.close` remembers a session however it ended, and the lane takes a closing notice from it unless its key is revoked. The gateway has sent nothing in the newer session, so no message can follow its `closed`.
 
+**Only the last session is kept.** That can give no message a wrong outcome, as nothing but a closing notice is taken from an ended session. In the simulator, with every `Welcome` lost for 640 ms and every `Challenge` delivered,
+a session was replaced twice before its gateway had either. The notice was then lost with its session, and the gateway was reported as `silent`. No message was doubled or wrongly answered.
+
 **Test.** `MovingGatewayTest.gatewayIsReportedAsClosedAtEveryMomentOfItsMove`.
 
 **Cost.** For a gateway timeout after a move, each `Presence` datagram's seal is checked twice.

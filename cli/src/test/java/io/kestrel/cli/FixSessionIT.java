@@ -126,6 +126,22 @@ class FixSessionIT extends FixVenue {
     }
 
     @Test
+    void messagesWhoseHeadersCannotBeReadAreRejectedAndHoldNothingUp() {
+        RawFixConnection first = connect()
+                .send(
+                        RESET,
+                        order(2, "a1").replace("11=", "1128=FIX.4.4 11="),
+                        order(3, "a2").replace("35=D ", ""),
+                        order(4, "a3").replaceFirst(" ", " 212=x 213=xml "),
+                        logout(5))
+                .awaitEnd();
+
+        assertThat(first.received("35=3").stream().map(reject -> MessageUtils.getStringField(reject, 45)))
+                .containsExactly("2", "3", "4");
+        connect().send(logon(6), order(7, "a1")).await("11=a1 150=0");
+    }
+
+    @Test
     void reportOfAMalformedOrderNamesNoClOrdIdThatItOnlyQuotes() throws IOException {
         restartWith("NonStopSession=Y\nResetOnLogon=Y");
         connect()

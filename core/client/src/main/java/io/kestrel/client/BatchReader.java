@@ -87,7 +87,6 @@ final class BatchReader {
         TermBuffers terms = local.terms();
         long start = chain.position();
         long commit = terms.commit();
-        long endAskedNs = cursor.isLive() || terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE;
         boolean standsStill = commit <= start && idleNs(nowNs) >= sources.standstillNs;
         boolean hasStopped = commit <= start && local.checkWriterHasStopped(nowNs);
         if (!terms.hasLapped(start) && (hasStopped || local.untendedNs(nowNs) > (standsStill ? 0 : TRAILING_NS))) {
@@ -105,7 +104,7 @@ final class BatchReader {
                 if (terms.confirmedEnd() < start && continuityCheck.endsBefore(start, confirmedNs, nowNs)) {
                     throw ContinuityCheck.failure(cursor.position());
                 }
-                cursor.noteProgress(handler, commit, endAskedNs);
+                noteProgressIn(terms, handler, commit, nowNs);
             }
             return 0;
         }
@@ -122,8 +121,15 @@ final class BatchReader {
                 return 1;
             }
         }
-        cursor.noteProgress(handler, commit, endAskedNs);
+        noteProgressIn(terms, handler, commit, nowNs);
         return 1;
+    }
+
+    /** The end of memory is the stream's end only if its writer is current. A closed subscriber must not touch that memory. */
+    private void noteProgressIn(TermBuffers terms, Handler handler, long commit, long nowNs) {
+        if (!cursor.isLive() && !cursor.isClosed()) {
+            cursor.noteProgress(handler, commit, terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE);
+        }
     }
 
     int pollUpstream(Handler handler, long nowNs) {

@@ -23,9 +23,13 @@ final class ReaderPauses {
         return nowNs - polledNs;
     }
 
-    /** Called at the end of each poll. The upstream is null if none is open, and the position is negative until it has been found. */
-    boolean isReturning(Upstream upstream, long position, long nowNs) {
-        returnedNs = nowNs - polledNs > LONG_GAP_NS ? nowNs : returnedNs;
+    /**
+     * Called at the end of each poll. The upstream is null if none is open, and the position is negative until it has been found.
+     *
+     * @param needsAnswer the last gap counts as long, since the reader cannot become level without a new answer
+     */
+    boolean isReturning(Upstream upstream, long position, boolean needsAnswer, long nowNs) {
+        returnedNs = needsAnswer || nowNs - polledNs > LONG_GAP_NS ? nowNs : returnedNs;
         polledNs = nowNs;
         if (returnedNs != NOT_RETURNING
                 && (upstream == null

@@ -202,7 +202,16 @@ public final class Subscriber implements AutoCloseable {
         if (!cursor.isClosed()) {
             sourceWatch.poll(handler, located, nowNs);
         }
-        return pauses.isReturning(cursor.isClosed() ? null : sources.upstream(), located ? chain.position() : -1, nowNs)
+        boolean needsAnswer = !cursor.isLive()
+                && backlog.isPause(pauses.sincePollNs(nowNs))
+                && located
+                && via() == Via.UDP
+                && !lacksSource();
+        return pauses.isReturning(
+                        cursor.isClosed() ? null : sources.upstream(),
+                        located ? chain.position() : -1,
+                        needsAnswer,
+                        nowNs)
                 ? Math.max(1, work)
                 : work;
     }

@@ -58,6 +58,9 @@ final class FixSession extends ApplicationAdapter implements Responder {
 
     private Duration heartbeat = Duration.ZERO;
 
+    /** Whether QuickFIX/J has handed over any message while it was given the present one. */
+    private boolean mayHaveActed;
+
     FixSession(
             FixSettings settings,
             FixOrderEntry entry,
@@ -140,6 +143,7 @@ final class FixSession extends ApplicationAdapter implements Responder {
 
     @Override
     public void fromAdmin(Message message, SessionID id) throws FieldNotFound, RejectLogon {
+        mayHaveActed = true;
         if (typeOf(message).equals(MsgType.LOGON)) {
             int seconds = message.getInt(HeartBtInt.FIELD);
             if (seconds == 0) {
@@ -154,6 +158,7 @@ final class FixSession extends ApplicationAdapter implements Responder {
 
     @Override
     public void fromApp(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+        mayHaveActed = true;
         CompletableFuture<?> sequenced = entry.onMessage(message, store.run());
         store.countOnlyAfter(sequenced);
         var _ = sequenced.thenRun(this::wake);
@@ -220,20 +225,7 @@ final class FixSession extends ApplicationAdapter implements Responder {
 
     private void take(String text) throws IOException {
         try {
-            Message message = parse(text);
-            Message.Header header = message.getHeader();
-            if (header.isSetField(MsgSeqNum.FIELD)
-                    && settings.id.getBeginString().equals(MessageUtils.getStringField(text, BeginString.FIELD))) {
-                store.noteArrival(header.getInt(MsgSeqNum.FIELD));
-                if (settings.resetsItself) {
-                    rejects.onArrival(header.getInt(MsgSeqNum.FIELD), text);
-                }
-            }
-            session.next(message);
-            if (typeOf(message).equals(MsgType.LOGON) || typeOf(message).equals(MsgType.RESEND_REQUEST)) {
-                outbox.askAgain();
-                rejects.askAgain();
-            }
+            passOrReject(text);
         } catch (InvalidMessage e) {
             // The next message shows the gap, and this one is then asked for again.
             session.getLog().onErrorEvent("Ignored a garbled message: " + e.getMessage());
@@ -244,19 +236,46 @@ final class FixSession extends ApplicationAdapter implements Responder {
         }
     }
 
-    private Message parse(String text) throws InvalidMessage {
+    /**
+     * A message with a right CheckSum is what its sender meant, so a resend would bring the same fault, and every later message would wait behind it for
+     * good. It is therefore rejected, however QuickFIX/J fails at it, unless it may have been acted on.
+     */
+    private void passOrReject(String text) throws Exception {
+        mayHaveActed = false;
         try {
-            return MessageUtils.parse(session, text);
-        } catch (InvalidMessage e) {
-            // A resend would bring the same fault, and every later message would wait behind it for good.
-            if (FixText.hasRightChecksum(text)) {
-                session.getLog().onErrorEvent("Cannot parse a message: " + e.getMessage());
-                return new UnparsableMessage(text);
+            Message message = MessageUtils.parse(session, text);
+            if (message.getException() != null && !message.getHeader().isSetField(MsgSeqNum.FIELD)) {
+                // The parser has stopped short of the number.
+                throw message.getException();
             }
-            if (session.isRejectGarbledMessage() && e.getFixMessage() != null) {
-                return e.getFixMessage();
+            pass(message, text);
+        } catch (InvalidMessage | FieldNotFound | RuntimeException e) {
+            if (!mayHaveActed && FixText.hasRightChecksum(text)) {
+                session.getLog().onErrorEvent("Cannot parse a message: " + e);
+                pass(new UnparsableMessage(text), text);
+            } else if (e instanceof InvalidMessage garbled
+                    && session.isRejectGarbledMessage()
+                    && garbled.getFixMessage() != null) {
+                pass(garbled.getFixMessage(), text);
+            } else {
+                throw e;
             }
-            throw e;
+        }
+    }
+
+    private void pass(Message message, String text) throws Exception {
+        Message.Header header = message.getHeader();
+        if (header.isSetField(MsgSeqNum.FIELD)
+                && settings.id.getBeginString().equals(MessageUtils.getStringField(text, BeginString.FIELD))) {
+            store.noteArrival(header.getInt(MsgSeqNum.FIELD));
+            if (settings.resetsItself) {
+                rejects.onArrival(header.getInt(MsgSeqNum.FIELD), text);
+            }
+        }
+        session.next(message);
+        if (typeOf(message).equals(MsgType.LOGON) || typeOf(message).equals(MsgType.RESEND_REQUEST)) {
+            outbox.askAgain();
+            rejects.askAgain();
         }
     }
 

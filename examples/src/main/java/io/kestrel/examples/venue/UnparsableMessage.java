@@ -6,6 +6,7 @@ import quickfix.FieldException;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.MessageUtils;
+import quickfix.field.MsgType;
 import quickfix.field.SessionRejectReason;
 import quickfix.field.Text;
 
@@ -23,6 +24,8 @@ final class UnparsableMessage extends Message {
         // Only the parser can mark a message as malformed, and it does so for a repeated field.
         fromString((Text.FIELD + "=-" + FixText.SEPARATOR).repeat(2), null, false);
         removeField(Text.FIELD);
+        // QuickFIX/J needs a type, and leaves an empty one out of its Reject.
+        getHeader().setString(MsgType.FIELD, "");
         for (int tag : HEADER_TAGS) {
             FixText.field(text, tag)
                     .or(() -> Optional.ofNullable(MessageUtils.getStringField(text, tag)))

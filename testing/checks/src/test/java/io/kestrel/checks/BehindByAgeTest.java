@@ -51,6 +51,7 @@ class BehindByAgeTest implements Subscriber.Handler {
     private long lastSeq;
     private boolean behind;
     private long oldestUntoldNs;
+    private long oldestUnreadWhenCaughtUpNs;
     private long toldLagNs;
     private long toldLagBytes;
 
@@ -98,6 +99,54 @@ class BehindByAgeTest implements Subscriber.Handler {
         readAll(2);
 
         assertToldOnceAndInTime();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSubscriberIsNotToldThatItHasCaughtUpByAnAnswerFromBeforeItsPause(Route route) {
+        subscribe(route, From.LIVE);
+        sender.publish(1);
+        rig.world.runFor(2 * SECOND);
+        pollUntil("it has the late message", () -> lastSeq == 2);
+
+        // Its source forgets it meanwhile, and so does not send the next message.
+        rig.world.runFor(11 * SECOND);
+        sender.publish(1);
+        rig.world.runFor(4 * SECOND);
+        readAll(3);
+
+        assertThat(oldestUnreadWhenCaughtUpNs).isLessThan(500 * MS);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSubscriberThatPollsOnceASecondUntilThereIsNothingToDoIsToldThatItHasCaughtUp(Route route) {
+        subscribe(route, From.LIVE);
+        sender.publish(1);
+        rig.world.runFor(500 * MS);
+
+        for (int round = 0; round < 3; round++) {
+            rig.world.runFor(SECOND);
+            pollUntil("there is nothing to do", () -> subscriber.poll(this) == 0);
+        }
+
+        assertToldOnceAndInTime();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RELAY_MEMORY", "RELAY_UDP"})
+    void aSubscriberIsNotToldThatItHasCaughtUpAtTheEndOfARelayThatWasCutOffDuringItsPause(Route route) {
+        subscribe(route, From.LIVE);
+        publishInBackground(300, 10 * MS);
+        rig.world.runFor(150 * MS);
+
+        rig.hosts.forEach(host -> rig.fabric.cut(host, relayHost));
+        rig.world.runFor(1850 * MS);
+        pollFor(500 * MS);
+        rig.hosts.forEach(host -> rig.fabric.mend(host, relayHost));
+        readAll(301);
+
+        assertThat(oldestUnreadWhenCaughtUpNs).isLessThan(SECOND);
     }
 
     @Test
@@ -239,6 +288,8 @@ class BehindByAgeTest implements Subscriber.Handler {
     public void onCaughtUp(long position) {
         notices.add("caught up");
         behind = false;
+        long ageNs = rig.world.nowNs() - acknowledgedNs.getOrDefault(lastSeq + 1, rig.world.nowNs());
+        oldestUnreadWhenCaughtUpNs = Math.max(oldestUnreadWhenCaughtUpNs, ageNs);
     }
 
     private void assertToldOnceAndInTime() {

@@ -28,6 +28,7 @@ public final class StalenessTracker {
     private boolean maySamplesHaveChanged;
 
     private long lastPosition = -1;
+    private long lookedNs;
     private long movedNs;
 
     /** @param tick as {@link io.kestrel.transport.Host#ticks} */
@@ -123,12 +124,19 @@ public final class StalenessTracker {
 
     /**
      * Whether a reader that has got that far is level: what it read last was recent, or there is nothing more. A source
-     * can show the second only if it was asked, at {@code endAskedNs}, not long before the reader's last progress. Both times are by the host's monotonic clock.
+     * can show the second only if it was asked, at {@code endAskedNs}, not long before the reader's last progress or its return from a pause, in which the answer
+     * may have waited in a buffer. Both times are by the host's monotonic clock.
      */
     public boolean isLevel(long position, long endAskedNs, long nowNs) {
-        movedNs = position != lastPosition ? nowNs : movedNs;
+        movedNs = position != lastPosition || isPause(nowNs - lookedNs) ? nowNs : movedNs;
+        lookedNs = nowNs;
         lastPosition = position;
         return (position >= times.end() && endAskedNs > movedNs - limitNs / 2) || isRecent(position - 1);
+    }
+
+    /** Whether a reader that has been away for so long needs a new answer from its source to be level. */
+    public boolean isPause(long gapNs) {
+        return gapNs > limitNs / 2;
     }
 
     /** Whether a message has waited so little that the reader which takes it is level. */
