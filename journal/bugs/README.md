@@ -517,5 +517,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-725: a source that was cut off made a filtered reader level](wrong-725-a-cut-off-source-made-a-reader-level.md)
 - [wrong-860: an answer from before a pause made a subscriber level](wrong-860-an-old-answer-made-a-reader-level.md)
 - [wrong-861: the end of a cut-off relay's memory made a subscriber level](wrong-861-a-cut-off-relays-end-made-a-reader-level.md)
+- [hang-862: a service that could not reach the leader fired no timer, and said nothing](hang-862-an-overdue-timer-raised-no-alert.md)
+- [other-863: on a new stream, SoupBinTCP relays of two releases reject each other's session names](other-863-two-releases-name-a-session-differently.md)
 - [hang-841: a FIX message whose header could not be read cut its session at each resend](hang-841-an-unreadable-fix-header-cut-its-session.md)
 - [loss-840: a rollback that was proven to one voter was forgotten at its restart](loss-840-one-voters-proof-is-forgotten.md)

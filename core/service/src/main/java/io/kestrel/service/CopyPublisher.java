@@ -16,10 +16,13 @@ final class CopyPublisher implements AutoCloseable {
     private final CatchUpGate outputGate = new CatchUpGate(0);
 
     private final CatchUpGate timerGate = new CatchUpGate(Timers.NONE);
+    private final OverdueTimer timer;
 
     private long matchedBefore;
+    private boolean waitsOnlyForTime;
 
-    CopyPublisher(ServiceCopy.Setup setup, Network network, OutputMatcher matcher) {
+    CopyPublisher(ServiceCopy.Setup setup, Network network, OutputMatcher matcher, InputDispatcher dispatcher) {
+        this.timer = new OverdueTimer(setup.inputs().host().clock(), dispatcher);
         this.matcher = matcher;
         this.twin = new Twin(setup.outputs(), network, setup.client());
         this.timeRequester =
@@ -50,8 +53,8 @@ final class CopyPublisher implements AutoCloseable {
         CloseHelper.closeAll(twin, timeRequester);
     }
 
-    /** Whether outputs wait that the stream lacks, and none has come back since the last call; or the copy reads, but could ask no node for the time. */
-    boolean isStuck(Subscriber inputs, Subscriber outputs) {
+    /** Whether outputs wait that the stream lacks, and none has come back since the last call; or the copy reads, but could ask no node for the time, or asks in vain. */
+    boolean isStuck(Subscriber inputs, boolean readsInputs, Subscriber outputs) {
         boolean hasMoved = matcher.matched() != matchedBefore;
         matchedBefore = matcher.matched();
         boolean outputsWait = !hasMoved
@@ -59,10 +62,16 @@ final class CopyPublisher implements AutoCloseable {
                 && outputs.isLocated()
                 && !outputs.lacksSource()
                 && outputs.lagBytes() < CatchUpGate.LEVEL_BYTES;
-        return outputsWait || (!inputs.lacksSource() && !timeRequester.isReady());
+        boolean timerWaits = timer.isOverdue() && readsInputs && inputs.lagBytes() < CatchUpGate.LEVEL_BYTES;
+        waitsOnlyForTime = !outputsWait && timeRequester.isReady();
+        return outputsWait || (!inputs.lacksSource() && (timerWaits || !timeRequester.isReady()));
     }
 
     String whyStuck() {
+        if (waitsOnlyForTime) {
+            return "a timer is overdue, and its time is not written; the leader is out of its reach, has no room, or has a clock"
+                    + " that is behind the stream's; check `kestrel status`";
+        }
         return (timeRequester.isReady() ? twin : timeRequester).whyUnanswered();
     }
 }

@@ -262,9 +262,9 @@ public final class ServiceCopy implements Worker, AutoCloseable {
             throw Twin.cannotPublish(setup.client, Failure.LOST);
         }
         if (publisher == null) {
-            publisher = new CopyPublisher(setup, network, matcher);
+            publisher = new CopyPublisher(setup, network, matcher, dispatcher);
         }
-        if (cannotPublish.needsAlert(publisher.isStuck(inputs, outputs))) {
+        if (cannotPublish.needsAlert(publisher.isStuck(inputs, wantsInputs(), outputs))) {
             alerts.accept("Service " + setup.client + " cannot publish: " + publisher.whyStuck() + ".");
         }
         return publisher.poll(inputs, outputs, dispatcher.timers.firstNs());

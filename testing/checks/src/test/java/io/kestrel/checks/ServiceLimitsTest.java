@@ -75,6 +75,27 @@ class ServiceLimitsTest {
         public void load(DataInputStream in, int version) {}
     }
 
+    /** Sets a timer for 12 s after each message, and has no outputs. */
+    private static final class Timed implements Service {
+        int fired;
+
+        @Override
+        public void onMessage(Message message, Context context) {
+            context.schedule(0, context.timeNs() + 12 * SECOND);
+        }
+
+        @Override
+        public void onTimer(long id, Context context) {
+            fired++;
+        }
+
+        @Override
+        public void save(DataOutputStream out) {}
+
+        @Override
+        public void load(DataInputStream in, int version) {}
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void copyWithABacklogTakesNoInputWhileFourMebibytesOfOutputsWait(boolean sharesMemory) {
@@ -250,6 +271,29 @@ class ServiceLimitsTest {
         rig.world.runFor(25 * SECOND);
 
         assertThat(alerts).singleElement().asString().contains("cannot publish");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyThatCannotAskTheLeaderForTheTimeAlertsOnceItsTimerIsOverdue(boolean isCutFromTheNextLeader) {
+        rig = new Rig();
+        Machine far = rig.fabric.addMachine();
+        Timed service = new Timed();
+        start(far, service, 0).copy.promote();
+        Sender gateway = new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+        rig.world.runFor(25 * SECOND);
+        assertThat(service.fired).isOne();
+
+        int unreachable = (rig.leader() + (isCutFromTheNextLeader ? 1 : 0)) % Rig.NODES;
+        rig.fabric.setBlocked(far, rig.cluster.laneAddress(unreachable, 0), true);
+        rig.handLeadTo(unreachable);
+        gateway.publish(1);
+        rig.world.runFor(20 * SECOND);
+        assertThat(alerts).isEmpty();
+        rig.world.runFor(5 * SECOND);
+
+        assertThat(service.fired).isOne();
+        assertThat(alerts).singleElement().asString().contains("timer is overdue");
     }
 
     private void rejectEveryHelloUntil(long endNs) {
