@@ -101,6 +101,7 @@ public final class Node implements AutoCloseable {
     private ClientCensus clients;
     private ReaderCensus readers;
     private boolean startedInMidLoss;
+    private Runnable completeStart;
 
     /**
      * Binds the node's ports and recovers its log. It stays recovering unless the disk can be shown to be current.
@@ -140,7 +141,9 @@ public final class Node implements AutoCloseable {
         }
     }
 
+    /** Completes the start, so the caller takes them only when nothing else of its own can fail. */
     public List<Worker> workers() {
+        completeStart.run();
         return List.copyOf(workers);
     }
 
@@ -259,6 +262,7 @@ public final class Node implements AutoCloseable {
         this.replicatedState = storage.replicatedState;
         revoked = storage.replicatedState.revokedKeys();
         resources.add(storage::close);
+        completeStart = storage::onRunning;
         Segments segments = storage.segments;
         TermBuffers terms = storage.terms;
         nodeStatus = new NodeStatus(node, segments);

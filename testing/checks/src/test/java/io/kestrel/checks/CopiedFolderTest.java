@@ -7,8 +7,10 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.From;
+import io.kestrel.server.Node;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Program;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,49 @@ class CopiedFolderTest extends LossScenario {
 
         cluster.requireNoLeaderForAWhile();
         assertThat(cluster.sites).allMatch(site -> site.state().disk() == DiskState.COPIED);
+    }
+
+    /** The command line opens more ports once it has made the node, and before it runs the workers. */
+    @Test
+    void copiesStayMarkedIfAStartWithMovedFailsBeforeTheNodeRuns() {
+        begin(1, false);
+        cluster.sites.forEach(site -> site.comeBackWith(site.drive.folder().copyFiles()));
+        cluster.sites.forEach(Site::start);
+        for (Site site : cluster.sites) {
+            site.kill();
+            Program failing = site.host.start("node");
+            StartMode moved = StartMode.NORMAL.moved();
+            new Node(
+                            failing.host(),
+                            cluster.cluster,
+                            cluster.nodeKey(),
+                            site.id,
+                            site.drive.mount(failing),
+                            null,
+                            moved)
+                    .close();
+            failing.kill();
+        }
+
+        cluster.sites.forEach(Site::start);
+
+        cluster.requireNoLeaderForAWhile();
+        assertThat(cluster.sites).allMatch(site -> site.state().disk() == DiskState.COPIED);
+    }
+
+    @Test
+    void copyThatHasRunWithMovedNeedsTheFlagNoMoreThoughItMetNoPeer() {
+        begin(1, false);
+        cluster.sites.forEach(site -> site.comeBackWith(site.drive.folder().copyFiles()));
+        for (Site site : cluster.sites) {
+            site.start();
+            site.start(cluster.cluster, StartMode.NORMAL.moved());
+            site.host.losePower();
+        }
+
+        cluster.sites.forEach(Site::start);
+
+        cluster.awaitHealthy();
     }
 
     @Test

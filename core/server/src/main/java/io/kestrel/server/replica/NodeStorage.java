@@ -116,7 +116,12 @@ public final class NodeStorage implements AutoCloseable {
                 hasStanding() ? "in good standing" : "recovering");
     }
 
-    /** As of the start. It is on disk. */
+    /** Completes the start, before any worker runs. */
+    public void onRunning() {
+        startup.onRunning();
+    }
+
+    /** As of the start. It is on disk before any worker runs. */
     public HardState state() {
         return startup.standing().state();
     }

@@ -41,6 +41,7 @@ final class Startup implements Recovery.Listener {
     private Standing standing;
     private LogEnd recordedCommit = LogEnd.EMPTY;
     private long recordedHistory;
+    private boolean hasRun;
 
     Startup(NodeContext node, NodeStorage storage) {
         this.node = node;
@@ -96,13 +97,28 @@ final class Startup implements Recovery.Listener {
             return;
         }
         try {
-            hardStateFile.save(standing.state());
+            hardStateFile.save(stateUntilItRuns());
         } catch (Disk.NoRoom e) {
             // A disk that takes no write for lack of room need not stop a start that has nothing new to record.
-            if (!standing.state().equals(hardStateFile.found())) {
+            if (!stateUntilItRuns().equals(hardStateFile.found())) {
                 throw e;
             }
         }
+    }
+
+    /** Nothing can refuse the start any more, and no worker runs yet. */
+    void onRunning() {
+        if (!hasRun && !stateUntilItRuns().equals(standing.state())) {
+            hardStateFile.save(standing.state());
+        }
+        hasRun = true;
+    }
+
+    /** A copy keeps its mark through a start with {@code --moved} that fails, as the operator may then go back to the original. */
+    private HardState stateUntilItRuns() {
+        HardState state = standing.state();
+        boolean isUnmarked = state.disk() == DiskState.INTACT || state.disk() == DiskState.FORMATTED;
+        return isUnmarked && standing.remarks().contains(Standing.Remark.MOVED) ? state.with(DiskState.COPIED) : state;
     }
 
     /** As the node stops: has a backup that was taken while it ran show as one. */
@@ -175,8 +191,8 @@ final class Startup implements Recovery.Listener {
             witness.withdraw();
             witness.setOwesComparison(true);
             witness.setClearedStore(0);
-            if (found != null && !found.equals(standing.state())) {
-                hardStateFile.save(standing.state());
+            if (found != null && !found.equals(stateUntilItRuns())) {
+                hardStateFile.save(stateUntilItRuns());
             }
             witness.setMayBeBackup(mark == DiskState.INTACT || mark == DiskState.COPIED);
         }
