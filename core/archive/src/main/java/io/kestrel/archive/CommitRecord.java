@@ -8,6 +8,8 @@ import java.util.Objects;
  *
  * <p>It also holds the {@link TailHash}, which shows whether the unfinished segment was changed under its checksums.
  *
+ * <p>From a reader's proof that the log lacks commits until the node has followed a leader, it holds the proven end too.
+ *
  * <p>The record trails the log, and no message waits for it. Whoever advances it holds this object's lock from before it
  * looks at the log, so that nothing is recorded of a log that has been set aside meanwhile.
  */
@@ -22,16 +24,21 @@ public final class CommitRecord implements AutoCloseable {
         int epoch;
         long position;
         final TailHash tail = new TailHash();
+        long provenHistory;
+        long provenEnd;
 
         static Commit read(Fields in) {
             Commit found = new Commit().set(in.nextLong(), (int) in.nextLong(), in.nextLong());
             found.tail.read(in);
+            found.provenHistory = in.nextLong();
+            found.provenEnd = in.nextLong();
             return found;
         }
 
         void write(Fields out) {
             out.putLong(history).putLong(epoch).putLong(position);
             tail.write(out);
+            out.putLong(provenHistory).putLong(provenEnd);
         }
 
         Commit set(long newHistory, int newEpoch, long newPosition) {
@@ -77,6 +84,7 @@ public final class CommitRecord implements AutoCloseable {
         boolean isNews = epoch != epoch(history) ? epoch > epoch(history) : position > position(history);
         if (isNews) {
             commit.set(history, epoch, position);
+            commit.provenEnd = 0;
         }
         if (position == position(history) && !isTailHashPinned) {
             isNews |= commit.tail.copyFrom(tail);
@@ -86,6 +94,18 @@ public final class CommitRecord implements AutoCloseable {
         }
         save();
         return true;
+    }
+
+    /** 0 if no proof is recorded of that history. */
+    public synchronized long provenEnd(long history) {
+        return commit.provenHistory == history ? commit.provenEnd : 0;
+    }
+
+    /** The next commit that is recorded takes it back: a leader has then decided what the stream holds. */
+    public synchronized void recordProof(long history, long end) {
+        commit.provenHistory = history;
+        commit.provenEnd = end;
+        save();
     }
 
     /** It has no key if nothing is recorded of that history. */

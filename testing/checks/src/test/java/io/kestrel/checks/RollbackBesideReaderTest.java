@@ -8,6 +8,7 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.status.NodeState.Role;
 import io.kestrel.log.DiskState;
 import io.kestrel.log.From;
+import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.transport.wire.DemandDecoder;
@@ -95,7 +96,6 @@ class RollbackBesideReaderTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("loss-610")
     void proofThatCameWhileAVoterWasDownOutlastsARestartOfAll() {
         Reader reader = goOnWithOnlyAReaderOf(0);
         cluster.sites.forEach(site -> site.comeBackWith(snapshots.get(site.id)));
@@ -106,6 +106,58 @@ class RollbackBesideReaderTest extends LossScenario {
         rebootOn(folders());
 
         cluster.requireNoLeaderForAWhile();
+    }
+
+    @Test
+    void savedProofGivesWayToTheLatestFolderOfTheVoterThatWasDown() {
+        saveProofOnNodeZeroAlone();
+
+        rebootOn(List.of(site(0).backUp(), snapshots.get(1), site(2).backUp()));
+
+        cluster.awaitHealthy();
+        assertThat(cluster.historyId()).isZero();
+        assertThat(cluster.writer(2).publish(1).acknowledged.firstKey()).isGreaterThan(writer.acknowledged.lastKey());
+    }
+
+    @Test
+    void lossThatASavedProofHasRevealedCanBeAccepted() {
+        proofThatCameWhileAVoterWasDownOutlastsARestartOfAll();
+
+        flag(0);
+
+        cluster.awaitHealthy();
+        rebootOn(folders());
+        cluster.awaitHealthy();
+    }
+
+    @Test
+    void savedProofStopsNoLaterRestartOfVotersThatHaveGoneOnWithoutIt() {
+        saveProofOnNodeZeroAlone();
+        writer.program.kill();
+        site(0).kill();
+        for (Site site : cluster.sites.subList(1, 3)) {
+            site.comeBackWith(snapshots.get(site.id));
+            site.start(cluster.cluster, StartMode.TRUST_DISK);
+        }
+        cluster.awaitHealthy();
+        site(0).start();
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
+
+        rebootOn(folders());
+
+        cluster.awaitHealthy();
+        assertThat(cluster.sites).allMatch(site -> site.state().disk() == DiskState.INTACT);
+    }
+
+    private void saveProofOnNodeZeroAlone() {
+        Reader reader = goOnWithOnlyAReaderOf(0);
+        cluster.sites.forEach(Site::kill);
+        site(0).comeBackWith(snapshots.getFirst());
+        site(0).start();
+        cluster.requireNoLeaderForAWhile();
+        assertThat(cluster.trace).anyMatch(line -> line.contains("A relay or subscriber has proven"));
+        reader.program.kill();
     }
 
     @Test

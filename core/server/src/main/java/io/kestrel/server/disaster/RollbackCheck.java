@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
  * <p>The check lasts from a start that no witness bears out until a leader has admitted the node. The node first gives the others time
  * to speak, and then helps to elect no log that lacks what a standby has committed, or a reader has proven to be committed. That refuses no
  * rightful leader, which has all that is committed. If every voter lacks it, the node marks its disk as {@code --from-backup} would have.
+ * While a voter is silent, the others may only lag, so they save a reader's proof instead: the reader may be gone by their next start.
  */
 final class RollbackCheck {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackCheck.class);
@@ -43,6 +44,7 @@ final class RollbackCheck {
 
     private long lackingSinceNs = NOT_YET;
     private boolean hasReported;
+    private long savedProof;
 
     RollbackCheck(NodeContext node, Replica replica, Election election, long absentAfterNs) {
         this.node = node;
@@ -53,6 +55,8 @@ final class RollbackCheck {
         this.history = replica.history().id();
         // Beside a newly formatted folder, a standby is of an earlier stream.
         this.isOwed = (replica.replicatedState.streamId() != StreamId.UNKNOWN || history != 0) && !isSettled();
+        this.savedProof = replica.savedProof();
+        node.provenCommit().raise(identity(), savedProof);
     }
 
     /** Whether this node must not help to elect that log, at least for now. */
@@ -100,6 +104,10 @@ final class RollbackCheck {
         if (!hasReported) {
             hasReported = true;
             report(voters);
+        }
+        if (provenEnd() > Math.max(savedProof, replica.end())) {
+            savedProof = provenEnd();
+            replica.saveProof(savedProof);
         }
         // Any minority may lag, so the lack shows a rollback only if the disks that seem intact are a majority.
         long intact =

@@ -207,6 +207,18 @@ public final class Replica {
         unsettle();
     }
 
+    /** How far a reader had proven the stream to be committed, as {@link #saveProof} left it; or 0. */
+    public long savedProof() {
+        return storage.segments.commitRecord().provenEnd(history().id());
+    }
+
+    /** For a commit position of this history that the log lacks. */
+    public void saveProof(long end) {
+        long history = history().id();
+        writer.order(() -> storage.segments.commitRecord().recordProof(history, end));
+        unsettle();
+    }
+
     /** Before the state that enters a history is saved, in which the log may hold other bytes from that position on. */
     public void eraseSealsFrom(long position) {
         writer.order(() -> storage.eraseSealsFrom(position));
