@@ -167,6 +167,29 @@ class DisasterIT {
         }
     }
 
+    @Test
+    void lossIsNotedWithAColdTierTooAndStatusNamesItOnceTheStoreIsLost() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + cold, SMALL_DISK)) {
+            cluster.publish(1, "kept\n");
+            cluster.run("seal").succeeds();
+            cluster.loseEveryDisk();
+            List.of(0, 2).forEach(cluster::start);
+            cluster.start(1, "--accept-loss");
+            cluster.awaitHealthy();
+            long history = cluster.leaderState().history();
+            Run.until(
+                    "the loss is noted",
+                    () -> LastLossFile.beside(cluster.file).read().id() == history);
+
+            cluster.loseEveryDisk();
+            IoUtil.delete(cold.toFile(), false);
+            Files.createDirectory(cold);
+            List.of(0, 1).forEach(cluster::start);
+
+            assertThat(adviceOnceUp(cluster, 2)).contains("--accept-loss=" + history);
+        }
+    }
+
     /** Nothing is committed in the new history until another node has copied the stream, which takes most of a minute at this rate. */
     @Test
     void whileTheOthersCopyTheOneFolderStatusSaysToWaitAndTheFlagMayBeTakenOut() throws IOException {

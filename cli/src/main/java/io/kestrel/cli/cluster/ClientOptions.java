@@ -2,6 +2,7 @@ package io.kestrel.cli.cluster;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.KeyFile;
+import io.kestrel.log.History;
 import io.kestrel.transport.Key;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
@@ -24,6 +25,11 @@ public final class ClientOptions extends ClusterOption {
             Cluster _ = learnMembers(key());
         }
         return node(flag, id);
+    }
+
+    /** As a node with this cluster file would find it recorded. */
+    public History lastLoss() {
+        return LastLossFile.beside(file()).readLatestIfSound();
     }
 
     public Operator operator() {

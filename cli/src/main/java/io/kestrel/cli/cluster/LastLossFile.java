@@ -13,8 +13,8 @@ import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The operator's own record of the last accepted loss, beside the cluster file. Without a cold tier it is the only one that is left
- * when every disk of that history is lost too, and an older folder might then bring back what was given up.
+ * The operator's own record of the last accepted loss, beside the cluster file. It is the only one that is left when every disk
+ * of that history and any cold store are lost too, and an older folder might then bring back what was given up.
  */
 public record LastLossFile(Path path) {
     public static LastLossFile beside(Path clusterFile) {
@@ -43,6 +43,22 @@ public record LastLossFile(Path path) {
             return History.ORIGINAL;
         } catch (IOException e) {
             throw new KestrelException("Cannot read " + path + " (" + e + "); mend it, or move it aside.", e);
+        }
+    }
+
+    /** The later of this record and the pending one. */
+    public History readLatest() {
+        History noted = read();
+        History pending = pending().read();
+        return pending.id() > noted.id() ? pending : noted;
+    }
+
+    /** For advice, which a damaged file must not hold up. A node with the flag refuses that file, and says why. */
+    public History readLatestIfSound() {
+        try {
+            return readLatest();
+        } catch (KestrelException _) {
+            return History.ORIGINAL;
         }
     }
 

@@ -7,6 +7,8 @@ import io.kestrel.client.status.NodeState;
 import io.kestrel.consensus.Membership;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
+import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.retention.ExpiryDelay;
 import io.kestrel.transport.VersionRange;
 import java.time.Duration;
@@ -20,7 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What an operator should do about the nodes' answers. Whatever may lose messages is said to, and is offered last. */
-record Advice(Cluster cluster, Operator.Answers answers) {
+record Advice(Cluster cluster, Operator.Answers answers, History lastLoss) {
     /** The voters that did not answer. */
     List<Integer> awaited() {
         return cluster.memberList().voterIds().stream()
@@ -190,7 +192,8 @@ record Advice(Cluster cluster, Operator.Answers answers) {
         return standbys.isEmpty() || states().count() >= majority()
                 ? ""
                 : " If the voters' site is gone for good, the standbys (" + names(standbys)
-                        + ") can take over with `kestrel node --accept-loss --voters`; whatever they had not yet copied is then lost.";
+                        + ") can take over with `kestrel node " + lossFlag()
+                        + " --voters`; whatever they had not yet copied is then lost.";
     }
 
     private Optional<String> onLoss() {
@@ -203,7 +206,7 @@ record Advice(Cluster cluster, Operator.Answers answers) {
                     + ", and no history has a majority. Start the nodes"
                     + " that are down if you can. Otherwise keep aside the folder of " + names(leftOut)
                     + ", start it on an empty one,"
-                    + " and give a node `--accept-loss=" + latest + "`; whatever only that folder holds is then lost.");
+                    + " and give a node `" + lossFlag() + "`; whatever only that folder holds is then lost.");
         }
         if (leavesMajority(lost().size()) && !leavesMajority(lost().size() + copied().size())) {
             return Optional.of(
@@ -238,12 +241,20 @@ record Advice(Cluster cluster, Operator.Answers answers) {
         return Optional.empty();
     }
 
-    /** After an earlier loss, a node waits for the absent ones for good unless the flag names the present history. */
     private String acceptLoss() {
-        long latest = states().mapToLong(NodeState::history).max().orElse(0);
-        return "start every node that you have, one of them with `kestrel node --accept-loss"
-                + (latest == 0 || awaited().isEmpty() ? "" : "=" + latest)
+        return "start every node that you have, one of them with `kestrel node " + lossFlag()
                 + "`; whatever only the lost disks held is then lost for good.";
+    }
+
+    /** It names the history even if every member answers, as the node also waits for those that only its log lists. */
+    private String lossFlag() {
+        long ofFolders = answers.nodes().stream()
+                .flatMap(Optional::stream)
+                .mapToLong(NodeState::history)
+                .max()
+                .orElse(0);
+        long history = StartMode.historyToName(ofFolders, lastLoss);
+        return history == 0 ? "--accept-loss" : "--accept-loss=" + history;
     }
 
     private String onWaiting() {

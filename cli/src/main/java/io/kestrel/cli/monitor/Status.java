@@ -8,6 +8,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.os.HostNames;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
+import io.kestrel.log.History;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Address;
 import java.time.Duration;
@@ -22,7 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What the nodes' answers say of the cluster. A recovering node speaks only for itself. */
-record Status(Cluster cluster, Operator.Answers answers) {
+record Status(Cluster cluster, Operator.Answers answers, History lastLoss) {
     private static final String ROW = "%-5s %-22s %-12s %14s  %-7s  %s";
 
     ObjectNode json() {
@@ -219,6 +220,6 @@ record Status(Cluster cluster, Operator.Answers answers) {
     }
 
     private Advice advice() {
-        return new Advice(cluster, answers);
+        return new Advice(cluster, answers, lastLoss);
     }
 }

@@ -24,7 +24,7 @@ public final class StatusCommand implements Runnable {
     public void run() {
         Operator operator = client.operator();
         Operator.Answers answers = operator.surveyAll(PATIENCE);
-        Status status = new Status(operator.cluster(), answers);
+        Status status = new Status(operator.cluster(), answers, client.lastLoss());
         output.print(status.text(), status.json());
         answers.requireAny();
     }

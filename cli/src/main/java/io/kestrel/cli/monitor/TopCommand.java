@@ -60,7 +60,8 @@ public final class TopCommand implements Runnable {
             long nowNs = System.nanoTime();
             Operator.Answers answers = operator.surveyAll(MAX_PATIENCE);
             answers.requireUnrevokedKey();
-            Activity activity = new Activity(new Status(operator.cluster(), answers), earlier, nowNs - earlierNs);
+            Activity activity = new Activity(
+                    new Status(operator.cluster(), answers, client.lastLoss()), earlier, nowNs - earlierNs);
             ObjectNode json = activity.json();
             output.print((redraws ? HOME_AND_ERASE : "") + activity.text() + "\n\n" + history.add(json) + "\n", json);
             earlier = answers;

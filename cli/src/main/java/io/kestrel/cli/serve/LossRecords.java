@@ -45,14 +45,11 @@ final class LossRecords {
             return mode.withFlagLeftOver();
         }
         checkRevocations(hasNoRevocations);
-        if (!hasColdTier) {
-            lastLoss.requireWritable();
-        }
+        lastLoss.requireWritable();
         usedFlag.requireWritable();
-        // A cold store that was set up since an earlier loss may have no record of it.
         StartMode noted = mode.withRecords(trustsHistory, lastLoss.read());
-        History pending = lastLoss.pending().read();
-        return pending.id() > noted.lastLoss().id() ? noted.withPendingLoss(pending) : noted;
+        History latest = lastLoss.readLatest();
+        return latest.equals(noted.lastLoss()) ? noted : noted.withPendingLoss(latest);
     }
 
     /** A start that is refused, as beside the running node, is no run without the flag. */
@@ -70,7 +67,7 @@ final class LossRecords {
             LockSupport.parkNanos(HISTORY_POLL_NS);
             isOver = end.isDone() || (node.state().leader() != NO_LEADER && node.begunHistory() != null);
             History entered = node.history();
-            if (mode.acceptsLoss() && !hasColdTier && entered.id() > noted) {
+            if (mode.acceptsLoss() && entered.id() > noted) {
                 noted = entered.id();
                 lastLoss.pending().write(entered);
             }
@@ -79,7 +76,7 @@ final class LossRecords {
             usedFlag.set(mode.lostHistory());
         }
         History begun = node.begunHistory();
-        if (!hasColdTier && begun != null && isNews(begun, mode) && lastLoss.write(begun)) {
+        if (begun != null && isNews(begun, mode) && lastLoss.write(begun)) {
             lastLoss.pending().delete();
             Errors.say("The loss is noted in " + lastLoss.path() + "; keep that file with the cluster file.");
         }

@@ -11,6 +11,7 @@ import io.kestrel.client.Settings;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
 import io.kestrel.log.DiskState;
+import io.kestrel.log.History;
 import io.kestrel.log.MemberList;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.VersionRange;
@@ -151,6 +152,15 @@ class StatusTest {
         assertThat(status(null, nodes).text()).contains("--accept-loss=77");
     }
 
+    /** A standby, or a member that only a restored log names, may be absent though every voter answers. */
+    @Test
+    void adviceNamesTheHistoryThoughEveryVoterAnswers() {
+        NodeState[] nodes = new NodeState[3];
+        Arrays.setAll(nodes, id -> recovering(id, DiskState.LOST, 77));
+
+        assertThat(status(null, nodes).text()).contains("--accept-loss=77");
+    }
+
     @Test
     void nodesOfAnotherVersionAreNamedAndNotTakenForLost() {
         VersionRange six = new VersionRange(6, 6);
@@ -160,7 +170,8 @@ class StatusTest {
                 new Operator.Answers(
                         List.of(Optional.of(upgraded), Optional.empty(), Optional.empty()),
                         Optional.empty(),
-                        new TreeMap<>(Map.of(1, six, 2, six))));
+                        new TreeMap<>(Map.of(1, six, 2, six))),
+                History.ORIGINAL);
 
         assertThat(status.text())
                 .contains("node 1 speaks wire version 6")
@@ -184,7 +195,7 @@ class StatusTest {
                 .toList();
         Operator.Answers answers =
                 new Operator.Answers(nodes, Optional.empty(), new TreeMap<>(), four, Map.of(), false);
-        return new Advice(CLUSTER.with(four, Address::parse), answers).withoutLeader();
+        return new Advice(CLUSTER.with(four, Address::parse), answers, History.ORIGINAL).withoutLeader();
     }
 
     @Test
@@ -303,7 +314,7 @@ class StatusTest {
     private static Status status(NodeState confirmed, NodeState... nodes) {
         List<Optional<NodeState>> answers =
                 Arrays.stream(nodes).map(Optional::ofNullable).toList();
-        return new Status(CLUSTER, new Operator.Answers(answers, Optional.ofNullable(confirmed)));
+        return new Status(CLUSTER, new Operator.Answers(answers, Optional.ofNullable(confirmed)), History.ORIGINAL);
     }
 
     private static NodeState state(int id, NodeState.Role role, int epoch, long commit, long behindBytes, long leftNs) {

@@ -4,14 +4,18 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.checks.Disaster.Site;
+import io.kestrel.client.Cluster;
+import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
+import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Folder;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** With no cold tier, only the operator's note outlives the loss of every disk of a later history. */
+/** Unless a cold store knows of a later history, only the operator's note outlives the loss of its every disk. */
 class LastLossTest extends LossScenario {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
@@ -105,6 +109,70 @@ class LastLossTest extends LossScenario {
 
         site(0).start(cluster.cluster, StartMode.acceptLossIn(noted.id()).withRecords(false, noted));
         cluster.awaitHealthy();
+    }
+
+    @Test
+    void noteOfADrillThatTheStoreHasSettledCondemnsNoRealMessage() {
+        begin(1, true);
+        Folder shorter = site(0).backUp();
+        cluster.world.runFor(SECOND);
+        cluster.relay.kill();
+        cluster.sites.forEach(Site::kill);
+        List<Folder> real = cluster.sites.stream().map(Site::backUp).toList();
+        restore(shorter, 0, History.ORIGINAL);
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
+        History drill = site(0).begunHistory();
+        cluster.sites.forEach(site -> site.comeBackWith(real.get(site.id)));
+        cluster.storeCommands().claim(false, new StoreClaims.Heir(0, true));
+        cluster.sites.forEach(Site::start);
+        writer.publish(50).program.kill();
+        cluster.world.runFor(SECOND);
+
+        restore(site(0).backUp(), 0, drill);
+
+        cluster.awaitHealthy();
+        assertThat(new Recoveries(cluster).replay(9)).isEqualTo(writer.acknowledged);
+    }
+
+    @Test
+    void storeWithMessagesThatWereGivenUpIsNamedAndNotCopied() {
+        begin(1, true);
+        Folder shorter = site(0).backUp();
+        writer.publish(200).program.kill();
+        new Recoveries(cluster).seal();
+        cluster.sites.forEach(Site::kill);
+        cluster.sites.forEach(site -> site.mounted = cluster.mirror);
+        Cluster onNewStore = cluster.fileWithStores("mirror");
+        cluster.storeCommands(onNewStore).claim(true, new StoreClaims.Heir(0, true));
+        restore(shorter, 0, History.ORIGINAL);
+        cluster.awaitHealthy();
+        cluster.world.runFor(SECOND);
+        History noted = site(0).begunHistory();
+        cluster.sites.forEach(site -> site.mounted = cluster.bucket);
+
+        restore(shorter, 0, noted);
+        cluster.world.runFor(15 * SECOND);
+
+        assertThat(site(0).lastWords).contains("The cold tier holds messages that were given up");
+        assertThat(site(0).state().disk()).isNotEqualTo(DiskState.RESTORED);
+    }
+
+    @Test
+    void storesRecordOfALaterHistoryMakesARestoreWaitForAnAbsentNodeWithNoNote() {
+        begin(1, true);
+        Folder backup = site(0).backUp();
+        restore(backup, 0, History.ORIGINAL);
+        cluster.writer(2).publish(10).program.kill();
+        cluster.world.runFor(SECOND);
+        long history = cluster.historyId();
+
+        restore(backup, 0, History.ORIGINAL);
+        site(1).kill();
+
+        assertThat(cluster.world.runUntil(cluster::hasLeader, 25 * SECOND)).isFalse();
+        assertThat(site(0).state().history()).isEqualTo(history);
+        assertThat(site(0).runs()).isTrue();
     }
 
     @Test

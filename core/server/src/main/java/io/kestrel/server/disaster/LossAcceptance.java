@@ -329,8 +329,7 @@ public final class LossAcceptance {
             return "Every folder within reach was empty, so this waits for nodes " + absent
                     + "; if their disks are gone too, start them on empty folders";
         }
-        // Every folder within reach may be from before the loss that the operator's file records.
-        long present = Math.max(replica.history().id(), mode.lastLoss().id());
+        long present = StartMode.historyToName(replica.history().id(), mode.lastLoss());
         if (mode.lostHistory() != present) {
             return "A loss has been accepted before, so this one waits for nodes " + absent
                     + "; to give them up, start with --accept-loss=" + present;

@@ -1,7 +1,9 @@
 package io.kestrel.server.disaster;
 
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.cold.Index;
 import io.kestrel.client.KestrelException;
+import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.History;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.replica.Replica;
@@ -33,37 +35,47 @@ final class LossRefusals {
     LossRefusals(NodeContext node, NodeStorage storage, Replica replica, StartMode mode) {
         this.node = node;
         this.replica = replica;
-        this.lastLoss = mode.lastLoss();
+        // A store that knows of that history has settled whether it was real or a drill, and the start has acted on
+        // that.
+        this.lastLoss = mode.lastLoss().id() > storage.highestStoredHistory() ? mode.lastLoss() : History.ORIGINAL;
         this.lastLossIsPending = mode.lastLossIsPending();
         this.segments = storage.segments;
         this.holes = storage.holes();
     }
 
     boolean holdsWhatWasGivenUp(Announcement one) {
-        return lastLoss.id() > one.history().id()
-                && one.log().epoch() != 0
-                && one.log().position()
-                        > lastLoss.sharedEnd(one.history(), one.log().epoch());
+        return wasGivenUp(one.history(), one.log());
     }
 
-    /** With a cold tier, the store's record of the earlier loss does this at the start. */
+    /** Checks the node's log, and then what it has seen in the cold tier beyond that. */
     void requireNothingGivenUp(Announcement one) {
-        long keptEnd = lastLoss.sharedEnd(one.history(), one.log().epoch());
-        if (holdsWhatWasGivenUp(one)) {
-            if (lastLossIsPending) {
-                throw new KestrelException(
-                        "The folder of node " + one.node() + " holds messages that were given up at the loss"
-                                + " which the file last-loss.pending records; if the cluster ever went on from position "
-                                + lastLoss.id()
-                                + ", rename that file to last-loss, and otherwise delete it.");
-            }
-            long segment = node.geometry().segmentStart(keptEnd);
-            throw new KestrelException("The folder of node " + one.node()
-                    + " holds messages that were given up at the loss"
-                    + " which the file last-loss records; keep a copy of it, cut its " + Segments.name(segment) + " to "
-                    + (keptEnd - segment) + " bytes and move its later segments aside, or start that node on an empty"
-                    + " folder. To let those messages return instead, move last-loss aside.");
+        boolean isInFolder = holdsWhatWasGivenUp(one);
+        LogEnd copy = isInFolder ? one.log() : one.stored();
+        if (!wasGivenUp(one.history(), copy)) {
+            return;
         }
+        String finding = (isInFolder ? "The folder of node " + one.node() : "The cold tier")
+                + " holds messages that were given up at the loss which the file ";
+        if (lastLossIsPending) {
+            throw new KestrelException(finding + "last-loss.pending records; if the cluster ever went on from position "
+                    + lastLoss.id() + ", rename that file to last-loss, and otherwise delete it.");
+        }
+        long keptEnd = lastLoss.sharedEnd(one.history(), copy.epoch());
+        long segment = node.geometry().segmentStart(keptEnd);
+        String remedy = isInFolder
+                ? "keep a copy of it, cut its " + Segments.name(segment) + " to " + (keptEnd - segment)
+                        + " bytes and move its later segments aside, or start that node on an empty folder"
+                : "move aside its folder tails, and its objects from " + Index.name(segment)
+                        + " on. Only a node's folder can then supply the first " + (keptEnd - segment)
+                        + " bytes of that segment, which were kept";
+        throw new KestrelException(finding + "last-loss records; " + remedy
+                + ". If that loss was a drill, or to let those messages return, move last-loss aside instead.");
+    }
+
+    private boolean wasGivenUp(History history, LogEnd copy) {
+        return lastLoss.id() > history.id()
+                && copy.epoch() != 0
+                && copy.position() > lastLoss.sharedEnd(history, copy.epoch());
     }
 
     /** The other founders cannot copy past damage in the only copy, so the history would never begin, and nothing would say why. */

@@ -45,6 +45,14 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
         return new StartMode(Set.of(Flag.ACCEPTS_LOSS), Origin.UNSTATED, history, History.ORIGINAL, List.of());
     }
 
+    /**
+     * The value of {@code --accept-loss} that gives up absent nodes. Every folder within reach may be from before the loss that the
+     * operator's file records.
+     */
+    public static long historyToName(long ofFolders, History lastLoss) {
+        return Math.max(ofFolders, lastLoss.id());
+    }
+
     /** The disk is as the node last wrote it. */
     public boolean trustsDisk() {
         return flags.contains(Flag.TRUSTS_DISK);
