@@ -12,7 +12,6 @@ All of these ran on 2c8a1413, on a crowded host. They were not repeated after th
 
 ## Open without a test
 
-- **other-842,** seen by an independent check. `Advice.acceptLoss` counts only absent voters, and does not read `last-loss`. No fix was tried.
 - **other-843** is these seeds. `kestrel sim --seed N` repeats each on 2c8a1413.
 
 | seeds | failure | cause |
@@ -24,9 +23,6 @@ All of these ran on 2c8a1413, on a crowded host. They were not repeated after th
 
 ## Leads
 
-- A cluster with a cold tier never writes `last-loss`. In one run the store was lost too, and a bare `--accept-loss` on an older backup gave up an absent node with 100 acknowledged messages.
-- In one run with a store that held given-up messages, two refusals each advised the state that the other refuses.
-- A `--moved` start that fails at its metrics port may still clear the copy's mark.
 - A change of leader in an overload still timed out 249 and 3,150 messages, at a load of 50 to 100.
 
 ## A run at the peak that fell behind

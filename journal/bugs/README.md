@@ -487,6 +487,10 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-620: completing a founding gave up an absent founder](loss-620-completing-a-founding-gave-up-an-absent-founder.md)
 - [loss-730: completing a founding gave up a node that had joined later](loss-730-completing-a-founding-gave-up-a-latecomer.md)
 - [loss-731: a refused start with `--moved` cleared a copy's mark](loss-731-a-refused-start-cleared-a-copys-mark.md)
+- [loss-850: a cluster with a cold tier never wrote `last-loss`](loss-850-a-cold-tier-kept-last-loss-from-being-written.md)
+- [other-851: two refusals each advised the state that the other refuses](other-851-two-refusals-advised-each-other.md)
+- [loss-852: a start with `--moved` that failed late still cleared a copy's mark](loss-852-a-failed-start-cleared-a-copys-mark.md)
+- [other-842: `status` advised an `--accept-loss` that the node would not act on](other-842-status-advised-a-flag-that-waits.md)
 - [loss-732: `last-loss` was ignored with a cold tier](loss-732-last-loss-was-ignored-with-a-cold-tier.md)
 - [hang-724: a restored folder called the flag left over](hang-724-a-restored-folder-called-the-flag-left-over.md)
 - [hang-618: a voter that was only behind marked its disk as lost](hang-618-a-lagging-voter-marked-its-disk.md)

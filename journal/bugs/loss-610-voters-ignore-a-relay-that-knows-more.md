@@ -16,9 +16,11 @@ The tests of a rollback that nobody sees now stop their relay first, as it gave 
 
 **Cost.** 8 more bytes and one AES block in an offer, and 16 bytes in a demand.
 
+**While a voter is down.** The voters that answer may just lag, so none marks its disk. They told each other ([loss-840](loss-840-one-voters-proof-is-forgotten.md)), but forgot the proof if the reader ended and all restarted.
+A voter now saves it in `committed`, once every voter that answers has lacked it for as long as marking would take. The next commit that it records takes the proof back, so one that a cluster has passed over stops no later restart.
+`RollbackBesideReaderTest.proofThatCameWhileAVoterWasDown...` and its three tests of a `savedProof` show that. It costs 16 bytes in that file, and restarting no longer gets the voters past a proof: they need a latest folder, or an accepted loss.
+
 **Still open.**
 
 - **Gateways hold no proof.** An acknowledgment has no room for one, so it would take a new answer on every message's path, or a periodic datagram to each gateway. That is possible, and was not built. Nor do readers of shared memory or of a relay hold one, though their relay does.
-- **While a voter is down, a proof is only in memory.** The voters that answer may just lag, so none marks its disk. They tell each other ([loss-840](loss-840-one-voters-proof-is-forgotten.md)), but forget it if the reader ends and all restart.
-  Saving it takes a new record on the disk, which was not built. `RollbackBesideReaderTest.proofThatCameWhileAVoterWasDownOutlastsARestartOfAll` shows it.
 - **A proof of a later history is ignored.** So a loss can still be accepted on folders from before an unrecorded one. A drill's history is a later one of the same stream too, and a relay that had followed it would otherwise stop the real cluster.

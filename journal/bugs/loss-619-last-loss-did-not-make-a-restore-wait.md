@@ -10,4 +10,4 @@
 
 **Test.** `LastLossTest.noteOfALaterHistoryMakesARestoreWait...`.
 
-**Cost.** Such a restore with a node absent now needs `--accept-loss=ID`. `status` does not read those files, so only the log names that ID.
+**Cost.** Such a restore with a node absent now needs `--accept-loss=ID`.

@@ -8,6 +8,4 @@
 
 **Fix.** That check comes before anything is recorded.
 
-**Not changed.** `--moved --trust-disk` on a copy with an empty log is refused later, and leaves it marked as newly formatted. Such a disk vouches for no commit.
-
 **Test.** `DrillBesideClusterTest.copiesStayMarkedAsSuchAfterAStartWithMovedWasRefused`.

@@ -6,6 +6,6 @@
 
 **Cause.** With `cold_store` set, the file was not read, as the store was taken to know of every loss.
 
-**Fix.** The file is always read. It is still written only without a cold tier, since a drill must leave no record that binds the real cluster.
+**Fix.** The file is always read. It was still written only without a cold tier, which was [loss-850](loss-850-a-cold-tier-kept-last-loss-from-being-written.md).
 
 **Test.** `LossRecordsTest.lastLossCountsThoughTheClusterNowHasAColdTier`.

@@ -12,4 +12,4 @@ A node that counts already passes nothing on, as it ignores proofs itself. No ru
 
 **Test.** `RollbackBesideReaderTest.proofThatReachedOneVoterOutlastsItsRestart`.
 
-**Cost.** 16 more bytes in an announcement. The case with a voter down stays open under loss-610.
+**Cost.** 16 more bytes in an announcement. The case with a voter down was fixed later, under loss-610.
