@@ -22,5 +22,12 @@ A voter now saves it in `committed`, once every voter that answers has lacked it
 
 **Still open.**
 
-- **Gateways hold no proof.** An acknowledgment has no room for one, so it would take a new answer on every message's path, or a periodic datagram to each gateway. That is possible, and was not built. Nor do readers of shared memory or of a relay hold one, though their relay does.
+- **Gateways hold no proof.** Nor do readers of shared memory or of a relay, though their relay does. An acknowledgment has no room for one, so this was tried in the simulator, and not kept:
+  a lane sent a proof, as an optional answer at its sweep every 100 ms, to each gateway that had been acknowledged since the last, and the gateway repeated it in every `Hello`. That took 50 lines, and stopped the voters in only 4 of 10 timings.
+  - It held in both runs in which the gateway had been idle for a second and the nodes were down for a second or more, and in one that was idle for 150 ms.
+  - It failed in both runs in which the nodes died within 30 ms of the last acknowledgment, before a sweep. To close that gap, every acknowledgment needs a proof, which costs each message's path a keyed code and 32 bytes.
+  - It failed in 4 of 5 runs in which the nodes came back at once. By reading: an idle gateway probes every 500 ms and says `Hello` 150 ms later, while the voters listen for 250 ms. Closing that gap slows every start after a power loss.
+  - It changed the outcome of `ColdCheckTest.voteThatRestsOnTheOperatorsWordMakesTheWinnerCompare`, which was not traced, and it adds up to ten datagrams a second for each gateway of a healthy cluster.
+
+  So a fix is possible, but it is neither small nor free.
 - **A proof of a later history is ignored.** So a loss can still be accepted on folders from before an unrecorded one. A drill's history is a later one of the same stream too, and a relay that had followed it would otherwise stop the real cluster.
