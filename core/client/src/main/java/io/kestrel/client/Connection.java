@@ -466,7 +466,7 @@ public final class Connection implements AutoCloseable {
         attempt++;
         begun = false;
         beginDueNs = atNs;
-        requests.outbox.resendAll();
+        requests.resendAll();
         uplink.restart();
     }
 

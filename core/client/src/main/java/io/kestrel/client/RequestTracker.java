@@ -44,6 +44,7 @@ final class RequestTracker {
     private final TwinComparisons twins;
     private final MessageSettler messages;
     private final OpenRequests openings;
+    private final LastNumberQueries queries = new LastNumberQueries();
     private final LongPredicate skipIfInStream = this::skipIfInStream;
 
     /** Every publisher before this index is a twin or has ended. */
@@ -154,22 +155,30 @@ final class RequestTracker {
         publishers.forEach(publisher -> publisher.end(why));
     }
 
+    void resendAll() {
+        queries.resendAll();
+        outbox.resendAll();
+    }
+
     int sendInto(Pipe pipe) {
-        int count = 0;
+        int count = queries.sendInto(pipe);
+        if (queries.hasUnsent()) {
+            return count;
+        }
         do {
             count += outbox.sendInto(pipe, skipIfInStream);
         } while (removeSkipped());
         return count;
     }
 
-    /** How long the oldest request has waited, if it has been sent. */
+    /** How long the oldest request has waited, if it has been sent and the next answer is its own. */
     long waitedNs(long nowNs) {
-        return outbox.awaitsAnswer() ? nowNs - (outbox.firstDeadlineNs() - timeoutNs) : Long.MAX_VALUE;
+        return outbox.awaitsAnswer() && !queries.awaitsAnswer() ? nowNs - (outbox.firstDeadlineNs() - timeoutNs) : Long.MAX_VALUE;
     }
 
     void onAnswer(Answer kind, int count, long value) {
         long position = value;
-        for (int i = 0; i < count && outbox.awaitsAnswer(); i++) {
+        for (int i = queries.onAnswer(kind, count, value); i < count && outbox.awaitsAnswer(); i++) {
             long at = outbox.first();
             int type = Request.type(ring, at);
             if (Request.isMessage(type)) {
@@ -191,8 +200,13 @@ final class RequestTracker {
         boolean isRetry = false;
         if (outbox.awaitsAnswer() && Request.isMessage(Request.type(ring, outbox.first()))) {
             Publisher publisher = publishers.get(outbox.owner(outbox.first()));
+            long seq = Request.seq(ring, outbox.first());
+            isRetry = seq <= lastSeq;
+            // This message's answer was lost, and so probably were other publishers'. Each would take a round trip to find out.
+            if (isRetry && !publisher.twin && outbox.firstWasGivenUp() && !publisher.isInStream(seq)) {
+                queries.askFor(publishers);
+            }
             publisher.onLeaderHas(lastSeq);
-            isRetry = Request.seq(ring, outbox.first()) <= lastSeq;
             // A twin's probe has started the look-up, and need not hold up the connection until that is done.
             if (publisher.uncompared.isStalled()
                     && outbox.has(outbox.first(), Outbox.RESENT)

@@ -98,9 +98,9 @@ final class Flow implements Publisher.Listener {
 
     final List<Failure> failures = new ArrayList<>();
     final int payloadBytes;
+    final Publisher publisher;
 
     private final World world;
-    private final Publisher publisher;
     private final UnsafeBuffer payload;
     private final long gapNs;
     private final Queue<Long> unansweredSinceNs = new ArrayDeque<>();

@@ -4,12 +4,15 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Publisher;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.transport.Grant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class LostAnswersTest {
     private static final int GATEWAYS = 100;
+    private static final int DISTANT_GATEWAYS = 400;
 
     private final Rig rig = new Rig(
             Rig.realisticSettings(Map.of()).toBuilder().segmentBytes(1 << 20).build());
@@ -25,22 +29,74 @@ class LostAnswersTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 8})
     void everyGatewayIsServedAgainSoonAfterTheCut(int cutSeconds) {
-        Flow.Socket shared = new Flow.Socket(rig, far, rig.cluster, rig.key(Grant.Role.PUBLISH, 0, GATEWAYS - 1));
-        List<Flow> flows = IntStream.range(0, GATEWAYS)
-                .mapToObj(client -> shared.steady(client, 200, 50 * MS))
-                .toList();
+        List<Flow> flows = startFlows(GATEWAYS, 50 * MS);
         rig.fabric.throttle(far, 2_500_000, 64 << 10);
         rig.world.runFor(SECOND);
-        Flow other = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, GATEWAYS)).steady(GATEWAYS, 5_000, MS);
 
+        cut(flows, cutSeconds, () -> {});
+
+        assertServedSoon(flows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 8})
+    void distantGatewaysDoNotTakeARoundTripEach(int cutSeconds) {
+        List<Flow> flows = startDistantFlows();
+
+        cut(flows, cutSeconds, () -> {});
+
+        assertServedSoon(flows);
+    }
+
+    @Test
+    void gatewayThatWasFencedMeanwhileIsToldSoAndTakesNoneOfItsSuccessorsNumbers() {
+        List<Flow> flows = startDistantFlows();
+        List<Flow> fenced = flows.subList(DISTANT_GATEWAYS - 10, DISTANT_GATEWAYS);
+        Map<Flow, Long> lastNumbers = new HashMap<>();
+
+        cut(flows, 8, () -> {
+            for (Flow flow : fenced) {
+                flow.stop();
+                lastNumbers.put(flow, flow.publisher.lastSequenced());
+                new Sender(rig, rig.outside, flow.publisher.client()).awaitOpen().publish(20);
+            }
+        });
+
+        assertServedSoon(flows.subList(0, DISTANT_GATEWAYS - fenced.size()));
+        for (Flow flow : fenced) {
+            assertThat(flow.publisher.state()).isEqualTo(Publisher.State.FENCED);
+            assertThat(flow.publisher.lastSequenced()).isEqualTo(lastNumbers.get(flow));
+        }
+    }
+
+    private List<Flow> startDistantFlows() {
+        rig.hosts.forEach(host -> rig.fabric.lengthen(host, far, 80 * MS));
+        List<Flow> flows = startFlows(DISTANT_GATEWAYS, 80 * MS);
+        rig.world.runFor(3 * SECOND);
+        return flows;
+    }
+
+    private List<Flow> startFlows(int count, long gapNs) {
+        Flow.Socket shared = new Flow.Socket(rig, far, rig.cluster, rig.key(Grant.Role.PUBLISH, 0, count - 1));
+        return IntStream.range(0, count)
+                .mapToObj(client -> shared.steady(client, 200, gapNs))
+                .toList();
+    }
+
+    private void cut(List<Flow> flows, int seconds, Runnable meanwhile) {
+        Flow other = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, flows.size())).steady(flows.size(), 5_000, MS);
         rig.hosts.forEach(host -> rig.fabric.cut(host, far));
         rig.world.runFor(100 * MS);
         rig.hosts.forEach(host -> rig.fabric.cut(far, host));
         rig.programs[rig.leader()].kill();
-        rig.world.runFor(cutSeconds * SECOND);
+        meanwhile.run();
+        rig.world.runFor(seconds * SECOND);
         other.stop();
         rig.hosts.forEach(host -> rig.fabric.mend(host, far));
         rig.hosts.forEach(host -> rig.fabric.mend(far, host));
+    }
+
+    private void assertServedSoon(List<Flow> flows) {
         rig.world.runFor(4 * SECOND);
         flows.forEach(flow -> flow.failures.clear());
         flows.forEach(Flow::startMeasuring);
