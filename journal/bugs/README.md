@@ -477,6 +477,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [slow-721: gateways that joined an overload starved the others](slow-721-one-burst-earned-the-next.md)
 - [hang-820: after a cut, a connection with many gateways was not served for over a minute](hang-820-lost-answers-stalled-a-shared-connection.md)
 - [hang-880: after a cut, a distant connection spent a round trip on each of its gateways](hang-880-a-round-trip-for-each-gateway.md)
+- [hang-881: after a cut, a distant connection spends a look-up on each of its twins](hang-881-a-look-up-for-each-twin.md)
 - [wrong-821: a gateway that closed while it moved to its relay was reported as silent](wrong-821-a-close-during-a-move-was-silent.md)
 - [slow-822: restarting a forwarding relay in an overload timed messages out](slow-822-a-relays-restart-undid-every-cut.md)
 - [slow-790: expiry waits for a copy that cannot be made](slow-790-expiry-waited-for-a-hopeless-copy.md)

@@ -18,4 +18,4 @@ The query is a repeat under the highest number, which the leader answers with `G
 
 **Cost.** 32 bytes for each such gateway, after lost answers. A fenced gateway's query counts as a refused message in the leader's metrics.
 
-**Not changed.** Twins are not asked about. Their messages must still be compared, so each twin with a lost answer takes a look-up of its own.
+**Not changed.** Twins are not asked about. Their messages must still be compared, so each twin with a lost answer takes a look-up of its own: [hang-881](hang-881-a-look-up-for-each-twin.md).

@@ -41,7 +41,13 @@ final class LastNumberQueries {
             Publisher publisher = asked.get(sent);
             long at = pipe.written();
             Request.putHeader(
-                    pipe.out(), at, Request.MESSAGE, publisher.client(), Long.MAX_VALUE, publisher.token, PAYLOAD_BYTES);
+                    pipe.out(),
+                    at,
+                    Request.MESSAGE,
+                    publisher.client(),
+                    Long.MAX_VALUE,
+                    publisher.token,
+                    PAYLOAD_BYTES);
             Request.markRepeat(pipe.out(), at);
             pipe.write(QUERY_BYTES);
         }

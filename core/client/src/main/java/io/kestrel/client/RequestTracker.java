@@ -173,7 +173,9 @@ final class RequestTracker {
 
     /** How long the oldest request has waited, if it has been sent and the next answer is its own. */
     long waitedNs(long nowNs) {
-        return outbox.awaitsAnswer() && !queries.awaitsAnswer() ? nowNs - (outbox.firstDeadlineNs() - timeoutNs) : Long.MAX_VALUE;
+        return outbox.awaitsAnswer() && !queries.awaitsAnswer()
+                ? nowNs - (outbox.firstDeadlineNs() - timeoutNs)
+                : Long.MAX_VALUE;
     }
 
     void onAnswer(Answer kind, int count, long value) {
@@ -202,7 +204,8 @@ final class RequestTracker {
             Publisher publisher = publishers.get(outbox.owner(outbox.first()));
             long seq = Request.seq(ring, outbox.first());
             isRetry = seq <= lastSeq;
-            // This message's answer was lost, and so probably were other publishers'. Each would take a round trip to find out.
+            // This message's answer was lost, and so probably were other publishers'. Each would take a round trip to
+            // find out.
             if (isRetry && !publisher.twin && outbox.firstWasGivenUp() && !publisher.isInStream(seq)) {
                 queries.askFor(publishers);
             }

@@ -68,7 +68,11 @@ final class Flow implements Publisher.Listener {
 
         /** A message is due after each gap, and its latency runs from then. */
         Flow steady(int client, int payloadBytes, long gapNs) {
-            Flow flow = new Flow(rig.world, connection, client, payloadBytes, gapNs);
+            return steady(client, false, payloadBytes, gapNs);
+        }
+
+        Flow steady(int client, boolean twin, int payloadBytes, long gapNs) {
+            Flow flow = new Flow(rig.world, connection, client, twin, payloadBytes, gapNs);
             flows.add(flow);
             network.wake();
             return flow;
@@ -108,9 +112,9 @@ final class Flow implements Publisher.Listener {
     private long dueNs;
     private boolean isStopped;
 
-    private Flow(World world, Connection connection, int client, int payloadBytes, long gapNs) {
+    private Flow(World world, Connection connection, int client, boolean twin, int payloadBytes, long gapNs) {
         this.world = world;
-        this.publisher = connection.publisher(client, this);
+        this.publisher = twin ? connection.twin(client, this) : connection.publisher(client, this);
         this.payloadBytes = payloadBytes;
         this.payload = new UnsafeBuffer(new byte[payloadBytes]);
         this.gapNs = gapNs;

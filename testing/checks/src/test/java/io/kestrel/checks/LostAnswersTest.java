@@ -29,7 +29,7 @@ class LostAnswersTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 8})
     void everyGatewayIsServedAgainSoonAfterTheCut(int cutSeconds) {
-        List<Flow> flows = startFlows(GATEWAYS, 50 * MS);
+        List<Flow> flows = startFlows(GATEWAYS, false, 50 * MS);
         rig.fabric.throttle(far, 2_500_000, 64 << 10);
         rig.world.runFor(SECOND);
 
@@ -41,7 +41,7 @@ class LostAnswersTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 8})
     void distantGatewaysDoNotTakeARoundTripEach(int cutSeconds) {
-        List<Flow> flows = startDistantFlows();
+        List<Flow> flows = startDistantFlows(false);
 
         cut(flows, cutSeconds, () -> {});
 
@@ -50,7 +50,7 @@ class LostAnswersTest {
 
     @Test
     void gatewayThatWasFencedMeanwhileIsToldSoAndTakesNoneOfItsSuccessorsNumbers() {
-        List<Flow> flows = startDistantFlows();
+        List<Flow> flows = startDistantFlows(false);
         List<Flow> fenced = flows.subList(DISTANT_GATEWAYS - 10, DISTANT_GATEWAYS);
         Map<Flow, Long> lastNumbers = new HashMap<>();
 
@@ -58,7 +58,9 @@ class LostAnswersTest {
             for (Flow flow : fenced) {
                 flow.stop();
                 lastNumbers.put(flow, flow.publisher.lastSequenced());
-                new Sender(rig, rig.outside, flow.publisher.client()).awaitOpen().publish(20);
+                new Sender(rig, rig.outside, flow.publisher.client())
+                        .awaitOpen()
+                        .publish(20);
             }
         });
 
@@ -69,17 +71,27 @@ class LostAnswersTest {
         }
     }
 
-    private List<Flow> startDistantFlows() {
+    @Test
+    @KnownIssue("hang-881")
+    void distantTwinsDoNotTakeARoundTripEach() {
+        List<Flow> flows = startDistantFlows(true);
+
+        cut(flows, 8, () -> {});
+
+        assertServedSoon(flows);
+    }
+
+    private List<Flow> startDistantFlows(boolean twins) {
         rig.hosts.forEach(host -> rig.fabric.lengthen(host, far, 80 * MS));
-        List<Flow> flows = startFlows(DISTANT_GATEWAYS, 80 * MS);
+        List<Flow> flows = startFlows(DISTANT_GATEWAYS, twins, 80 * MS);
         rig.world.runFor(3 * SECOND);
         return flows;
     }
 
-    private List<Flow> startFlows(int count, long gapNs) {
+    private List<Flow> startFlows(int count, boolean twins, long gapNs) {
         Flow.Socket shared = new Flow.Socket(rig, far, rig.cluster, rig.key(Grant.Role.PUBLISH, 0, count - 1));
         return IntStream.range(0, count)
-                .mapToObj(client -> shared.steady(client, 200, gapNs))
+                .mapToObj(client -> shared.steady(client, twins, 200, gapNs))
                 .toList();
     }
 
