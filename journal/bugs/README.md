@@ -528,3 +528,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-863: on a new stream, SoupBinTCP relays of two releases reject each other's session names](other-863-two-releases-name-a-session-differently.md)
 - [hang-841: a FIX message whose header could not be read cut its session at each resend](hang-841-an-unreadable-fix-header-cut-its-session.md)
 - [loss-840: a rollback that was proven to one voter was forgotten at its restart](loss-840-one-voters-proof-is-forgotten.md)
+- [loss-844: an order that old copies were given deleted the true stream's messages](loss-844-a-forks-order-deleted-the-true-stream.md)

@@ -9,11 +9,14 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
 import io.kestrel.client.PlainClient;
 import io.kestrel.log.From;
+import io.kestrel.server.audit.ManualExpiry;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Grant;
+import io.kestrel.transport.Host;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -112,6 +115,26 @@ class OldCopiesTest extends LossScenario {
         acceptTheLossOn(2);
         requireKept(writer);
         assertThat(cluster.trace).anyMatch(line -> line.contains("others run on old copies"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1200", "true, 2000", "false, 1200", "false, 2000"})
+    void orderToExpireThatOldCopiesWereGivenDeletesNothingOfACurrentDisk(boolean isRebooted, int publishedMeanwhile) {
+        fork(false, true, isRebooted, 1500, publishedMeanwhile);
+        Host operator = ExpiringAuditTest.blocking(cluster.outside.start("expire"), cluster.world);
+        try (ManualExpiry expiry =
+                new ManualExpiry(operator, cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), 5 * SECOND)) {
+            expiry.carryOut(expiry.plan(From.position(6L * Disaster.SEGMENT_BYTES)));
+        }
+        cluster.await("it has expired", () -> site(0).state().oldest() == 6L * Disaster.SEGMENT_BYTES);
+
+        site(2).start();
+        cluster.world.runFor(5 * SECOND);
+
+        site(2).kill();
+        List.of(site(0), site(1)).forEach(Site::wipe);
+        acceptTheLossOn(2);
+        requireKept(writer);
     }
 
     @Test
@@ -268,14 +291,18 @@ class OldCopiesTest extends LossScenario {
         requireKept(writer);
     }
 
-    /** Leaves node 2 stopped on the only folder that has what {@link #writer} was told, and the others running on old copies. */
     private void fork(boolean isCold, boolean isSameEpoch, boolean isRebooted, int publishedMeanwhile) {
+        fork(isCold, isSameEpoch, isRebooted, isCold ? 60 : 200, publishedMeanwhile);
+    }
+
+    /** Leaves node 2 stopped on the only folder that has what {@link #writer} was told, and the others running on old copies. */
+    private void fork(boolean isCold, boolean isSameEpoch, boolean isRebooted, int published, int publishedMeanwhile) {
         begin(1, isCold);
         writer.program.kill();
         List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
         startAllOn(old);
         cluster.bucket.trouble(_ -> true, 1, 0);
-        writer = cluster.writer(2).publish(isCold ? 60 : 200);
+        writer = cluster.writer(2).publish(published);
         writer.program.kill();
         cluster.world.runFor(SECOND);
         site(2).kill();

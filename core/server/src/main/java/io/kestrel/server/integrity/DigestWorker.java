@@ -220,14 +220,19 @@ public final class DigestWorker implements Worker {
             }
             return;
         }
-        if (match == Identity.Match.SAME) {
+        if (match == Identity.Match.SAME && speaksForThisLog(heard, heard.expiredEnd())) {
             parts.storage.segments.expiry().extendTo(heard.expiredEnd());
         }
         if (parts.storage.guard != null) {
             parts.storage.guard.onAccount(heard, match == Identity.Match.SAME);
         }
         parts.peers.onAccount(heard);
-        parts.expiryRule.onPeersOrder(heard.expiryOrder(), heard.leads());
+        if (heard.leads()) {
+            parts.expiryRule.onLeadersStream(heard.expiryOrder().streamId());
+        }
+        if (speaksForThisLog(heard, heard.expiryOrder().end())) {
+            parts.expiryRule.take(heard.expiryOrder());
+        }
         try {
             if (!mayBeOfAnotherStream(heard.imprint())) {
                 parts.digestQuorum.onAccount(heard);
@@ -235,6 +240,16 @@ public final class DigestWorker implements Worker {
         } catch (UncheckedIOException e) {
             complain(e);
         }
+    }
+
+    /**
+     * Old copies that have gone on by themselves have this stream's ID and history, and other messages. So a peer's word that all before a
+     * position has expired counts only if its seal shows the same chain up to there, or through all that is sealed on this disk.
+     */
+    private boolean speaksForThisLog(ArchiveStatus heard, long expiredEnd) {
+        SegmentDigest theirs = heard.imprint();
+        long sameEnd = theirs != null && theirs.equals(digester.get(theirs.segment())) ? theirs.end() : 0;
+        return expiredEnd <= sameEnd || digester.sealedEnd() <= Math.max(sameEnd, parts.storage.segments.oldest());
     }
 
     /** Until this node's log has joined the others', peers with other seals may be old copies that have gone on by themselves. */

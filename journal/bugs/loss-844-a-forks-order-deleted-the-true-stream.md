@@ -1,0 +1,15 @@
+# loss-844: an order that old copies were given deleted the true stream's messages
+
+**Found by** an independent check of wrong-632's fix, on real processes.
+
+**How it showed.** Two nodes were rolled back unnoticed, went on, and were told to expire. The third came back on its current folder, and refused to join them. When the loss was accepted on that folder, as its error advises, it deleted 643 acknowledged messages that only it had.
+
+**Cause.** A node took a peer's order, and its record of expiry, if stream and history were the same. Old copies that go on by themselves share both. 2467017b took the order too, but voided it at the founding. wrong-632's fix handed it on.
+
+**Fix.** `DigestWorker.speaksForThisLog`: both count only if the seal in the same account shows one chain up to that position, or through all that is sealed on this disk.
+
+**Not taken.** Waiting until the log has joined a leader's. A node with a full disk may need the order before it can take a byte.
+
+**Test.** `OldCopiesTest.orderToExpireThatOldCopiesWereGivenDeletesNothingOfACurrentDisk`.
+
+**Not covered by the code.** By reading, old copies of a history that has not been handed its store also leave their order there, and that object bears no seal. The manual's list of their objects to move aside now includes it.
