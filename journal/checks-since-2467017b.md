@@ -23,7 +23,6 @@ All of these ran on 2c8a1413, on a crowded host. They were not repeated after th
 
 ## Leads
 
-- A change of leader in an overload still timed out 249 and 3,150 messages, at a load of 50 to 100. This is now [slow-882](bugs/slow-882-a-slow-first-commit-kept-the-window-wide.md).
 
 ## A run at the peak that fell behind
 

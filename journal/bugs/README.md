@@ -475,7 +475,6 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-602: the last alert died with its service](other-602-the-last-alert-died-with-its-service.md)
 - [slow-720: a change of leader in an overload timed messages out](slow-720-a-new-leader-undid-every-cut.md)
 - [slow-721: gateways that joined an overload starved the others](slow-721-one-burst-earned-the-next.md)
-- [slow-882: a leader that is elected in an overload keeps a long queue](slow-882-a-slow-first-commit-kept-the-window-wide.md)
 - [hang-820: after a cut, a connection with many gateways was not served for over a minute](hang-820-lost-answers-stalled-a-shared-connection.md)
 - [hang-880: after a cut, a distant connection spent a round trip on each of its gateways](hang-880-a-round-trip-for-each-gateway.md)
 - [hang-881: after a cut, a distant connection spends a look-up on each of its twins](hang-881-a-look-up-for-each-twin.md)
@@ -529,3 +528,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [hang-841: a FIX message whose header could not be read cut its session at each resend](hang-841-an-unreadable-fix-header-cut-its-session.md)
 - [loss-840: a rollback that was proven to one voter was forgotten at its restart](loss-840-one-voters-proof-is-forgotten.md)
 - [loss-844: an order that old copies were given deleted the true stream's messages](loss-844-a-forks-order-deleted-the-true-stream.md)
+- [slow-845: a leader's first commit hid an overload](slow-845-a-first-commit-hid-an-overload.md)

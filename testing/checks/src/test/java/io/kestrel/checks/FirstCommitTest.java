@@ -18,7 +18,6 @@ class FirstCommitTest {
     }
 
     @Test
-    @KnownIssue("slow-882")
     void leaderWhoseFirstCommitWasSlowDrainsItsQueue() {
         assertThat(queueMsAfterFirstCommitOf(676 * MS)).isLessThan(200);
     }

@@ -21,6 +21,9 @@ public final class CommitWindow {
     /** For each probe of a full link. */
     private static final int MAX_BASE_GROWTH = 2;
 
+    /** A leader's first commit is no probe, and may wait behind all that gateways resend. If the pipeline is longer, a probe finds that. */
+    private static final long MAX_FIRST_BASE_NS = TimeUnit.MILLISECONDS.toNanos(25);
+
     private static final long TARGET_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(4);
     /** Commits must be slow for this long and {@link #PERSISTENT_COMMITS} times. A stall is neither. */
     private static final long PERSISTENT_NS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -198,7 +201,8 @@ public final class CommitWindow {
             double transferNs = bytesPerNs == 0 || !isLinkFull ? 0 : timedBytes / bytesPerNs;
             long probedNs = Math.max(1, Math.max(sampleNs / 4, sampleNs - (long) transferNs));
             // A probe does not always empty a full link, and what is left of the queue must not pass for its length.
-            baseNs = isLinkFull && baseNs > 0 ? Math.min(probedNs, MAX_BASE_GROWTH * baseNs) : probedNs;
+            long mostNs = baseNs == 0 ? MAX_FIRST_BASE_NS : isLinkFull ? MAX_BASE_GROWTH * baseNs : Long.MAX_VALUE;
+            baseNs = Math.min(probedNs, mostNs);
             isProbing = false;
             slowCommits = 0;
             probeDueNs = nowNs + Math.max(PROBE_GAP_NS, BASE_TIMES_PER_PROBE * baseNs);

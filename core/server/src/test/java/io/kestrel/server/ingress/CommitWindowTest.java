@@ -35,6 +35,15 @@ class CommitWindowTest {
     }
 
     @Test
+    void firstCommitThatWaitedBehindAQueueHidesNoOverload() {
+        run(300, 0);
+        run(4000, SLOW / 2);
+
+        assertThat(window.isNarrow()).isTrue();
+        assertThat(end - commit).isLessThan(12 * SLOW_BYTES_PER_MS);
+    }
+
+    @Test
     void logThatStandsStillKeepsItsWindow() {
         run(100, QUICK);
         run(1000, 0);
