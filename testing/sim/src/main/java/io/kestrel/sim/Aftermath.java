@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** What must come about once the faults have stopped. */
 final class Aftermath {
@@ -80,10 +82,7 @@ final class Aftermath {
                 .forEach(Member::start);
         venue.startRelays();
         requirePublishing();
-        venue.await(
-                "every node is in good standing",
-                LIMIT_NS,
-                () -> venue.members.stream().allMatch(Member::hasStanding));
+        requireOfEach("every node is in good standing", venue.members, Member::hasStanding);
         venue.await(
                 "every node has a witness",
                 LIMIT_NS,
@@ -93,7 +92,7 @@ final class Aftermath {
         venue.await("a leader is confirmed", LIMIT_NS, () -> !operator.isAlive());
         new Homecoming(venue, "every subscriber is at the end", _ -> true).require(LIMIT_NS);
         for (Member member : venue.members) {
-            venue.await(member + " has the whole stream", LIMIT_NS, () -> member.firstLacking(Long.MAX_VALUE) < 0);
+            requireOfEach(member + " has the whole stream", List.of(member), it -> it.firstLacking(Long.MAX_VALUE) < 0);
             venue.await(member + " has sealed it", LIMIT_NS, () -> venue.chronicle.isSealedOn(member.holder));
         }
         if (venue.plan.settings().cold().exists()) {
@@ -147,6 +146,22 @@ final class Aftermath {
     /** While a change of members is open, that takes a majority of each list. */
     private boolean isMajority(List<Member> members) {
         return venue.lists.isMajorityOfEach(id -> members.stream().anyMatch(member -> member.id == id));
+    }
+
+    /** The stores' rot outlasts the other faults. If it is seen to hold up every node that is late, it ends, and the limit counts from there. */
+    private void requireOfEach(String what, List<Member> members, Predicate<Member> test) {
+        long beganNs = venue.world.nowNs();
+        BooleanSupplier isDone = () -> members.stream().allMatch(test);
+        venue.world.note("waiting until %s", what);
+        if (venue.world.runUntil(isDone, LIMIT_NS)) {
+            return;
+        }
+        if (!members.stream().filter(test.negate()).allMatch(late -> venue.storeRot.holdsUp(late, beganNs))) {
+            throw venue.noProgress(LIMIT_NS, what);
+        }
+        venue.storeRot.end();
+        venue.world.mark(Mark.WAIT_FOR_ROT_REPEATED);
+        venue.await(what + ", without rot", LIMIT_NS, isDone);
     }
 
     private boolean hasGateway(int client) {

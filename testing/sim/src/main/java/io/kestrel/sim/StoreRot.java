@@ -2,12 +2,15 @@ package io.kestrel.sim;
 
 import static io.kestrel.sim.world.World.MS;
 
+import io.kestrel.client.status.NodeState;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.ObjectDamage;
 import io.kestrel.sim.world.RandomStream;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Keeps damaging the stores of a list, beside the other faults. It never takes a segment's last sound copy. */
 final class StoreRot {
@@ -19,6 +22,9 @@ final class StoreRot {
     private final Venue venue;
     private final RandomStream random;
     private final long gapNs;
+    /** When each segment was last damaged. */
+    private final Map<Long, Long> struckNs = new HashMap<>();
+
     private boolean isOver;
 
     StoreRot(Venue venue) {
@@ -34,18 +40,36 @@ final class StoreRot {
         isOver = true;
     }
 
-    private void strike() {
-        if (isOver) {
-            return;
-        }
-        long position = random.nextLong(venue.chronicle.end() + 1);
-        if (venue.chronicle.isInEveryStore(position)) {
+    /**
+     * Whether that is a full standby, and the segment that it must let go next has been damaged since that time. A standby must
+     * find a segment sound in every store, and leaves the mending to the voters, so new damage can keep it waiting for any length of time.
+     */
+    boolean holdsUp(Member member, long sinceNs) {
+        NodeState state = member.isRunning() ? member.state() : null;
+        return !isOver
+                && state != null
+                && !venue.lists.committed().isVoter(member.id)
+                && state.durable() - state.oldest() >= venue.plan.settings().diskBudgetBytes()
+                && struckNs.getOrDefault(state.oldest(), Long.MIN_VALUE) > sinceNs;
+    }
+
+    /** Damages the segment with that position in one store, if every store has it. */
+    void strikeAt(long position) {
+        if (!isOver && venue.chronicle.isInEveryStore(position)) {
             Bucket store = random.oneOf(venue.buckets);
             ObjectDamage kind = random.oneOf(KINDS);
             venue.world.note("position %d in store %d: %s", position, venue.buckets.indexOf(store), kind);
             venue.world.mark(Mark.OBJECT_DAMAGED_IN_STORE);
             store.damage(kind, position, venue.plan.settings().segmentBytes());
+            struckNs.put(venue.plan.settings().geometry().segmentStart(position), venue.world.nowNs());
         }
+    }
+
+    private void strike() {
+        if (isOver) {
+            return;
+        }
+        strikeAt(random.nextLong(venue.chronicle.end() + 1));
         venue.world.after(random.nextLong(2 * gapNs), this::strike);
     }
 }

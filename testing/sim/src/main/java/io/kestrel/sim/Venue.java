@@ -274,15 +274,16 @@ final class Venue {
     void await(String what, long limitNs, BooleanSupplier condition) {
         world.note("waiting until %s", what);
         if (!world.runUntil(condition, limitNs)) {
-            describe();
-            throw new Violation("no progress: waited %d ms in vain until %s", limitNs / MS, what);
+            throw noProgress(limitNs, what);
         }
     }
 
-    void describe() {
+    /** Also notes how far everybody has got. */
+    Violation noProgress(long waitedNs, String what) {
         members.forEach(member -> world.note("%s", member.describe()));
         gateways.forEach(gateway -> world.note("%s", gateway));
         readers.forEach(reader -> world.note("%s", reader));
+        return new Violation("no progress: waited %d ms in vain until %s", waitedNs / MS, what);
     }
 
     private void audit() {

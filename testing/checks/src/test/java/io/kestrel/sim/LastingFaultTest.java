@@ -1,0 +1,119 @@
+package io.kestrel.sim;
+
+import static io.kestrel.sim.world.World.MS;
+import static io.kestrel.sim.world.World.SECOND;
+import static io.kestrel.sim.world.World.US;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.client.Settings;
+import io.kestrel.log.From;
+import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.Violation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The stores' rot and the simulator's stalls outlast the other faults. They excuse only the delay that they cause, and only once. */
+class LastingFaultTest {
+    private static final long FOR_GOOD_NS = 3600 * SECOND;
+
+    private Stage stage;
+
+    @Test
+    void fullStandbyCatchesUpOnceItsOldestSegmentIsNoLongerDamaged() {
+        Member standby = addStandbyBesideTwoStores();
+        keepDamagingOldestSegmentOf(standby);
+        stage.awaitSegments(20);
+
+        stage.finish();
+
+        assertThat(stage.world.count(Mark.WAIT_FOR_ROT_REPEATED)).isOne();
+    }
+
+    @Test
+    void standbyThatStaysFullAfterTheRotHasEndedIsReported() {
+        Member standby = addStandbyBesideTwoStores();
+        keepDamagingOldestSegmentOf(standby);
+        stage.awaitSegments(20);
+        stage.venue.buckets.forEach(store -> store.trouble(standby.machine::equals, 1, 0));
+
+        assertThatThrownBy(new Aftermath(stage.venue)::requireFullRecovery)
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining(standby + " has the whole stream");
+    }
+
+    @Test
+    void rotDoesNotExcuseAStandbyThatHasRoom() {
+        Member standby = addStandbyBesideTwoStores();
+        stage.awaitSegments(2);
+        stage.faults.isolate(standby, FOR_GOOD_NS);
+        keepDamagingOldestSegmentOf(standby);
+        long sinceNs = stage.world.nowNs();
+        stage.awaitSegments(20);
+
+        assertThat(stage.world.count(Mark.OBJECT_DAMAGED_IN_STORE)).isPositive();
+        assertThat(stage.venue.storeRot.holdsUp(standby, sinceNs)).isFalse();
+    }
+
+    @Test
+    void replayThatStallsHoldUpEndsInTimeOnceTheyHaveEnded() {
+        startLongReplay(1);
+
+        awaitReaders();
+
+        assertThat(stage.world.count(Mark.WAIT_FOR_STALLS_REPEATED)).isOne();
+    }
+
+    @Test
+    void stallsDoNotExcuseAReaderThatHasStopped() {
+        Reader reader = startLongReplay(1);
+        stage.world.after(SECOND, () -> stage.faults.pause(reader.program, FOR_GOOD_NS));
+
+        assertThatThrownBy(this::awaitReaders).isInstanceOf(Violation.class);
+        assertThat(stage.world.count(Mark.WAIT_FOR_STALLS_REPEATED)).isZero();
+    }
+
+    @Test
+    void slowReplayIsNotExcusedWithoutStalls() {
+        startLongReplay(0);
+        stage.venue.members.forEach(member -> stage.faults.slowReads(member, 400 * MS, FOR_GOOD_NS));
+
+        assertThatThrownBy(this::awaitReaders).isInstanceOf(Violation.class);
+        assertThat(stage.world.count(Mark.WAIT_FOR_STALLS_REPEATED)).isZero();
+    }
+
+    private Member addStandbyBesideTwoStores() {
+        Plan plan = Plan.cold(3, Plan.Retention.GO_COLD);
+        List<Settings.ColdStore> stores =
+                List.of(new Settings.ColdStore("bucket 0", "", ""), new Settings.ColdStore("bucket 1", "", ""));
+        stage = new Stage(plan.with(plan.settings().toBuilder()
+                .cold(new Settings.Cold(stores, 2, 1 << 30))
+                .build()));
+        MemberChanges changes = new MemberChanges(stage.venue);
+        MemberChanges.Request request = changes.ask(changes.addition());
+        stage.await("the standby is added", () -> !request.isAlive());
+        Member standby = stage.venue.members.getLast();
+        stage.await("the standby is in good standing", standby::hasStanding);
+        return standby;
+    }
+
+    private void keepDamagingOldestSegmentOf(Member member) {
+        stage.venue.storeRot.strikeAt(member.state().oldest());
+        stage.world.after(200 * US, () -> keepDamagingOldestSegmentOf(member));
+    }
+
+    private Reader startLongReplay(double interleaving) {
+        Plan plain = Plan.plain(3, 16 << 10);
+        Settings settings = plain.settings().toBuilder().sessionWindowBytes(16 << 10).build();
+        stage = new Stage(new Plan(3, 0, plain.retention(), settings, 50 * US, 100 * US, interleaving));
+        while (stage.venue.chronicle.end() < 2 << 20) {
+            stage.awaitSegments(1);
+        }
+        stage.gateway.finish();
+        return stage.read(stage.followers().getFirst(), From.START);
+    }
+
+    private void awaitReaders() {
+        new Homecoming(stage.venue, "every subscriber is at the end", _ -> true).require(Aftermath.LIMIT_NS);
+    }
+}
