@@ -8,18 +8,7 @@ All of these ran on 2c8a1413, on a crowded host. They were not repeated after th
 | The 168 cases that showed those of 9013643 | 166 held. Two leave `--accept-loss` in place between two losses, and held once they followed today's steps |
 | Clients' records: 9.65 million messages under 104 faults, mostly on five voters and a standby | Nothing was lost, moved, doubled or altered. It found hang-820, wrong-821 and slow-822. Messages also timed out with a majority up, which was not traced |
 | `ops/drill` | Every acknowledged message was in place after each step |
-| 92,000 new simulator seeds, from 2100000001 | At least 14 failed, as below. None of those reported a lost or altered message |
-
-## Open without a test
-
-- **other-843** is these seeds. `kestrel sim --seed N` repeats each on 2c8a1413.
-
-| seeds | failure | cause |
-|---|---|---|
-| 2100001343, 2100029291, 2100032748, 2100055039, 2100067098, 2100068914, 2100086393, 2100090697 | A notice of falling behind at 190 to 199 ms, against 200 | In the first three, clocks were made to drift, by up to 8%, which probably outran the estimate of their offset. The first passes without drift. The others were not examined |
-| 2100033028, 2100038247 | A standby had no standing after 5 s | It was full, and waited for the voters to mend a stored segment, which the simulator kept damaging during the wait. Both pass if that ends first |
-| 2100064639, 2100070997, 2100080842 | A node or a subscriber lacked part of the stream after 5 s | Not traced |
-| 2100046664, 2100052698 | A reader was told that all its nodes had left | Not traced |
+| 92,000 new simulator seeds, from 2100000001 | [At least 15 failed](bugs/other-843-the-simulators-failing-seeds.md). None of those reported a lost or altered message |
 
 ## Leads
 
