@@ -11,6 +11,8 @@ import io.kestrel.log.From;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.Violation;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The stores' rot and the simulator's stalls outlast the other faults. They excuse only the delay that they cause, and only once. */
@@ -56,6 +58,25 @@ class LastingFaultTest {
     }
 
     @Test
+    void bareMajorityServesOnceWhatItsFollowerHasSetAsideIsNoLongerDamaged() {
+        leaveABareMajorityWithDamagedFilesAside();
+
+        new Aftermath(stage.venue).requirePublishing();
+
+        assertThat(stage.world.count(Mark.WAIT_FOR_ROT_REPEATED)).isOne();
+    }
+
+    @Test
+    void bareMajorityThatDoesNotServeAfterTheRotHasEndedIsReported() {
+        Member follower = leaveABareMajorityWithDamagedFilesAside();
+        stage.venue.buckets.forEach(store -> store.trouble(follower.machine::equals, 1, 0));
+
+        assertThatThrownBy(new Aftermath(stage.venue)::requirePublishing)
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("every publisher has finished");
+    }
+
+    @Test
     void replayThatStallsHoldUpEndsInTimeOnceTheyHaveEnded() {
         startLongReplay(1);
 
@@ -82,13 +103,32 @@ class LastingFaultTest {
         assertThat(stage.world.count(Mark.WAIT_FOR_STALLS_REPEATED)).isZero();
     }
 
-    private Member addStandbyBesideTwoStores() {
-        Plan plan = Plan.cold(3, Plan.Retention.GO_COLD);
+    private void startBesideTwoStores(int diskSegments) {
+        Plan plan = Plan.cold(3, Plan.Retention.GO_COLD, Long.MAX_VALUE, diskSegments);
         List<Settings.ColdStore> stores =
                 List.of(new Settings.ColdStore("bucket 0", "", ""), new Settings.ColdStore("bucket 1", "", ""));
         stage = new Stage(plan.with(plan.settings().toBuilder()
                 .cold(new Settings.Cold(stores, 2, 1 << 30))
                 .build()));
+    }
+
+    private Member leaveABareMajorityWithDamagedFilesAside() {
+        startBesideTwoStores(12);
+        stage.awaitSegments(10);
+        List<Member> followers = stage.followers();
+        Member follower = followers.getFirst();
+        follower.kill();
+        stage.awaitSegments(15);
+        keepDamaging(follower::segmentsAside);
+        follower.start();
+        stage.await("it has set its log aside", () -> follower.segmentsAside().count() > 0);
+        followers.getLast().kill();
+        stage.world.runFor(SECOND);
+        return follower;
+    }
+
+    private Member addStandbyBesideTwoStores() {
+        startBesideTwoStores(16);
         MemberChanges changes = new MemberChanges(stage.venue);
         MemberChanges.Request request = changes.ask(changes.addition());
         stage.await("the standby is added", () -> !request.isAlive());
@@ -98,8 +138,12 @@ class LastingFaultTest {
     }
 
     private void keepDamagingOldestSegmentOf(Member member) {
-        stage.venue.storeRot.strikeAt(member.state().oldest());
-        stage.world.after(200 * US, () -> keepDamagingOldestSegmentOf(member));
+        keepDamaging(() -> Stream.of(member.state().oldest()));
+    }
+
+    private void keepDamaging(Supplier<Stream<Long>> segments) {
+        segments.get().forEach(stage.venue.storeRot::strikeAt);
+        stage.world.after(200 * US, () -> keepDamaging(segments));
     }
 
     private Reader startLongReplay(double interleaving) {

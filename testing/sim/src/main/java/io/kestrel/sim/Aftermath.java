@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /** What must come about once the faults have stopped. */
@@ -148,20 +149,35 @@ final class Aftermath {
         return venue.lists.isMajorityOfEach(id -> members.stream().anyMatch(member -> member.id == id));
     }
 
-    /** The stores' rot outlasts the other faults. If it is seen to hold up every node that is late, it ends, and the limit counts from there. */
     private void requireOfEach(String what, List<Member> members, Predicate<Member> test) {
+        requireBesideRot(
+                what,
+                () -> members.stream().allMatch(test),
+                sinceNs -> members.stream().filter(test.negate()).allMatch(late -> venue.storeRot.holdsUp(late, sinceNs)));
+    }
+
+    /** The stores' rot outlasts the other faults. If it is seen to be the cause of a missed limit, it ends, and the limit counts from there. */
+    private void requireBesideRot(String what, BooleanSupplier isDone, LongPredicate isHeldUpSince) {
         long beganNs = venue.world.nowNs();
-        BooleanSupplier isDone = () -> members.stream().allMatch(test);
         venue.world.note("waiting until %s", what);
         if (venue.world.runUntil(isDone, LIMIT_NS)) {
             return;
         }
-        if (!members.stream().filter(test.negate()).allMatch(late -> venue.storeRot.holdsUp(late, beganNs))) {
+        if (!isHeldUpSince.test(beganNs)) {
             throw venue.noProgress(LIMIT_NS, what);
         }
         venue.storeRot.end();
         venue.world.mark(Mark.WAIT_FOR_ROT_REPEATED);
         venue.await(what + ", without rot", LIMIT_NS, isDone);
+    }
+
+    /** Whether a majority runs, but none without a node that the rot keeps out of room. */
+    private boolean rotLeavesNoMajority(long sinceNs) {
+        List<Member> running = venue.members.stream().filter(Member::isRunning).toList();
+        return isMajority(running)
+                && !isMajority(running.stream()
+                        .filter(member -> !venue.storeRot.keepsFilesAside(member, sinceNs))
+                        .toList());
     }
 
     private boolean hasGateway(int client) {
@@ -202,15 +218,16 @@ final class Aftermath {
     }
 
     /** A new client joins those that are there, because all of them may have been fenced. */
-    private void requirePublishing() {
+    void requirePublishing() {
         startProbe();
         venue.gateways.forEach(Gateway::finish);
-        venue.await("every publisher has finished", LIMIT_NS, () -> {
+        BooleanSupplier haveFinished = () -> {
             if (probe.desks.getFirst().state() == Publisher.State.REFUSED) {
                 throw new Violation("a new client was turned away after the faults had stopped");
             }
             return probe.acknowledged() > 0 && venue.gateways.stream().allMatch(Gateway::isFinished);
-        });
+        };
+        requireBesideRot("every publisher has finished", haveFinished, this::rotLeavesNoMajority);
     }
 
     private Machine connectedHost() {

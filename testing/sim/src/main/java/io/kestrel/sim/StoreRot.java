@@ -3,6 +3,7 @@ package io.kestrel.sim;
 import static io.kestrel.sim.world.World.MS;
 
 import io.kestrel.client.status.NodeState;
+import io.kestrel.log.Counter;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.ObjectDamage;
@@ -51,6 +52,18 @@ final class StoreRot {
                 && !venue.lists.committed().isVoter(member.id)
                 && state.durable() - state.oldest() >= venue.plan.settings().diskBudgetBytes()
                 && struckNs.getOrDefault(state.oldest(), Long.MIN_VALUE) > sinceNs;
+    }
+
+    /**
+     * Whether that node has no room, and a segment that it has set aside has been damaged since that time. It mends the store from
+     * such a file, and lets the file go only if its next round finds the segment sound.
+     */
+    boolean keepsFilesAside(Member member, long sinceNs) {
+        return !isOver
+                && member.isRunning()
+                && member.state() != null
+                && member.state().counters().get(Counter.ARCHIVE_ROOM_BYTES) == 0
+                && member.segmentsAside().anyMatch(segment -> struckNs.getOrDefault(segment, Long.MIN_VALUE) > sinceNs);
     }
 
     /** Damages the segment with that position in one store, if every store has it. */
