@@ -27,6 +27,6 @@
 
 **What the check gives up.** In those cases, a second cause of delay that ends by itself within the further 5 s goes unseen. We did not end both faults with the others, as recovery would then never be tried beside them.
 
-**Test.** `LastingFaultTest` scripts the three cases, and shows that a standby or voter that stays full, a reader that has stopped and a replay from a slow disk are still reported.
+**Test.** `LastingFaultTest` scripts the three cases, and shows that a standby that stays full, a lost majority, a reader that has stopped and a replay from a slow disk are still reported.
 
 **A wrong guess.** The stalled replay looked like the work of the disk's scheduler, which had in fact admitted all the reads that it may.

@@ -39,7 +39,9 @@ public final class RemoteClock {
         }
         floor.onBounds(leastNs, mostNs, nowNs);
         long floorNs = floor.ns();
-        ceilingNs = ceilingNs < floorNs ? mostNs : Math.min(mostNs, ceilingNs + (nowNs - answeredNs) / OffsetFloor.DRIFT_DIVISOR);
+        ceilingNs = ceilingNs < floorNs
+                ? mostNs
+                : Math.min(mostNs, ceilingNs + (nowNs - answeredNs) / OffsetFloor.DRIFT_DIVISOR);
         answeredNs = nowNs;
         offsetNs = unreadNs > ASSUMED_DELAY_NS ? Math.max(floorNs, ceilingNs - ASSUMED_DELAY_NS) : floorNs;
     }

@@ -153,7 +153,8 @@ final class Aftermath {
         requireBesideRot(
                 what,
                 () -> members.stream().allMatch(test),
-                sinceNs -> members.stream().filter(test.negate()).allMatch(late -> venue.storeRot.holdsUp(late, sinceNs)));
+                sinceNs ->
+                        members.stream().filter(test.negate()).allMatch(late -> venue.storeRot.holdsUp(late, sinceNs)));
     }
 
     /** The stores' rot outlasts the other faults. If it is seen to be the cause of a missed limit, it ends, and the limit counts from there. */

@@ -1,7 +1,7 @@
 package io.kestrel.sim;
 
-import io.kestrel.archive.SetAside;
 import io.kestrel.archive.Disk;
+import io.kestrel.archive.SetAside;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
@@ -257,7 +257,9 @@ final class Member {
     }
 
     Stream<Long> segmentsAside() {
-        return drive.folder().names().stream().filter(name -> name.endsWith(".aside")).map(SetAside::segmentOf);
+        return drive.folder().names().stream()
+                .filter(name -> name.endsWith(".aside"))
+                .map(SetAside::segmentOf);
     }
 
     boolean isRunning() {
