@@ -481,7 +481,7 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-821: a gateway that closed while it moved to its relay was reported as silent](wrong-821-a-close-during-a-move-was-silent.md)
 - [slow-822: restarting a forwarding relay in an overload timed messages out](slow-822-a-relays-restart-undid-every-cut.md)
 - [other-843: about one simulated run in 7,000 failed](other-843-the-simulators-failing-seeds.md)
-- [wrong-870: after clocks had drifted, distant subscribers were told early that they were behind](wrong-870-drift-made-distant-readers-early.md)
+- [wrong-870: after clocks had drifted, distant subscribers are told early that they are behind](wrong-870-drift-made-distant-readers-early.md)
 - [wrong-871: a clock that loses time can still make a notice early](wrong-871-a-clock-that-lost-time-between-answers.md)
 - [slow-790: expiry waits for a copy that cannot be made](slow-790-expiry-waited-for-a-hopeless-copy.md)
 - [other-653: gateways that had ended kept their share of a connection's room](other-653-ended-gateways-kept-their-room.md)

@@ -7,8 +7,8 @@
 **Cause.** A date is turned into this host's time by an offset from earlier exchanges. Whatever the other clock has lost since then is added to the age. In the runs that was up to 30 ms; at a real crystal's 0.01% it is 0.1 ms for each second without an answer.
 Slow drift adds up too, to at most the question's delay, if the path has grown longer since its quickest exchange.
 
-**Not fixed.** [wrong-870's fix](wrong-870-drift-made-distant-readers-early.md) covers drift of up to 0.1% on a steady path. 2100029291 and 2200002173 still fail with it.
+**Not fixed.** [The attempt at wrong-870](wrong-870-drift-made-distant-readers-early.md) covered drift of up to 0.1% on a steady path, and 2100029291 and 2200002173 still failed with it.
 To a reader, a datagram that has waited is just like a later one from a clock that has lost that time. Allowing for 8% would let a standing queue pass for drift, and stale messages would then come with no notice, which is worse.
 Forgetting the quickest round trip would do the same to a queue that stands in both directions.
 
-**Test.** The two tests of `DriftingAgeTest` that are expected to fail.
+**Test.** The two tests of `DriftingAgeTest` that are marked with this bug.

@@ -1,6 +1,5 @@
 package io.kestrel.consensus;
 
-import io.kestrel.log.OffsetFloor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.concurrent.NanoClock;
@@ -18,7 +17,7 @@ import org.agrona.concurrent.NanoClock;
  * <p>It belongs to the consensus thread, except where a method says otherwise.
  */
 public final class LogClock {
-    public static final long UNKNOWN = OffsetFloor.UNKNOWN;
+    public static final long UNKNOWN = Long.MIN_VALUE;
 
     /** Clocks that differ by no more than this agree. A correction by more is marked as a gap. */
     public static final long TOLERANCE_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -65,9 +64,6 @@ public final class LogClock {
     private final NanoClock bootClock;
     private final Runnable onGap;
 
-    /** As {@link #minOffsetNs}, but it allows for drift. Only ages go by it. */
-    private final OffsetFloor ageFloor = new OffsetFloor();
-
     /** Of a seqlock, so that the consensus thread never waits for {@link #state}: odd while the fields below are being set. */
     private final AtomicInteger version = new AtomicInteger();
 
@@ -95,7 +91,6 @@ public final class LogClock {
         this.ownOffsetNs = saved.ownOffsetNs;
         this.minOffsetNs = saved.minOffsetNs;
         this.maxOffsetNs = saved.maxOffsetNs;
-        ageFloor.reset(minOffsetNs, bootClock.nanoTime());
     }
 
     public long bootNs() {
@@ -121,7 +116,7 @@ public final class LogClock {
      * time that a change of leader has lost. That loss is within the tolerance, which bounds the reading if the first heartbeats are late.
      */
     public long minReadingAt(long bootNs) {
-        return plus(atLeast(plus(offsetNs, -TOLERANCE_NS), ageFloor.ns()), bootNs);
+        return plus(atLeast(plus(offsetNs, -TOLERANCE_NS), minOffsetNs), bootNs);
     }
 
     /** As {@link LoggedTime#gapNs} of the latest leader's log, which this node's may not have reached; 0 until it has had a leader. */
@@ -173,10 +168,6 @@ public final class LogClock {
             // Nor may a vote bring back what a change of leader has lost.
             minOffsetNs = UNKNOWN;
         }
-        if (minOffsetNs == UNKNOWN) {
-            ageFloor.reset(UNKNOWN, bootNs);
-        }
-        ageFloor.onBounds(heardNs, allowedNs, bootNs);
         offsetNs = Math.max(atMost(offsetNs, allowedNs), heardNs);
         minOffsetNs = Math.max(atMost(minOffsetNs, allowedNs), heardNs);
         maxOffsetNs = atLeast(maxOffsetNs == UNKNOWN ? allowedNs : atMost(maxOffsetNs, allowedNs), offsetNs);
@@ -219,7 +210,6 @@ public final class LogClock {
         ownOffsetNs = newOffsetNs;
         minOffsetNs = newOffsetNs;
         maxOffsetNs = newOffsetNs;
-        ageFloor.reset(newOffsetNs, bootNs());
         finishChange(newEpoch, newTimeline, newGapNs, newConfirmedNs);
     }
 

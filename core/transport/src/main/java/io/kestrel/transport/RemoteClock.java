@@ -1,12 +1,11 @@
 package io.kestrel.transport;
 
-import io.kestrel.log.OffsetFloor;
-
 /**
  * Turns a reading of a source's monotonic clock into one of this host's, as in Cristian's algorithm. The source read
  * its clock after a question was sent and before the answer was read, which bounds the offset on both sides.
  *
- * <p>The estimate is an {@link OffsetFloor}, so that nothing looks older than it is.
+ * <p>The estimate is the best lower bound so far, so an answer that waited in a queue does not spoil it, and nothing
+ * looks older than it is. It is lowered only when an upper bound proves it wrong, as after drift or a reboot.
  *
  * <p>A reader that only ever reads its answers after a pause has no good lower bound, and everything would look fresh to it. Its estimate
  * is held close to the best upper bound instead.
@@ -18,8 +17,11 @@ public final class RemoteClock {
     /** How long a question is taken to need at most to reach the source and be answered, if nothing shows how long it took. */
     private static final long ASSUMED_DELAY_NS = 100_000_000;
 
+    /** An upper bound rises by one part in this many of its age, which is more than clocks drift apart. */
+    private static final int AGEING = 1000;
+
     /** These three are the source's clock less this host's. */
-    private final OffsetFloor floor = new OffsetFloor();
+    private long floorNs = Long.MIN_VALUE;
 
     private long ceilingNs = Long.MIN_VALUE;
     private long offsetNs;
@@ -34,14 +36,9 @@ public final class RemoteClock {
     public void onAnswer(long askedNs, long remoteNs, long nowNs, long unreadNs) {
         long leastNs = remoteNs - nowNs;
         long mostNs = remoteNs - askedNs;
-        if (floor.ns() > mostNs + MAX_DRIFT_NS) {
-            floor.reset(leastNs, nowNs);
-        }
-        floor.onBounds(leastNs, mostNs, nowNs);
-        long floorNs = floor.ns();
-        ceilingNs = ceilingNs < floorNs
-                ? mostNs
-                : Math.min(mostNs, ceilingNs + (nowNs - answeredNs) / OffsetFloor.DRIFT_DIVISOR);
+        boolean hasJumped = floorNs > mostNs + MAX_DRIFT_NS;
+        floorNs = hasJumped ? leastNs : Math.max(leastNs, Math.min(floorNs, mostNs));
+        ceilingNs = ceilingNs < floorNs ? mostNs : Math.min(mostNs, ceilingNs + (nowNs - answeredNs) / AGEING);
         answeredNs = nowNs;
         offsetNs = unreadNs > ASSUMED_DELAY_NS ? Math.max(floorNs, ceilingNs - ASSUMED_DELAY_NS) : floorNs;
     }

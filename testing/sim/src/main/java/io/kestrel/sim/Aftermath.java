@@ -16,9 +16,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 
 /** What must come about once the faults have stopped. */
 final class Aftermath {
@@ -83,7 +80,10 @@ final class Aftermath {
                 .forEach(Member::start);
         venue.startRelays();
         requirePublishing();
-        requireOfEach("every node is in good standing", venue.members, Member::hasStanding);
+        venue.await(
+                "every node is in good standing",
+                LIMIT_NS,
+                () -> venue.members.stream().allMatch(Member::hasStanding));
         venue.await(
                 "every node has a witness",
                 LIMIT_NS,
@@ -93,7 +93,7 @@ final class Aftermath {
         venue.await("a leader is confirmed", LIMIT_NS, () -> !operator.isAlive());
         new Homecoming(venue, "every subscriber is at the end", _ -> true).require(LIMIT_NS);
         for (Member member : venue.members) {
-            requireOfEach(member + " has the whole stream", List.of(member), it -> it.firstLacking(Long.MAX_VALUE) < 0);
+            venue.await(member + " has the whole stream", LIMIT_NS, () -> member.firstLacking(Long.MAX_VALUE) < 0);
             venue.await(member + " has sealed it", LIMIT_NS, () -> venue.chronicle.isSealedOn(member.holder));
         }
         if (venue.plan.settings().cold().exists()) {
@@ -149,38 +149,6 @@ final class Aftermath {
         return venue.lists.isMajorityOfEach(id -> members.stream().anyMatch(member -> member.id == id));
     }
 
-    private void requireOfEach(String what, List<Member> members, Predicate<Member> test) {
-        requireBesideRot(
-                what,
-                () -> members.stream().allMatch(test),
-                sinceNs ->
-                        members.stream().filter(test.negate()).allMatch(late -> venue.storeRot.holdsUp(late, sinceNs)));
-    }
-
-    /** The stores' rot outlasts the other faults. If it is seen to be the cause of a missed limit, it ends, and the limit counts from there. */
-    private void requireBesideRot(String what, BooleanSupplier isDone, LongPredicate isHeldUpSince) {
-        long beganNs = venue.world.nowNs();
-        venue.world.note("waiting until %s", what);
-        if (venue.world.runUntil(isDone, LIMIT_NS)) {
-            return;
-        }
-        if (!isHeldUpSince.test(beganNs)) {
-            throw venue.noProgress(LIMIT_NS, what);
-        }
-        venue.storeRot.end();
-        venue.world.mark(Mark.WAIT_FOR_ROT_REPEATED);
-        venue.await(what + ", without rot", LIMIT_NS, isDone);
-    }
-
-    /** Whether a majority runs, but none without a node that the rot keeps out of room. */
-    private boolean rotLeavesNoMajority(long sinceNs) {
-        List<Member> running = venue.members.stream().filter(Member::isRunning).toList();
-        return isMajority(running)
-                && !isMajority(running.stream()
-                        .filter(member -> !venue.storeRot.keepsFilesAside(member, sinceNs))
-                        .toList());
-    }
-
     private boolean hasGateway(int client) {
         return venue.gateways.stream()
                 .filter(Gateway::isAlive)
@@ -219,16 +187,15 @@ final class Aftermath {
     }
 
     /** A new client joins those that are there, because all of them may have been fenced. */
-    void requirePublishing() {
+    private void requirePublishing() {
         startProbe();
         venue.gateways.forEach(Gateway::finish);
-        BooleanSupplier haveFinished = () -> {
+        venue.await("every publisher has finished", LIMIT_NS, () -> {
             if (probe.desks.getFirst().state() == Publisher.State.REFUSED) {
                 throw new Violation("a new client was turned away after the faults had stopped");
             }
             return probe.acknowledged() > 0 && venue.gateways.stream().allMatch(Gateway::isFinished);
-        };
-        requireBesideRot("every publisher has finished", haveFinished, this::rotLeavesNoMajority);
+        });
     }
 
     private Machine connectedHost() {

@@ -4,7 +4,7 @@ import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 
 import io.kestrel.log.Counter;
-import io.kestrel.sim.world.Mark;
+import io.kestrel.sim.world.Violation;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,7 +17,6 @@ import java.util.function.Predicate;
  * Requires that the awaited subscribers reach the end in time. Those that chose the same node may want more in that time than
  * its setting lets it send. So they may go on, a moment at a time, if that node has sent all that it may in every
  * moment, and they or its relays got all of it, lately in fair shares. The last moment, in which they finish, is not held to that.
- * If the simulator's own stalls are what holds them up, those end, and the limit counts from there.
  */
 final class Homecoming {
     private static final long MOMENT_NS = 500 * MS;
@@ -48,8 +47,6 @@ final class Homecoming {
         long nearlyAll = allowed - allowed / 20;
         Set<Member> slack = new HashSet<>();
         List<Member> excused = venue.members;
-        Map<Member, Long> stalledBeforeNs = new HashMap<>();
-        venue.members.forEach(member -> stalledBeforeNs.put(member, member.machine.stalledNs()));
         for (long waitedNs = MOMENT_NS; ; waitedNs += MOMENT_NS) {
             starts.clear();
             positions.clear();
@@ -69,30 +66,11 @@ final class Homecoming {
                     .toList();
             boolean heldByTheSetting = onlyTheExcusedAreLate && !excused.isEmpty() && eachHadHalfAShareOf(allowed);
             if (waitedNs >= limitNs && !heldByTheSetting) {
-                long spentNs = venue.world.nowNs() - beganNs;
-                if (!stallsHoldUpEveryReader(stalledBeforeNs, spentNs) || !venue.world.endStalls()) {
-                    throw venue.noProgress(spentNs, goal);
-                }
-                venue.world.mark(Mark.WAIT_FOR_STALLS_REPEATED);
-                require(limitNs);
-                return;
+                venue.describe();
+                throw new Violation(
+                        "no progress: waited %d ms in vain until %s", (venue.world.nowNs() - beganNs) / MS, goal);
             }
         }
-    }
-
-    /** Whether each late reader still advances, and its node has spent over half of the wait in the simulator's stalls, which outlast the other faults. */
-    private boolean stallsHoldUpEveryReader(Map<Member, Long> stalledBeforeNs, long spentNs) {
-        List<Member> stalled = venue.members.stream()
-                .filter(member -> member.machine.stalledNs() - stalledBeforeNs.getOrDefault(member, 0L) > spentNs / 2)
-                .toList();
-        List<Reader> late = venue.readers.stream()
-                .filter(reader -> isAwaited.test(reader) && !reader.isFinished())
-                .toList();
-        return !late.isEmpty()
-                && late.stream().allMatch(reader -> reader.position() > starts.getOrDefault(reader, Long.MAX_VALUE))
-                && late.stream()
-                        .allMatch(reader ->
-                                stalled.stream().anyMatch(member -> venue.wiretap.readsFrom(reader.program, member)));
     }
 
     private boolean look() {

@@ -1,7 +1,6 @@
 package io.kestrel.sim;
 
 import io.kestrel.archive.Disk;
-import io.kestrel.archive.SetAside;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
@@ -23,7 +22,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /** One node with its host and its disk, through all its lives. Whatever it says of itself is checked. */
 final class Member {
@@ -254,12 +252,6 @@ final class Member {
     /** The first position before {@code end} that it says it has, or that must be kept, but that its disk lacks. */
     long firstLacking(long end) {
         return state == null ? 0 : venue.chronicle.firstLacking(holder, state.oldest(), end);
-    }
-
-    Stream<Long> segmentsAside() {
-        return drive.folder().names().stream()
-                .filter(name -> name.endsWith(".aside"))
-                .map(SetAside::segmentOf);
     }
 
     boolean isRunning() {

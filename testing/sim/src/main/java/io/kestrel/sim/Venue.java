@@ -274,16 +274,15 @@ final class Venue {
     void await(String what, long limitNs, BooleanSupplier condition) {
         world.note("waiting until %s", what);
         if (!world.runUntil(condition, limitNs)) {
-            throw noProgress(limitNs, what);
+            describe();
+            throw new Violation("no progress: waited %d ms in vain until %s", limitNs / MS, what);
         }
     }
 
-    /** Also notes how far everybody has got. */
-    Violation noProgress(long waitedNs, String what) {
+    void describe() {
         members.forEach(member -> world.note("%s", member.describe()));
         gateways.forEach(gateway -> world.note("%s", gateway));
         readers.forEach(reader -> world.note("%s", reader));
-        return new Violation("no progress: waited %d ms in vain until %s", waitedNs / MS, what);
     }
 
     private void audit() {

@@ -13,7 +13,6 @@ public final class Machine {
     private static final long WALL_START_NS = 1_800_000_000L * World.SECOND;
 
     final World world;
-    long stalledNs;
     final Fabric fabric;
     final int index;
     final Map<String, byte[]> regions = new TreeMap<>();
@@ -155,11 +154,6 @@ public final class Machine {
 
     public long wallTimeNs() {
         return world.nowNs() + wallOffsetNs;
-    }
-
-    /** By how much, in all, its calls have been prolonged by the calls that {@linkplain World#interleave began inside them}. */
-    public long stalledNs() {
-        return stalledNs;
     }
 
     int freePort() {

@@ -33,7 +33,6 @@ public final class World {
     private final long[] marks = new long[Mark.values().length];
     private long nowNs;
     private long horizonNs;
-    private boolean mayStall = true;
     private long serial;
     private long hash;
 
@@ -75,23 +74,8 @@ public final class World {
     void interleave() {
         Task caller = running;
         running = null;
-        Machine machine = caller.program.machine;
-        long stalledBeforeNs = machine.stalledNs;
-        long outerHorizonNs = horizonNs;
-        long endNs = Math.min(nowNs + caller.timing.nextLong(MAX_INTERLEAVE_NS), Math.max(nowNs, horizonNs));
-        horizonNs = mayStall ? horizonNs : endNs;
-        runTo(endNs);
-        horizonNs = outerHorizonNs;
-        // The stalls of this host's calls within this one are not counted twice.
-        machine.stalledNs = Math.max(machine.stalledNs, stalledBeforeNs + nowNs - endNs);
+        runTo(Math.min(nowNs + caller.timing.nextLong(MAX_INTERLEAVE_NS), Math.max(nowNs, horizonNs)));
         running = caller;
-    }
-
-    /** From now on workers still run in the middle of a call, but do not prolong it. Returns false if that was so already. */
-    public boolean endStalls() {
-        boolean hadStalls = mayStall;
-        mayStall = false;
-        return hadStalls;
     }
 
     private void runTo(long endNs) {
