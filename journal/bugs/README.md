@@ -532,3 +532,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [loss-840: a rollback that was proven to one voter was forgotten at its restart](loss-840-one-voters-proof-is-forgotten.md)
 - [loss-844: an order that old copies were given deleted the true stream's messages](loss-844-a-forks-order-deleted-the-true-stream.md)
 - [slow-845: a leader's first commit hid an overload](slow-845-a-first-commit-hid-an-overload.md)
+- [wrong-848: a message that was on its way during a sleep came with no notice](wrong-848-a-sleep-passed-for-another-clock.md)
+- [wrong-849: a rehearsal on an old store switched off `last-loss`](wrong-849-a-drill-voided-last-loss.md)

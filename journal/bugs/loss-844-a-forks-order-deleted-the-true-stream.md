@@ -6,10 +6,12 @@
 
 **Cause.** A node took a peer's order, and its record of expiry, if stream and history were the same. Old copies that go on by themselves share both. 2467017b took the order too, but voided it at the founding. wrong-632's fix handed it on.
 
-**Fix.** `DigestWorker.speaksForThisLog`: both count only if the seal in the same account shows one chain up to that position, or through all that is sealed on this disk.
+**Fix.** `DigestWorker.sharedEnd`: both count only as far as the seal in the same account shows one chain. The rest follows as the chain grows.
+
+**The first fix had a gap.** It took the whole order if the chain was the same through all that was sealed on this disk. An independent check let the true folders go on with such an order, and they deleted 690 messages, 490 of which were published after it. 2467017b does that too.
 
 **Not taken.** Waiting until the log has joined a leader's. A node with a full disk may need the order before it can take a byte.
 
-**Test.** `OldCopiesTest.orderToExpireThatOldCopiesWereGivenDeletesNothingOfACurrentDisk`.
+**Test.** `OldCopiesTest.orderToExpireThatOldCopiesWereGivenDeletesNothingOfACurrentDisk` and `orderOfOldCopiesDeletesNothingThatIsPublishedLater...`.
 
 **Not covered by the code.** By reading, old copies of a history that has not been handed its store also leave their order there, and that object bears no seal. The manual's list of their objects to move aside now includes it.

@@ -135,8 +135,9 @@ class LastLossTest extends LossScenario {
         assertThat(new Recoveries(cluster).replay(9)).isEqualTo(writer.acknowledged);
     }
 
-    @Test
-    void storeWithMessagesThatWereGivenUpIsNamedAndNotCopied() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storeWithMessagesThatWereGivenUpIsNamedAndNotCopied(boolean hasHadADrill) {
         begin(1, true);
         Folder shorter = site(0).backUp();
         writer.publish(200).program.kill();
@@ -150,6 +151,13 @@ class LastLossTest extends LossScenario {
         cluster.world.runFor(SECOND);
         History noted = site(0).begunHistory();
         cluster.sites.forEach(site -> site.mounted = cluster.bucket);
+        if (hasHadADrill) {
+            restore(shorter, 0, History.ORIGINAL);
+            cluster.await("the drill has a leader", cluster::hasLeader);
+            cluster.world.runFor(SECOND);
+            cluster.sites.forEach(Site::kill);
+            cluster.storeCommands().claim(false, new StoreClaims.Heir(0, true));
+        }
 
         restore(shorter, 0, noted);
         cluster.world.runFor(15 * SECOND);

@@ -121,12 +121,7 @@ class OldCopiesTest extends LossScenario {
     @CsvSource({"true, 1200", "true, 2000", "false, 1200", "false, 2000"})
     void orderToExpireThatOldCopiesWereGivenDeletesNothingOfACurrentDisk(boolean isRebooted, int publishedMeanwhile) {
         fork(false, true, isRebooted, 1500, publishedMeanwhile);
-        Host operator = ExpiringAuditTest.blocking(cluster.outside.start("expire"), cluster.world);
-        try (ManualExpiry expiry =
-                new ManualExpiry(operator, cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), 5 * SECOND)) {
-            expiry.carryOut(expiry.plan(From.position(6L * Disaster.SEGMENT_BYTES)));
-        }
-        cluster.await("it has expired", () -> site(0).state().oldest() == 6L * Disaster.SEGMENT_BYTES);
+        expireSixSegments();
 
         site(2).start();
         cluster.world.runFor(5 * SECOND);
@@ -135,6 +130,30 @@ class OldCopiesTest extends LossScenario {
         List.of(site(0), site(1)).forEach(Site::wipe);
         acceptTheLossOn(2);
         requireKept(writer);
+    }
+
+    @Test
+    void orderOfOldCopiesDeletesNothingThatIsPublishedLaterThoughTheCurrentDisksHadSealedNothingOfTheirOwn() {
+        begin(1, false);
+        List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
+        writer.publish(5).program.kill();
+        cluster.world.runFor(SECOND);
+        current = cluster.sites.stream().map(Site::backUp).toList();
+        startAllOn(old);
+        cluster.forgetStream();
+        cluster.writer(5).publish(1200).program.kill();
+        cluster.world.runFor(SECOND);
+        site(2).comeBackWith(current.get(2));
+        expireSixSegments();
+        site(2).start();
+        cluster.world.runFor(SECOND);
+        site(2).kill();
+        current = List.of(current.get(0), current.get(1), site(2).backUp());
+
+        cluster.forgetStream();
+        startAllOn(current);
+
+        requireKept(cluster.writer(6).publish(1200));
     }
 
     @Test
@@ -327,6 +346,15 @@ class OldCopiesTest extends LossScenario {
             site(2).host.resume(host);
         }
         cluster.world.runFor(SECOND);
+    }
+
+    private void expireSixSegments() {
+        Host operator = ExpiringAuditTest.blocking(cluster.outside.start("expire"), cluster.world);
+        try (ManualExpiry expiry =
+                new ManualExpiry(operator, cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), 5 * SECOND)) {
+            expiry.carryOut(expiry.plan(From.position(6L * Disaster.SEGMENT_BYTES)));
+        }
+        cluster.await("it has expired", () -> site(0).state().oldest() == 6L * Disaster.SEGMENT_BYTES);
     }
 
     private void startAllOn(List<Folder> folders) {

@@ -46,6 +46,7 @@ final class FeedSource {
     final Handshake handshake;
     final RelayTicket ticket;
     final RemoteClock clock = new RemoteClock();
+    private final SleepLog sleeps = new SleepLog();
     final int[] relays = new int[Feeds.MAX_HOPS];
 
     Session session;
@@ -228,7 +229,10 @@ final class FeedSource {
         // The two boot clocks keep their offset when either host sleeps.
         long sleptNs = bootNs - nowNs;
         clock.onAnswer(
-                offer.echoNs() + sleptNs, offer.bootTimeNs(), bootNs, nowNs - Math.max(socketEmptyNs, offerAskedNs));
+                sleeps.bootTimeOf(offerAskedNs, nowNs, bootNs),
+                offer.bootTimeNs(),
+                bootNs,
+                nowNs - Math.max(socketEmptyNs, offerAskedNs));
         offeredNs = clock.toLocalNs(offer.bootTimeNs()) - sleptNs;
         currentForNs = TimeUnit.MILLISECONDS.toNanos(offer.currentForMs());
         exchanges.onAnswer(offer.echoNs(), offer.timeNs());

@@ -37,7 +37,7 @@ final class LossRefusals {
         this.replica = replica;
         // A store that knows of that history has settled whether it was real or a drill, and the start has acted on
         // that.
-        this.lastLoss = mode.lastLoss().id() > storage.highestStoredHistory() ? mode.lastLoss() : History.ORIGINAL;
+        this.lastLoss = storage.storeKnowsOf(mode.lastLoss()) ? History.ORIGINAL : mode.lastLoss();
         this.lastLossIsPending = mode.lastLossIsPending();
         this.segments = storage.segments;
         this.holes = storage.holes();

@@ -220,19 +220,17 @@ public final class DigestWorker implements Worker {
             }
             return;
         }
-        if (match == Identity.Match.SAME && speaksForThisLog(heard, heard.expiredEnd())) {
-            parts.storage.segments.expiry().extendTo(heard.expiredEnd());
+        long sharedEnd = sharedEnd(heard.imprint());
+        if (match == Identity.Match.SAME) {
+            parts.storage.segments.expiry().extendTo(Math.min(heard.expiredEnd(), sharedEnd));
         }
         if (parts.storage.guard != null) {
             parts.storage.guard.onAccount(heard, match == Identity.Match.SAME);
         }
         parts.peers.onAccount(heard);
-        if (heard.leads()) {
-            parts.expiryRule.onLeadersStream(heard.expiryOrder().streamId());
-        }
-        if (speaksForThisLog(heard, heard.expiryOrder().end())) {
-            parts.expiryRule.take(heard.expiryOrder());
-        }
+        ExpiryOrder order = heard.expiryOrder();
+        parts.expiryRule.onPeersOrder(
+                new ExpiryOrder(order.streamId(), order.history(), Math.min(order.end(), sharedEnd)), heard.leads());
         try {
             if (!mayBeOfAnotherStream(heard.imprint())) {
                 parts.digestQuorum.onAccount(heard);
@@ -243,13 +241,13 @@ public final class DigestWorker implements Worker {
     }
 
     /**
-     * Old copies that have gone on by themselves have this stream's ID and history, and other messages. So a peer's word that all before a
-     * position has expired counts only if its seal shows the same chain up to there, or through all that is sealed on this disk.
+     * Old copies that have gone on by themselves have this stream's ID and history, and other messages. So a peer's word on expiry counts
+     * only as far as its seal shows the same chain. A copy that has nothing sealed yet needs the word for what precedes its start.
      */
-    private boolean speaksForThisLog(ArchiveStatus heard, long expiredEnd) {
-        SegmentDigest theirs = heard.imprint();
+    private long sharedEnd(SegmentDigest theirs) {
         long sameEnd = theirs != null && theirs.equals(digester.get(theirs.segment())) ? theirs.end() : 0;
-        return expiredEnd <= sameEnd || digester.sealedEnd() <= Math.max(sameEnd, parts.storage.segments.oldest());
+        long oldest = parts.storage.segments.oldest();
+        return digester.sealedEnd() <= oldest ? Math.max(sameEnd, oldest) : sameEnd;
     }
 
     /** Until this node's log has joined the others', peers with other seals may be old copies that have gone on by themselves. */

@@ -67,6 +67,10 @@ public final class HistoryToRestore {
         return Math.max(settledThrough(), ids.isEmpty() ? 0 : ids.getLast());
     }
 
+    public NavigableSet<Long> recordedIds() {
+        return histories.ids();
+    }
+
     /** Throws if a later history than the chosen one has segments from there on, but has lost its record. */
     public void requireNoUnrecordedHistory(History chosen, long segment) {
         String later = histories.firstOfHistoryAfter(Math.max(chosen.id(), settledThrough()), segment);

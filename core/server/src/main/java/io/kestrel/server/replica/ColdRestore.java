@@ -34,12 +34,13 @@ final class ColdRestore {
 
     /**
      * @param highestHistory the highest ID of any history that has used the cold tier
+     * @param recordedHistories the IDs of those of which it has a record
      * @param furthestEnd how far the cold tier shows the stream to have reached
      * @param ahead where the cold tier ends, if the log lacks some of that; otherwise empty
      * @param holes of a log that was taken from the cold tier: recent segments that neither it nor the store has
      */
-    record Findings(long highestHistory, long furthestEnd, LogEnd ahead, Set<Long> holes) {
-        static final Findings NONE = new Findings(0, 0, LogEnd.EMPTY, Set.of());
+    record Findings(long highestHistory, Set<Long> recordedHistories, long furthestEnd, LogEnd ahead, Set<Long> holes) {
+        static final Findings NONE = new Findings(0, Set.of(), 0, LogEnd.EMPTY, Set.of());
     }
 
     private final NodeContext node;
@@ -66,6 +67,7 @@ final class ColdRestore {
         HistoryToRestore toRestore = HistoryToRestore.of(node, storage.guard);
         History latest = toRestore.choose(storage.history(), storage.mode.trustsHistory());
         long highestHistory = toRestore.highestId();
+        Set<Long> recorded = toRestore.recordedIds();
         if (latest.id() > storage.history().id()) {
             enter(latest);
         }
@@ -84,6 +86,7 @@ final class ColdRestore {
                 markStoresThatAreBehind(cold);
                 return new Findings(
                         highestHistory,
+                        recorded,
                         cold.furthestEnd(),
                         ahead,
                         ahead.equals(LogEnd.EMPTY) ? findHoles(cold) : Set.of());
@@ -99,6 +102,7 @@ final class ColdRestore {
             if (!storage.mode.imports()) {
                 return new Findings(
                         highestHistory,
+                        recorded,
                         cold.furthestEnd(),
                         new LogEnd(cold.epochBefore(cold.end()), cold.end()),
                         Set.of());
@@ -109,7 +113,7 @@ final class ColdRestore {
         }
         Set<Long> holes = findHoles(cold);
         replicatedState.onCommit(Math.min(cold.end(), chain.position()));
-        return new Findings(highestHistory, cold.furthestEnd(), LogEnd.EMPTY, holes);
+        return new Findings(highestHistory, recorded, cold.furthestEnd(), LogEnd.EMPTY, holes);
     }
 
     /** Takes the folder into a later history, if its log holds nothing that was given up, as with a backup that is restored again. */

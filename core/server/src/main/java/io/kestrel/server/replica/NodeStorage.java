@@ -161,6 +161,11 @@ public final class NodeStorage implements AutoCloseable {
         return cold.highestHistory();
     }
 
+    /** If a loss may be accepted: whether the cold tier has a record of that history. */
+    public boolean storeKnowsOf(History history) {
+        return cold.recordedHistories().contains(history.id());
+    }
+
     /** What the start found recorded as committed in the present history; or empty. */
     LogEnd recordedCommit() {
         return startup.recordedCommit(history);

@@ -82,8 +82,11 @@ public final class ClusterExpiryRule implements ExpiryRule {
     }
 
     /** For the digest worker's thread, as is {@link #take}. */
-    public void onLeadersStream(long id) {
-        leadersStreamId = id;
+    public void onPeersOrder(ExpiryOrder peers, boolean peerLeads) {
+        if (peerLeads) {
+            leadersStreamId = peers.streamId();
+        }
+        take(peers);
     }
 
     public void take(ExpiryOrder given) {
