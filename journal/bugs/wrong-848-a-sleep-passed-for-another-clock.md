@@ -6,9 +6,11 @@
 
 **Cause.** A question bears its monotonic time, and `FeedSource` turned that into boot time by the sleep up to its answer. A question from before a sleep thus seemed to follow it. `RemoteClock` then took the source's clock for another one, and dated what came with that answer as new.
 
-**Fix.** `SleepLog` notices a sleep, and dates the questions that may precede it by the sleep before. That only loosens the upper bound.
+**Fix.** `SleepLog` notes the sleep so far at each question, and the answer is dated by that.
 
-**Not covered.** A source's very first answer, as nothing is known then of the sleep before it.
+**Tried first.** We looked for a sleep only at each answer, and so took the first question after one for an earlier one. If the source had rebooted meanwhile, its new clock then went unnoticed, and the same test showed an early notice.
+
+**Cost.** Two reads of a clock for each status that a reader sends.
 
 **A wrong guess.** We first blamed the attempt at [wrong-870](wrong-870-drift-made-distant-readers-early.md). The test failed without that too.
 

@@ -46,7 +46,7 @@ final class FeedSource {
     final Handshake handshake;
     final RelayTicket ticket;
     final RemoteClock clock = new RemoteClock();
-    private final SleepLog sleeps = new SleepLog();
+    final SleepLog sleeps = new SleepLog();
     final int[] relays = new int[Feeds.MAX_HOPS];
 
     Session session;
@@ -229,7 +229,7 @@ final class FeedSource {
         // The two boot clocks keep their offset when either host sleeps.
         long sleptNs = bootNs - nowNs;
         clock.onAnswer(
-                sleeps.bootTimeOf(offerAskedNs, nowNs, bootNs),
+                offerAskedNs + Math.min(sleptNs, sleeps.sleptNsAt(offerAskedNs)),
                 offer.bootTimeNs(),
                 bootNs,
                 nowNs - Math.max(socketEmptyNs, offerAskedNs));

@@ -2,22 +2,25 @@ package io.kestrel.client.feed;
 
 import java.util.concurrent.TimeUnit;
 
-/** Turns the monotonic time of a question into boot time, although this host may have slept between the question and its answer. */
+/** For how long this host had slept when it asked a source, as it may sleep again before it reads the answer. A sleep is boot time less monotonic time. */
 final class SleepLog {
     /** The two clocks are not read at one instant. */
     private static final long JITTER_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private long sleptNs = Long.MAX_VALUE;
-    private long sleptBeforeNs;
-    private long noticedNs = Long.MIN_VALUE;
+    private long latestNs = Long.MAX_VALUE;
+    private long beforeWakingNs;
+    /** The monotonic time of the first question after the last sleep. */
+    private long wokeNs = Long.MIN_VALUE;
 
-    /** For each answer. The result is too early, and never too late, if the question may precede the last sleep. */
-    long bootTimeOf(long askedNs, long nowNs, long bootNs) {
-        if (bootNs - nowNs - JITTER_NS > sleptNs) {
-            sleptBeforeNs = askedNs <= noticedNs ? sleptBeforeNs : sleptNs;
-            noticedNs = nowNs;
+    void onAsked(long nowNs, long sleptNs) {
+        if (sleptNs - JITTER_NS > latestNs) {
+            beforeWakingNs = latestNs;
+            wokeNs = nowNs;
         }
-        sleptNs = bootNs - nowNs;
-        return askedNs + (askedNs <= noticedNs ? Math.min(sleptBeforeNs, sleptNs) : sleptNs);
+        latestNs = sleptNs;
+    }
+
+    long sleptNsAt(long askedNs) {
+        return askedNs < wokeNs ? beforeWakingNs : latestNs;
     }
 }

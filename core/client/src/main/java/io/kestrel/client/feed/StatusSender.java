@@ -2,6 +2,7 @@ package io.kestrel.client.feed;
 
 import io.kestrel.log.Filter;
 import io.kestrel.transport.Extracts;
+import io.kestrel.transport.Host;
 import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -19,6 +20,7 @@ final class StatusSender {
     private static final long AWAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long NEVER = Long.MAX_VALUE;
 
+    private final Host host;
     private final Wire wire;
     private final Socket socket;
     private final ReceiveWindow receiveWindow;
@@ -52,11 +54,13 @@ final class StatusSender {
 
     /** {@code replayReader} may be null. */
     StatusSender(
+            Host host,
             Wire wire,
             Socket socket,
             ReceiveWindow receiveWindow,
             StreamFilter filter,
             SharedReplayReader replayReader) {
+        this.host = host;
         this.wire = wire;
         this.socket = socket;
         this.receiveWindow = receiveWindow;
@@ -134,6 +138,7 @@ final class StatusSender {
     }
 
     private DemandEncoder begin(FeedSource source, int flow, boolean wantsOffer, long nowNs) {
+        source.sleeps.onAsked(nowNs, host.bootClock().nanoTime() - host.clock().nanoTime());
         // An acknowledgment also waits for a datagram that was overtaken. That is no queue, as a queue keeps the order.
         boolean mayHaveWaited = wasAway || receiveWindow.reorderNs(nowNs) >= AWAY_NS;
         return wire.begin(demand)

@@ -76,7 +76,7 @@ public final class Upstream implements AutoCloseable {
         this.filter = new StreamFilter(sourceSelector, key.grant().role() == Grant.Role.ADMIN);
         this.flow = new FlowReceiver(wire, replayReader);
         this.multicast = new MulticastReceiver(network, wire, socket, key, flow);
-        this.statusSender = new StatusSender(wire, socket, flow.window, filter, replayReader);
+        this.statusSender = new StatusSender(host, wire, socket, flow.window, filter, replayReader);
         this.monitor = new SourceMonitor(
                 key.grant(), random, wire, socket, sourceSelector, filter, flow, seekRequest, statusSender);
         this.listener = new SourceListener(host, key.grant(), random, settings.segmentBytes(), monitor, multicast);
