@@ -534,3 +534,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [slow-845: a leader's first commit hid an overload](slow-845-a-first-commit-hid-an-overload.md)
 - [wrong-848: a message that was on its way during a sleep came with no notice](wrong-848-a-sleep-passed-for-another-clock.md)
 - [wrong-849: a rehearsal on an old store switched off `last-loss`](wrong-849-a-drill-voided-last-loss.md)
+- [other-846: a UDP subscriber that made one poll per tick was never told that it had caught up](other-846-a-timed-poller-never-caught-up.md)
+- [hang-847: a service whose handlers took over 10 s each published nothing until its backlog ended](hang-847-a-very-slow-service-published-nothing.md)

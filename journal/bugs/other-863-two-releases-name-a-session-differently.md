@@ -10,3 +10,4 @@
 A rejection is the lesser harm.
 
 **Test.** None is expected to fail, as `ReaderNameTest.newStreamAcceptsOnlyItsOwnName` requires this very rejection.
+The other rejection is made by 0.2.0's own code, and `checks`, which has the mark for expected failures, does not depend on the SoupBinTCP adapter.

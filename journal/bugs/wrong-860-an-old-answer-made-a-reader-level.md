@@ -14,4 +14,4 @@ Until that comes, `poll` says that there is something to do, as it already did a
 **Test.** `BehindByAgeTest.aSubscriberIsNotToldThatItHasCaughtUpByAnAnswerFromBeforeItsPause`. `aSubscriberThatPollsOnceASecondUntilThereIsNothingToDoIsToldThatItHasCaughtUp` guards the second half.
 
 **Cost.** After such a pause, a UDP subscriber that is not live has something to do for a round trip, or for a second at most.
-One that makes a single poll between such pauses, whatever that returns, never has a new answer. It becomes level only at a recent message.
+One that makes a single poll between such pauses, whatever that returns, never has a new answer. It becomes level only at a recent message ([other-846](other-846-a-timed-poller-never-caught-up.md)).

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -129,6 +130,23 @@ class BehindByAgeTest implements Subscriber.Handler {
             rig.world.runFor(SECOND);
             pollUntil("there is nothing to do", () -> subscriber.poll(this) == 0);
         }
+
+        assertToldOnceAndInTime();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NODE_UDP, 400", "RELAY_UDP, 400", "NODE_MEMORY, 600", "RELAY_MEMORY, 600"})
+    void aSubscriberThatPollsOnceATickIsToldThatItHasCaughtUp(Route route, long tickMs) {
+        fallBehindAndPollOnceEvery(tickMs * MS, route);
+
+        assertToldOnceAndInTime();
+    }
+
+    @KnownIssue("other-846")
+    @ParameterizedTest
+    @EnumSource(names = {"NODE_UDP", "RELAY_UDP"})
+    void aUdpSubscriberThatPollsOnceALongTickIsToldThatItHasCaughtUp(Route route) {
+        fallBehindAndPollOnceEvery(600 * MS, route);
 
         assertToldOnceAndInTime();
     }
@@ -290,6 +308,17 @@ class BehindByAgeTest implements Subscriber.Handler {
         behind = false;
         long ageNs = rig.world.nowNs() - acknowledgedNs.getOrDefault(lastSeq + 1, rig.world.nowNs());
         oldestUnreadWhenCaughtUpNs = Math.max(oldestUnreadWhenCaughtUpNs, ageNs);
+    }
+
+    private void fallBehindAndPollOnceEvery(long tickNs, Route route) {
+        subscribe(route, From.LIVE);
+        sender.publish(1);
+        rig.world.runFor(2 * SECOND);
+        for (int tick = 0; tick < 20; tick++) {
+            subscriber.poll(this);
+            rig.world.runFor(tickNs);
+        }
+        assertThat(lastSeq).isEqualTo(2);
     }
 
     private void assertToldOnceAndInTime() {
