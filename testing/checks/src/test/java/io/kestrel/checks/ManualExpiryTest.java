@@ -5,6 +5,7 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.archive.Segments;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Connection;
@@ -129,6 +130,22 @@ class ManualExpiryTest {
         assertThat(absent.drive.folder().names()).noneMatch(name -> name.endsWith(".aside"));
         assertThat(cluster.sites).allMatch(site -> site.state().oldest() == plan.end());
         requireStreamStartsAt(plan.end());
+    }
+
+    @Test
+    void nodeThatWasDownTakesTheOrderThoughItCannotSealPastDamageThatHasExpired() {
+        start(false);
+        Site absent = cluster.sites.getLast();
+        absent.host.losePower();
+        cluster.awaitHealthy();
+        carryOut(plan(From.position(CUT)));
+        absent.drive.folder().names().stream().filter(name -> name.endsWith(".imprints")).forEach(absent.drive.folder()::lose);
+        absent.drive.folder().flipBit(Segments.name(2L * SEGMENT_BYTES), SEGMENT_BYTES / 2, 3);
+
+        absent.start();
+        cluster.world.runFor(15 * SECOND);
+
+        assertThat(absent.state().oldest()).isEqualTo(CUT);
     }
 
     @Test
