@@ -1,17 +1,39 @@
 # The fixes since 2467017b: the last checks
 
-All of these ran on 2c8a1413, on a crowded host. They were not repeated after the fixes that followed it.
+All but the timings ran on a crowded host. None was repeated after the fixes that followed its commit.
 
-| check | result |
-|---|---|
-| The 124 cases that showed the bugs of 2467017b | 102 held. One expects an answer that wrong-224 showed to be false. 21, mostly of FIX and services, gave no verdict, as they make a key without `--read` |
-| The 168 cases that showed those of 9013643 | 166 held. Two leave `--accept-loss` in place between two losses, and held once they followed today's steps |
-| Clients' records: 9.65 million messages under 104 faults, mostly on five voters and a standby | Nothing was lost, moved, doubled or altered. It found hang-820, wrong-821 and slow-822. Messages also timed out with a majority up, which was not traced |
-| `ops/drill` | Every acknowledged message was in place after each step |
-| 92,000 new simulator seeds, from 2100000001 | [At least 15 failed](bugs/other-843-the-simulators-failing-seeds.md). None of those reported a lost or altered message |
+| check | commit | result |
+|---|---|---|
+| The 124 cases that showed the bugs of 2467017b | 2c8a1413 | 102 held. One expects an answer that wrong-224 showed to be false. 21, mostly of FIX and services, gave no verdict, as they make a key without `--read` |
+| Their controls, with `--read` added | f3187bbf | 120 held. That one case fails here too, and three gave no verdict, as we had added the flag wrongly |
+| The 168 cases that showed the bugs of 9013643 | 2c8a1413 | 166 held. Two leave `--accept-loss` in place between two losses, and held once they followed today's steps |
+| Clients' records: 15.5 million messages under about 230 faults | f3187bbf | Nothing was lost, moved, doubled or altered. It found hang-880 and slow-845 |
+| The same check, with 3.6 million messages | 15cc06af | Nothing was lost, moved, doubled or altered, and 15 doctored records were caught. Its rule on timeouts is loose: it excused 178,000 near outages, and 39,000 behind retries of old numbers |
+| Upgrades from 2467017b under load, back, and forward again, with its clients running | f3187bbf | In four runs none of 870,000 acknowledged messages was lost. Its folders, keys, snapshots and backups opened. S3 was not tried |
+| `ops/drill` | 2c8a1413 | Every acknowledged message was in place after each step |
+| The model's 114 small configurations | f3187bbf | Each had its stated outcome |
+| 92,000 new simulator seeds | 2c8a1413 | [At least 15 failed](bugs/other-843-the-simulators-failing-seeds.md). None of those reported a lost or altered message |
+| 10,000 more | f3187bbf | Three failed, in those same ways |
+| The audit | | Not run as a whole. Its scenario `peak-defaults` failed 5 of 23 rules in one run |
+
+## The cost of the fixes
+
+`kestrel bench`, alternately and three times each after one run that was not counted, on a quiet host with 32 cores.
+
+| | 2467017b | e5965e16 |
+|---|---|---|
+| p99 in ms, with `--rate 2000000 --warmup 10s --seconds 10` | 2.9, 2.4, 2.1 | 2.7, 2.5, 2.7 |
+| Millions sequenced a second, with `--dir /dev/shm --rate 8000000 --warmup 6s --seconds 5` | 4.6, 5.5, 4.6 | 4.8, 4.8, 4.9 |
+| The longest wait in ms, with `--rate 2000000 --fault 2s:kill-leader` | 34, 30, 28 | 40, 47, 22 |
+
+The Java source without tests has grown from 111,500 lines to 121,800.
 
 ## Leads
 
+- `ListOfStoresIT` was once refused for lack of room while a new bucket was being filled, at a load of 100. That was not traced.
+- Gateways that retried old numbers, and every unknown outcome too, were barely served for minutes. Their retries seemed to keep that up.
+- By reading, `TieringContext.recordedExpiry` takes a peer's record of expiry without loss-844's limit, and `SleepLog` misdates a question if its host sleeps twice before the answer.
+- With voters 320 ms apart, a new leader took 6 s to reach its full rate after slow-845's fix, and 3 s before it, in one run each.
 
 ## A run at the peak that fell behind
 

@@ -69,3 +69,6 @@ In a sweep of 600 more, every run changed its members, tried a bare majority and
 | `InterruptedLossTest`, `UnequalDisksTest`, `FormatOneFolder`, `PlainClient` | As strict. Code moved into methods, unchanged. |
 | The audit's clients have sessions of their own again | That is the old form. |
 | A case of `ManualExpiryTest` became an expected failure | Its assertions are the same. Its fix was undone, and wrong-632 was listed again. |
+| `SealsIT` forges a seal in a test of its own | A sound replacement. Forging just after a repair is no longer tested. |
+| The simulator waited again once it had ended a lasting fault | Eased, and so [undone](bugs/other-843-the-simulators-failing-seeds.md). |
+| A case of `SecondSiteTest` became an expected failure | Its limit, load and seed are the same, but CI requires less; see [slow-693](bugs/slow-693-a-lossy-link-keeps-a-standby-behind.md). |

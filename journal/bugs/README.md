@@ -536,3 +536,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-849: a rehearsal on an old store switched off `last-loss`](wrong-849-a-drill-voided-last-loss.md)
 - [other-846: a UDP subscriber that made one poll per tick was never told that it had caught up](other-846-a-timed-poller-never-caught-up.md)
 - [hang-847: a service whose handlers took over 10 s each published nothing until its backlog ended](hang-847-a-very-slow-service-published-nothing.md)
+- [slow-693: a lossy link keeps a distant standby behind](slow-693-a-lossy-link-keeps-a-standby-behind.md)

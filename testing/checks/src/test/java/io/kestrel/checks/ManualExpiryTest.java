@@ -139,7 +139,9 @@ class ManualExpiryTest {
         absent.host.losePower();
         cluster.awaitHealthy();
         carryOut(plan(From.position(CUT)));
-        absent.drive.folder().names().stream().filter(name -> name.endsWith(".imprints")).forEach(absent.drive.folder()::lose);
+        absent.drive.folder().names().stream()
+                .filter(name -> name.endsWith(".imprints"))
+                .forEach(absent.drive.folder()::lose);
         absent.drive.folder().flipBit(Segments.name(2L * SEGMENT_BYTES), SEGMENT_BYTES / 2, 3);
 
         absent.start();

@@ -245,7 +245,8 @@ public final class DigestWorker implements Worker {
      * only as far as its seal shows the same chain. A copy that has nothing sealed yet needs the word for what precedes its start.
      */
     private long sharedEnd(ArchiveStatus heard) {
-        // Damage that the leader has let go stops the chain for good. The batches that have joined this log are then the only proof.
+        // Damage that the leader has let go stops the chain for good. The batches that have joined this log are then
+        // the only proof.
         if (heard.leads()
                 && parts.storage.hasJoined()
                 && digester.sealedEnd() < heard.oldest()
