@@ -4,8 +4,8 @@ All but the timings ran on a crowded host. None was repeated after the fixes tha
 
 | check | commit | result |
 |---|---|---|
-| The 124 cases that showed the bugs of 2467017b | 2c8a1413 | 102 held. One expects an answer that wrong-224 showed to be false. 21, mostly of FIX and services, gave no verdict, as they make a key without `--read` |
-| Their controls, with `--read` added | f3187bbf | 120 held. That one case fails here too, and three gave no verdict, as we had added the flag wrongly |
+| The 124 cases that showed the bugs of 2467017b, with `--read` added where they make a key | 15cc06af | 122 held. One expects an answer that wrong-224 showed to be false. One gave no verdict, as a publish was refused for lack of room just after a cold tier had been added. That recurs in one run of three, also on f3187bbf, and the case holds otherwise |
+| Their controls | f3187bbf | 120 held. The outdated case fails here too, and three gave no verdict, as we had added the flag wrongly |
 | The 168 cases that showed the bugs of 9013643 | 2c8a1413 | 166 held. Two leave `--accept-loss` in place between two losses, and held once they followed today's steps |
 | Clients' records: 15.5 million messages under about 230 faults | f3187bbf | Nothing was lost, moved, doubled or altered. It found hang-880 and slow-845 |
 | The same check, with 3.6 million messages | 15cc06af | Nothing was lost, moved, doubled or altered, and 15 doctored records were caught. Its rule on timeouts is loose: it excused 178,000 near outages, and 39,000 behind retries of old numbers |

@@ -71,4 +71,4 @@ In a sweep of 600 more, every run changed its members, tried a bare majority and
 | A case of `ManualExpiryTest` became an expected failure | Its assertions are the same. Its fix was undone, and wrong-632 was listed again. |
 | `SealsIT` forges a seal in a test of its own | A sound replacement. Forging just after a repair is no longer tested. |
 | The simulator waited again once it had ended a lasting fault | Eased, and so [undone](bugs/other-843-the-simulators-failing-seeds.md). |
-| A case of `SecondSiteTest` became an expected failure | Its limit, load and seed are the same, but CI requires less; see [slow-693](bugs/slow-693-a-lossy-link-keeps-a-standby-behind.md). |
+| A case of `SecondSiteTest` became an expected failure | Not as strict. Its limit, load and seed are the same, but CI requires less, and the system was not fixed; see [slow-693](bugs/slow-693-a-lossy-link-keeps-a-standby-behind.md). |

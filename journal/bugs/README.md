@@ -537,3 +537,5 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [other-846: a UDP subscriber that made one poll per tick was never told that it had caught up](other-846-a-timed-poller-never-caught-up.md)
 - [hang-847: a service whose handlers took over 10 s each published nothing until its backlog ended](hang-847-a-very-slow-service-published-nothing.md)
 - [slow-693: a lossy link keeps a distant standby behind](slow-693-a-lossy-link-keeps-a-standby-behind.md)
+- [wrong-853: rot in an unsealed segment holds an order of expiry up](wrong-853-rot-holds-an-order-up.md)
+- [loss-854: a running node takes the seals and the order of old copies](loss-854-a-running-node-takes-a-forks-order.md)

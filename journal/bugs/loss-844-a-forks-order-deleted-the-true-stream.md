@@ -10,7 +10,7 @@
 
 **The first fix had a gap.** It took the whole order if the chain was the same through all that was sealed on this disk. An independent check let the true folders go on with such an order, and they deleted 690 messages, 490 of which were published after it. 2467017b does that too.
 
-**The second broke something,** as a further check showed. A node that had lost its seals, and had rot in a segment that its peers had expired, could not seal past that, and so never took the rest of the order. Such a node now takes its leader's word, once its log has joined. See `ManualExpiryTest.nodeThatWasDownTakesTheOrderThough...`.
+**The second broke something,** as a further check showed. A node that had lost its seals, and had rot in a segment that its peers had expired, could not seal past that, and so never took the rest of the order. That is [wrong-853](wrong-853-rot-holds-an-order-up.md), which is open. So is [loss-854](loss-854-a-running-node-takes-a-forks-order.md), the same loss at a node that keeps running.
 
 **Not taken.** Waiting until the log has joined a leader's. A node with a full disk may need the order before it can take a byte.
 

@@ -133,6 +133,7 @@ class ManualExpiryTest {
     }
 
     @Test
+    @KnownIssue("wrong-853")
     void nodeThatWasDownTakesTheOrderThoughItCannotSealPastDamageThatHasExpired() {
         start(false);
         Site absent = cluster.sites.getLast();

@@ -157,6 +157,50 @@ class OldCopiesTest extends LossScenario {
     }
 
     @Test
+    @KnownIssue("loss-854")
+    void runningNodeTakesNoOrderFromPeersThatReturnOnOldCopies() {
+        meetOldCopiesWhileRunning(true);
+    }
+
+    @Test
+    void runningNodeLosesNothingToPeersThatReturnOnOldCopiesWithNoOrder() {
+        meetOldCopiesWhileRunning(false);
+    }
+
+    private void meetOldCopiesWhileRunning(boolean haveAnOrder) {
+        begin(1, false);
+        List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
+        writer.publish(1500).program.kill();
+        cluster.world.runFor(SECOND);
+        current = cluster.sites.stream().map(Site::backUp).toList();
+        startAllOn(old);
+        cluster.forgetStream();
+        cluster.writer(5).publish(1200).program.kill();
+        if (haveAnOrder) {
+            expireSixSegments();
+        }
+        cluster.world.runFor(SECOND);
+        List<Folder> forked = cluster.sites.stream().map(Site::backUp).toList();
+        cluster.forgetStream();
+        startAllOn(current);
+
+        site(2).host.pause();
+        for (int id = 0; id < 2; id++) {
+            site(id).comeBackWith(forked.get(id));
+        }
+        cluster.forgetStream();
+        List.of(site(0), site(1)).forEach(site -> site.start(cluster.cluster, StartMode.TRUST_DISK));
+        cluster.world.runFor(2 * SECOND);
+        site(2).host.wake(true);
+        cluster.world.runFor(5 * SECOND);
+        site(2).kill();
+
+        cluster.forgetStream();
+        startAllOn(List.of(current.get(0), current.get(1), site(2).backUp()));
+        requireKept(writer);
+    }
+
+    @Test
     void filesOfACurrentFolderAreKeptThoughTheOldCopiesHaveStoredOthersInTheirPlace() {
         fork(true, true, true, 2000);
 

@@ -220,7 +220,7 @@ public final class DigestWorker implements Worker {
             }
             return;
         }
-        long sharedEnd = sharedEnd(heard);
+        long sharedEnd = sharedEnd(heard.imprint());
         if (match == Identity.Match.SAME) {
             parts.storage.segments.expiry().extendTo(Math.min(heard.expiredEnd(), sharedEnd));
         }
@@ -244,16 +244,7 @@ public final class DigestWorker implements Worker {
      * Old copies that have gone on by themselves have this stream's ID and history, and other messages. So a peer's word on expiry counts
      * only as far as its seal shows the same chain. A copy that has nothing sealed yet needs the word for what precedes its start.
      */
-    private long sharedEnd(ArchiveStatus heard) {
-        // Damage that the leader has let go stops the chain for good. The batches that have joined this log are then
-        // the only proof.
-        if (heard.leads()
-                && parts.storage.hasJoined()
-                && digester.sealedEnd() < heard.oldest()
-                && parts.storage.segments.damaged().hasAnyIn(digester.sealedEnd(), heard.oldest())) {
-            return Long.MAX_VALUE;
-        }
-        SegmentDigest theirs = heard.imprint();
+    private long sharedEnd(SegmentDigest theirs) {
         long sameEnd = theirs != null && theirs.equals(digester.get(theirs.segment())) ? theirs.end() : 0;
         long oldest = parts.storage.segments.oldest();
         return digester.sealedEnd() <= oldest ? Math.max(sameEnd, oldest) : sameEnd;
