@@ -1,9 +1,15 @@
 package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kestrel.client.Bookmark;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.Subscription;
+import io.kestrel.client.Via;
 import io.kestrel.log.DiskState;
+import io.kestrel.log.Filter;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -49,6 +55,47 @@ class CopiedFolderIT {
                                 >= 2);
                 assertThat(cluster.ids())
                         .anyMatch(id -> cluster.node(id).stderr().contains("has proven"));
+            }
+        }
+    }
+
+    /** No reader runs during the rollback, so the nodes go on, and use the same positions again. */
+    @Test
+    void bookmarksRevealARollbackThatHasGoneOnPastThem() throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            cluster.publish(1, "kept\n");
+            rebootAll(cluster, "cp -a $0 $0.old && rm $0.old/anchor-*");
+            cluster.awaitHealthy();
+            cluster.publish(1, "rolled back\n");
+            List<String> marks = cluster.run("sub", "--from", "start", "--to-end", "--bookmarks")
+                    .succeeds()
+                    .stdout()
+                    .lines()
+                    .map(line -> line.split(" ", 2)[0])
+                    .toList();
+            Bookmark kept = Bookmark.parse(marks.getFirst());
+            try (Kestrel kestrel = cluster.connect(Via.AUTO);
+                    Subscription resumed = kestrel.subscribe(kept)) {
+                assertThat(resumed.bookmark()).contains(kept);
+                assertThat(resumed.iterator().next().bytes()).asString().isEqualTo("rolled back");
+                assertThat(resumed.bookmark().map(Bookmark::toString)).contains(marks.getLast());
+            }
+
+            rebootAll(cluster, "cp -r $0.old/. $0");
+            cluster.awaitHealthy();
+            cluster.publish(1, "another one\n".repeat(100));
+
+            assertThat(cluster.run("sub", "--after", marks.getFirst(), "--to-end", "--client", "1", "--via", "udp")
+                            .succeeds()
+                            .stdout()
+                            .lines())
+                    .hasSize(100);
+            Run refused = cluster.run("sub", "--after", marks.getLast(), "--to-end");
+            refused.failsWith(1, "does not contain what was read");
+            assertThat(refused.stdout()).isEmpty();
+            try (Kestrel kestrel = cluster.connect(Via.AUTO)) {
+                assertThatThrownBy(() -> kestrel.subscribe(Bookmark.parse(marks.getLast()), Filter.client(1)))
+                        .hasMessageContaining("does not contain what was read");
             }
         }
     }

@@ -19,6 +19,7 @@ final class StreamPrinter implements Subscriber.Handler {
     private final Stdout out;
     private final boolean json;
 
+    private final boolean hasBookmarks;
     private final long endTimeNs;
     private Subscriber subscriber;
     private long endPosition;
@@ -29,7 +30,8 @@ final class StreamPrinter implements Subscriber.Handler {
     private boolean wasTimeUncertain;
 
     /** {@code to} may be null. */
-    StreamPrinter(Stdout out, boolean json, From to) {
+    StreamPrinter(Stdout out, boolean json, boolean hasBookmarks, From to) {
+        this.hasBookmarks = hasBookmarks;
         this.out = out;
         this.json = json;
 
@@ -105,10 +107,12 @@ final class StreamPrinter implements Subscriber.Handler {
             printEvent(
                     kind,
                     event.position(),
-                    (hasClient ? ",\"client\":" + event.client() : "") + ",\"time\":" + event.timeNs());
+                    (hasClient ? ",\"client\":" + event.client() : "") + ",\"time\":" + event.timeNs()
+                            + bookmarkField());
         } else {
-            out.ascii(event.position() + " " + Instant.ofEpochSecond(0, event.timeNs())
-                            + (hasClient ? " client " + event.client() : "") + " event " + kind)
+            printPlace(event.position());
+            out.ascii(Instant.ofEpochSecond(0, event.timeNs()) + (hasClient ? " client " + event.client() : "")
+                            + " event " + kind)
                     .endLine();
         }
     }
@@ -139,6 +143,7 @@ final class StreamPrinter implements Subscriber.Handler {
         if (message.isTimeUncertain()) {
             out.ascii(",\"time_uncertain\":true");
         }
+        out.ascii(bookmarkField());
         out.ascii(",\"payload\":\"").bytes(Base64.getEncoder().encode(message.bytes()));
         out.ascii("\"}");
     }
@@ -152,7 +157,7 @@ final class StreamPrinter implements Subscriber.Handler {
                             ? ", timestamps are uncertain, as the nodes' clocks disagreed."
                             : ", timestamps are certain again."));
         }
-        out.number(message.position()).character(' ');
+        printPlace(message.position());
         out.ascii(Instant.ofEpochSecond(0, message.timeNs()).toString());
         out.ascii(" client ").number(message.client());
         out.ascii(" seq ").number(message.seq()).character(' ');
@@ -160,6 +165,18 @@ final class StreamPrinter implements Subscriber.Handler {
             out.ascii("topic ").number(message.topic()).character(' ');
         }
         out.bytes(PayloadText.of(message.bytes()).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private void printPlace(long start) {
+        if (hasBookmarks) {
+            out.ascii(subscriber.bookmark().orElseThrow().toString()).character(' ');
+        } else {
+            out.number(start).character(' ');
+        }
+    }
+
+    private String bookmarkField() {
+        return hasBookmarks ? ",\"bookmark\":\"" + subscriber.bookmark().orElseThrow() + "\"" : "";
     }
 
     private void printEvent(String event, long position, String details) {

@@ -8,6 +8,7 @@ import io.kestrel.cli.process.Output;
 import io.kestrel.cli.process.ProgressLine;
 import io.kestrel.cli.process.Stdout;
 import io.kestrel.cli.process.UsageException;
+import io.kestrel.client.Bookmark;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
@@ -58,6 +59,18 @@ public final class SubCommand implements Runnable {
             paramLabel = "start|live|POSITION|ISO-TIME",
             description = "Where to start. Default: ${DEFAULT-VALUE}.")
     From from;
+
+    @Option(
+            names = "--after",
+            paramLabel = "BOOKMARK",
+            description = "Resume after the line with that bookmark, and fail if the stream no longer contains it.")
+    String after;
+
+    @Option(
+            names = "--bookmarks",
+            description =
+                    "Give each line a bookmark for --after: as text in place of the position, or in JSON beside it.")
+    boolean bookmarks;
 
     @Option(
             names = "--stream",
@@ -148,16 +161,21 @@ public final class SubCommand implements Runnable {
         if (stream != null && !stream.matches("\\p{XDigit}{16}")) {
             throw new UsageException("Give --stream the 16 hexadecimal digits that `kestrel status --json` shows.");
         }
+        if (after != null && (stream != null || !from.equals(From.LIVE))) {
+            throw new UsageException("A bookmark names the place and the stream, so leave out --from and --stream.");
+        }
+        Bookmark bookmark = after == null ? null : Bookmark.parse(after);
         Subscriber.Options sources = new Subscriber.Options(via, feeds(), relay != null && node == null, filter());
         Host host = Hosts.of(options.cluster(), sources.feeds());
         Stdout out = new Stdout();
-        StreamPrinter printer = new StreamPrinter(out, output.json, to);
+        StreamPrinter printer = new StreamPrinter(out, output.json, bookmarks, to);
         boolean endsAtTime = to != null && to.kind() == From.Kind.TIME;
         try (ProgressLine progress = new ProgressLine(true);
                 EndTime endTime = endsAtTime ? new EndTime(host, options.cluster(), options.key(), to, sources) : null;
                 Network network = host.networks().get();
-                Subscriber subscriber =
-                        new Subscriber(host, network, options.cluster(), options.key(), from, sources)) {
+                Subscriber subscriber = bookmark == null
+                        ? new Subscriber(host, network, options.cluster(), options.key(), from, sources)
+                        : new Subscriber(host, network, options.cluster(), options.key(), bookmark, sources)) {
             subscriber.keepToStream(stream == null ? StreamId.UNKNOWN : HexFormat.fromHexDigitsToLong(stream));
             if (toEnd) {
                 Duration patience = Objects.requireNonNullElse(timeout, LEADER_PATIENCE);

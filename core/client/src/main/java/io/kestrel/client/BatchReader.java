@@ -61,9 +61,9 @@ final class BatchReader {
         this.busyNs = nowNs;
     }
 
-    /** The start of the stream can expire, so that starting place is fixed only once a batch has been read. */
+    /** The start of the stream can expire, and a bookmark can be false, so those are fixed only by a batch. */
     boolean isStartFixed() {
-        return hasBegun || from.kind() != From.Kind.START;
+        return (hasBegun || from.kind() != From.Kind.START) && !cursor.awaitsBookmark();
     }
 
     /** How long ago a poll last had something to do. */

@@ -19,6 +19,8 @@ import org.agrona.concurrent.NanoClock;
  * after the state has moved on, because the handler may throw or close the subscriber.
  */
 final class Cursor {
+    final LastEntry lastEntry = new LastEntry();
+
     private final BatchRun frames = new BatchRun();
     private final From from;
     private final long earliestNs;
@@ -47,8 +49,11 @@ final class Cursor {
     private long liveAt = Long.MAX_VALUE;
     private boolean closed;
 
-    /** Set at a mandatory record of a later release. Every later poll throws it again, so that none goes on past that record. */
-    private KestrelException unreadable;
+    /** The bookmark from which the subscriber resumes, until the first batch has been found to be its own. */
+    private Bookmark unchecked;
+
+    /** Why reading cannot go on. Every later poll throws it again. */
+    private KestrelException failure;
 
     Cursor(From from, Filter filter, StalenessTracker backlog, NanoClock clock) {
         this.clock = clock;
@@ -62,7 +67,16 @@ final class Cursor {
 
     void startAt(long start) {
         live = from.kind() == From.Kind.LIVE;
-        position = start;
+        position = unchecked == null ? start : start + unchecked.position() - unchecked.batchPosition();
+    }
+
+    /** Before {@link #startAt}, which is then given the start of the bookmark's batch. */
+    void expect(Bookmark bookmark) {
+        unchecked = bookmark;
+    }
+
+    boolean awaitsBookmark() {
+        return unchecked != null;
     }
 
     /** As the handler knows it. */
@@ -96,6 +110,9 @@ final class Cursor {
 
     /** The source has vouched that nothing more before that offset passes the filter, and that the stream has so many messages before it. */
     void skipTo(long offset, long messages) {
+        if (unchecked != null) {
+            throw fail(unchecked.notInStream());
+        }
         position = Math.max(position, offset);
         countedNumber = messages + history.shiftAt(offset - 1);
     }
@@ -136,8 +153,8 @@ final class Cursor {
     }
 
     void deliver(Handler handler) {
-        if (unreadable != null) {
-            throw unreadable;
+        if (failure != null) {
+            throw failure;
         }
         if (heldBack) {
             handOverFrame(handler);
@@ -166,6 +183,12 @@ final class Cursor {
         message.number = run.messagesBefore() + message.shift;
         message.isTimeUncertain = false;
         tooEarly = run.timeNs() < earliestNs;
+        if (unchecked != null) {
+            if (!lastEntry.resumeAt(unchecked, run, message.shift)) {
+                throw fail(unchecked.notInStream());
+            }
+            unchecked = null;
+        }
         return true;
     }
 
@@ -179,6 +202,7 @@ final class Cursor {
             handOverLate(handler);
         } else {
             position = run.frameEnd();
+            lastEntry.note(run, next.shift);
             handler.onMessage(next);
         }
     }
@@ -193,6 +217,7 @@ final class Cursor {
         if (!closed) {
             heldBack = false;
             position = frames.frameEnd();
+            lastEntry.note(frames, message.shift);
             if (Frame.isMessage(frames.type())) {
                 handler.onMessage(message);
             } else {
@@ -227,9 +252,14 @@ final class Cursor {
         try {
             Frame.requireReadable(record);
         } catch (UnknownFormatException e) {
-            unreadable = new KestrelException(e.getMessage(), e);
-            throw unreadable;
+            throw fail(new KestrelException(e.getMessage(), e));
         }
+    }
+
+    private KestrelException fail(KestrelException why) {
+        failure = why;
+        inBatch = true;
+        return why;
     }
 
     void fallBehind(Handler handler) {

@@ -192,6 +192,29 @@ public final class Kestrel implements AutoCloseable {
 
     /** As {@link #subscribe(From, long)}, with a filter. */
     public Subscription subscribe(From from, long streamId, Filter filter) {
+        Subscription subscription = newSubscription(from, streamId, filter);
+        subscription.locate();
+        return subscription;
+    }
+
+    /**
+     * Resumes where {@link Subscription#bookmark} said.
+     *
+     * @throws KestrelException also if the stream does not contain what was read before that
+     */
+    public Subscription subscribe(Bookmark bookmark) {
+        return subscribe(bookmark, Filter.ALL);
+    }
+
+    /** As {@link #subscribe(Bookmark)}, with a filter that passes the message or event that was read last. */
+    public Subscription subscribe(Bookmark bookmark, Filter filter) {
+        Subscription subscription = newSubscription(bookmark.from(), bookmark.streamId(), filter);
+        subscription.expect(bookmark);
+        subscription.locate();
+        return subscription;
+    }
+
+    private Subscription newSubscription(From from, long streamId, Filter filter) {
         Subscription subscription;
         synchronized (this) {
             requireOpen();
@@ -200,7 +223,6 @@ public final class Kestrel implements AutoCloseable {
             subscription.trustRelay(ownRelay);
             subscriptions.add(subscription);
         }
-        subscription.locate();
         return subscription;
     }
 

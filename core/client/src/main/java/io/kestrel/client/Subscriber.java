@@ -136,6 +136,19 @@ public final class Subscriber implements AutoCloseable {
         this.reader = new BatchReader(sources, chain, cursor, tick, from, this::locateAgain, createdNs);
     }
 
+    /** Resumes after the bookmark's message or event. A poll fails if the stream does not contain that. */
+    public Subscriber(Host host, Network network, Cluster cluster, Key key, Bookmark bookmark, Options asked) {
+        this(host, network, cluster, key, bookmark.from(), asked);
+        expect(bookmark);
+    }
+
+    /** Before the first poll of a subscriber that starts at {@link Bookmark#from}. */
+    void expect(Bookmark bookmark) {
+        keepToStream(bookmark.streamId());
+        cursor.expect(bookmark);
+        start.failIfAbsentWith(bookmark.notInStream());
+    }
+
     /**
      * Delivers a bounded number of messages, and returns 0 if there was nothing to do. If the handler throws, the next
      * poll goes on with the message after.
@@ -224,6 +237,18 @@ public final class Subscriber implements AutoCloseable {
     /** Every message before this has been delivered. A new subscriber can resume here. */
     public long position() {
         return cursor.position();
+    }
+
+    /**
+     * Where to resume after the last message or event that the handler was given, which may ask. Unlike {@link
+     * #position}, it is checked at the resume. Empty until there has been one, or a resume has passed its check.
+     */
+    public Optional<Bookmark> bookmark() {
+        return cursor.lastEntry.bookmark(streamId());
+    }
+
+    LastEntry lastEntry() {
+        return cursor.lastEntry;
     }
 
     /**

@@ -53,6 +53,11 @@ final class SubscriberStart implements AutoCloseable {
         return isLive && via == Via.SHM;
     }
 
+    /** As {@link StartLocator#failIfAbsentWith}. */
+    void failIfAbsentWith(KestrelException failure) {
+        locator.failIfAbsentWith(failure);
+    }
+
     /** Looks for the place in that history from now on. */
     void enter(History history) {
         locator.enter(history);

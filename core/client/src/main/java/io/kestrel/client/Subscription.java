@@ -21,6 +21,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.agrona.collections.LongArrayQueue;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -47,6 +48,9 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     private final long timeoutNs;
     private final boolean hasEvents;
     private final Queue<StreamEntry> ready = new ArrayDeque<>();
+    /** For each entry of {@link #ready}, its bookmark's batch position and checksum. */
+    private final LongArrayQueue readyMarks = new LongArrayQueue();
+
     private final Subscriber.Handler collector = new Collector();
     /** Keeps {@link #close} from unmapping what the reader is using. */
     private final ReentrantLock reading = new ReentrantLock();
@@ -58,6 +62,12 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     volatile boolean wasPolled;
 
     private long lastNumber;
+
+    /** Of the bookmark after the last entry that was returned. The position is 0 if there is none. */
+    private long markedPosition;
+
+    private long markedBatch;
+    private long markedChecksum;
     private boolean live;
     private volatile boolean behind;
     private volatile boolean closed;
@@ -113,6 +123,9 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
             }
             judgeAge(subscriber.offsetOf(ready.peek().position()));
             lastNumber = ready.peek() instanceof Delivery message ? message.number() : lastNumber;
+            markedPosition = ready.peek().nextPosition();
+            markedBatch = readyMarks.pollLong();
+            markedChecksum = readyMarks.pollLong();
             return Optional.of(type.cast(ready.poll()));
         } finally {
             reading.unlock();
@@ -180,6 +193,16 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     }
 
     /**
+     * Where to resume after the last message or event that was returned, with {@link Kestrel#subscribe(Bookmark)}. Empty
+     * until there has been one, unless this was itself resumed from a bookmark. For the thread that reads.
+     */
+    public Optional<Bookmark> bookmark() {
+        return markedPosition == 0
+                ? Optional.empty()
+                : Optional.of(new Bookmark(markedPosition, streamId(), markedBatch, markedChecksum));
+    }
+
+    /**
      * The {@link Delivery#number} of the last message that has been returned or that the filter has left out; 0 until something has been read. For the
      * thread that reads.
      */
@@ -222,6 +245,14 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         } finally {
             reading.unlock();
         }
+    }
+
+    /** As {@link Subscriber#expect}. */
+    void expect(Bookmark bookmark) {
+        subscriber.expect(bookmark);
+        markedPosition = bookmark.position();
+        markedBatch = bookmark.batchPosition();
+        markedChecksum = bookmark.checksum();
     }
 
     void trustRelay(long address) {
@@ -343,7 +374,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
     private final class Collector implements Subscriber.Handler {
         @Override
         public void onMessage(Message m) {
-            ready.add(new Delivery(
+            add(new Delivery(
                     m.position(),
                     m.nextPosition(),
                     m.number(),
@@ -357,7 +388,13 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
 
         @Override
         public void onEvent(Event event) {
-            ready.add(event);
+            add(event);
+        }
+
+        private void add(StreamEntry entry) {
+            ready.add(entry);
+            readyMarks.addLong(subscriber.lastEntry().batchPosition());
+            readyMarks.addLong(subscriber.lastEntry().checksum());
         }
 
         /** A reader must not seem to have caught up merely because it has found a source again. */

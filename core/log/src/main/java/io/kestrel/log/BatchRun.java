@@ -89,6 +89,11 @@ public final class BatchRun {
         return longAt(batch + Batch.TIME);
     }
 
+    /** The present batch's checksum, or 0 if a source has {@linkplain Batch#eraseChecksums erased} it. */
+    public int crc() {
+        return intAt(batch + Batch.CRC);
+    }
+
     public long messagesBefore() {
         return longAt(batch + Batch.MESSAGES_BEFORE);
     }

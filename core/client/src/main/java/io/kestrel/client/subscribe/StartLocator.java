@@ -19,6 +19,7 @@ public final class StartLocator implements AutoCloseable {
 
     private History history = History.ORIGINAL;
     private StatusClient statusClient;
+    private KestrelException ifAbsent;
 
     /** Where a confirmed leader first said that the stream ends. A source that trails would never reach what it says later. */
     private long confirmedEnd = Long.MAX_VALUE;
@@ -28,6 +29,11 @@ public final class StartLocator implements AutoCloseable {
     public StartLocator(From from, Supplier<StatusClient> statusClients) {
         this.from = from;
         this.statusClients = statusClients;
+    }
+
+    /** The place was once in the stream, so if it is past the end or inside a message, that is what to throw. */
+    public void failIfAbsentWith(KestrelException failure) {
+        ifAbsent = failure;
     }
 
     /** Asks afresh, in that history. */
@@ -63,7 +69,7 @@ public final class StartLocator implements AutoCloseable {
             case EXPIRED -> throw expired(place);
             case MISSING -> throw missing("The place where this subscriber is to start");
             case NOT_A_MESSAGE, UNAVAILABLE ->
-                throw new KestrelException("Position " + from.value()
+                throw absent("Position " + from.value()
                         + " is not the start of a message; use one that an acknowledgment or a delivery named.");
         };
     }
@@ -74,6 +80,10 @@ public final class StartLocator implements AutoCloseable {
             statusClient.close();
             statusClient = null;
         }
+    }
+
+    private KestrelException absent(String why) {
+        return ifAbsent == null ? new KestrelException(why) : ifAbsent;
     }
 
     private ExpiredException expired(Place place) {
@@ -115,7 +125,7 @@ public final class StartLocator implements AutoCloseable {
         seekDueNs = nowNs + RETRY_NS;
         statusClient.confirmedLeader().ifPresent(leader -> confirmedEnd = Math.min(confirmedEnd, leader.commit()));
         if (confirmedEnd <= history.positionOf(place.position())) {
-            throw new KestrelException(
+            throw absent(
                     from.kind() == From.Kind.NUMBER
                             ? "Message " + from.value()
                                     + " is past the end of the stream; start at or before the next to come."
