@@ -5,7 +5,7 @@
   docs/wire.md has the rules for growth, and the numbers that are reserved.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.kestrel.transport.wire"
-                   id="19283" version="8" byteOrder="littleEndian">
+                   id="19283" version="9" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -113,15 +113,15 @@
     <field name="relayFirstClient" id="5" type="int32"/>
     <field name="relayLastClient" id="6" type="int32"/>
     <field name="isAnswer" id="7" type="int8" description="Or a replayed answer would go back and forth between two nodes"/>
-    <field name="ticketWord" id="8" type="int64" sinceVersion="8" description="Unless 0, the question is whether a node would still issue this ticket to the reader below"/>
-    <field name="keyId" id="9" type="int64" sinceVersion="8"/>
-    <field name="role" id="10" type="int32" sinceVersion="8"/>
-    <field name="firstClient" id="11" type="int32" sinceVersion="8"/>
-    <field name="lastClient" id="12" type="int32" sinceVersion="8"/>
-    <field name="firstTopic" id="13" type="int64" sinceVersion="8"/>
-    <field name="endTopic" id="14" type="int64" sinceVersion="8"/>
-    <field name="hasOwnClients" id="15" type="int8" sinceVersion="8"/>
-    <field name="ticketVerdict" id="16" type="int8" sinceVersion="8" description="In the answer to that: 1 if it would, 2 if the reader's key is retired"/>
+    <field name="ticketWord" id="8" type="int64" description="Unless 0, the question is whether a node would still issue this ticket to the reader below"/>
+    <field name="keyId" id="9" type="int64"/>
+    <field name="role" id="10" type="int32"/>
+    <field name="firstClient" id="11" type="int32"/>
+    <field name="lastClient" id="12" type="int32"/>
+    <field name="firstTopic" id="13" type="int64"/>
+    <field name="endTopic" id="14" type="int64"/>
+    <field name="hasOwnClients" id="15" type="int8"/>
+    <field name="ticketVerdict" id="16" type="int8" description="In the answer to that: 1 if it would, 2 if the reader's key is retired"/>
   </sbe:message>
 
   <!-- Between a connection and a lane, both ways. -->
@@ -162,8 +162,8 @@
     <field name="position" id="3" type="int64"/>
     <field name="request" id="4" type="int32"/>
     <field name="result" id="5" type="int32"/>
-    <field name="expiredMessages" id="6" type="int64" sinceVersion="8" description="For an expired number, how many messages precede the position; otherwise 0"/>
-    <field name="hasPassedTime" id="7" type="int8" sinceVersion="8" description="1 if a time was found before the end of the stream"/>
+    <field name="expiredMessages" id="6" type="int64" description="For an expired number, how many messages precede the position; otherwise 0"/>
+    <field name="hasPassedTime" id="7" type="int8" description="1 if a time was found before the end of the stream"/>
   </sbe:message>
   <sbe:message name="Demand" id="22" description="Followed by the gaps">
     <field name="session" id="1" type="int64"/>
@@ -182,8 +182,8 @@
         <field name="isStandby" id="71" type="int8" description="The sender is a node without a vote, so its copy takes nothing from the log's writes"/>
     <field name="relayAddress" id="84" type="int64" description="Where the sender listens, if it is a relay"/>
     <field name="leastRoundTripUs" id="72" type="int32" description="From a standby or a relay, which is paced if that is long; otherwise 0"/>
-    <field name="provenCommit" id="12" type="int64" sinceVersion="8" description="The commit in the last offer that had a proof; otherwise 0"/>
-    <field name="commitProof" id="13" type="int64" sinceVersion="8"/>
+    <field name="provenCommit" id="12" type="int64" description="The commit in the last offer that had a proof; otherwise 0"/>
+    <field name="commitProof" id="13" type="int64"/>
   </sbe:message>
   <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its path, if it is a relay, and its history">
     <field name="session" id="1" type="int64"/>
@@ -203,7 +203,7 @@
     <field name="confirmedAgoMs" id="14" type="int16" description="The commit covers all that was committed until so long before timeNs; negative if that is not known"/>
     <field name="bootTimeNs" id="20" type="int64" description="As timeNs, by the clock that counts sleep, which committedNs goes by"/>
     <field name="streamId" id="15" type="int64"/>
-    <field name="commitProof" id="16" type="int64" sinceVersion="8" description="From a current node, the nodes' keyed code for the commit; otherwise 0"/>
+    <field name="commitProof" id="16" type="int64" description="From a current node, the nodes' keyed code for the commit; otherwise 0"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>
@@ -258,8 +258,8 @@
     <field name="step" id="5" type="int8"/>
     <field name="streamId" id="6" type="int64"/>
     <field name="membersVersion" id="70" type="int64" description="Of the latest committed list of members that the sender knows"/>
-    <field name="history" id="71" type="int64" sinceVersion="8"/>
-    <field name="hasLeader" id="72" type="int8" sinceVersion="8"/>
+    <field name="history" id="71" type="int64"/>
+    <field name="hasLeader" id="72" type="int8"/>
   </sbe:message>
   <sbe:message name="SettingDigest" id="28" description="Never a datagram: an entry of the list that follows a Greeting, without a header">
     <field name="tag" id="1" type="uint8"/>
@@ -405,8 +405,8 @@
     <field name="owesForkCheck" id="24" type="int8"/>
     <field name="highestHistory" id="25" type="int64"/>
         <field name="namedVoters" id="70" type="uint8" description="A bit for the slot of each node that --voters named at the sender; otherwise 0"/>
-    <field name="streamId" id="71" type="int64" sinceVersion="8"/>
-    <field name="provenEnd" id="72" type="int64" sinceVersion="8" description="How far a reader has proven that stream to be committed, while the sender checks for a rollback; otherwise 0"/>
+    <field name="streamId" id="71" type="int64"/>
+    <field name="provenEnd" id="72" type="int64" description="How far a reader has proven that stream to be committed, while the sender checks for a rollback; otherwise 0"/>
   </sbe:message>
   <sbe:message name="Revocations" id="42" description="Under the same key as an Announcement. Followed by IDs of revoked keys">
     <field name="sender" id="1" type="int32"/>
@@ -461,7 +461,7 @@
     <field name="orderedEnd" id="9" type="int64" description="From an admin key: all before this offset is to expire. Otherwise 0"/>
     <field name="orderedHistory" id="10" type="int64"/>
     <field name="storeBefore" id="11" type="int64" description="From an admin key: the cold tier is to get all before this offset now. Otherwise 0"/>
-    <field name="wantsOnlySeal" id="12" type="int8" sinceVersion="8" description="From a peer: 1 if a node that is recovering is to answer too"/>
+    <field name="wantsOnlySeal" id="12" type="int8" description="From a peer: 1 if a node that is recovering is to answer too"/>
   </sbe:message>
   <sbe:message name="Account" id="51">
     <field name="nonce" id="1" type="int64"/>
@@ -492,7 +492,7 @@
     <field name="tailEnd" id="41" type="int64" description="How far this node has seen the cold tier to have the unfinished segment, or 0"/>
     <field name="confirmedEnd" id="42" type="int64" description="How far every cold store had the stream when this node last checked for a storeBefore, or 0"/>
     <field name="confirmedAgeNs" id="43" type="int64" description="How long ago that check began"/>
-    <field name="referredEnd" id="44" type="int64" sinceVersion="8" description="From a standby: the end of a segment that it leaves to the voters to put into the cold tier, or 0"/>
+    <field name="referredEnd" id="44" type="int64" description="From a standby: the end of a segment that it leaves to the voters to put into the cold tier, or 0"/>
   </sbe:message>
   <sbe:message name="RangeQuery" id="52" blockLength="64" description="From a peer: the range lies within one stride">
     <field name="nonce" id="1" type="int64"/>
@@ -562,8 +562,8 @@
     <field name="subjectCap" id="11" type="int32"/>
     <field name="isSubjectRevoked" id="12" type="int8"/>
     <field name="verdict" id="13" type="uint8"/>
-    <field name="sharedCap" id="14" type="int32" sinceVersion="8" description="With a verdict: the log's cap that holds for the subject, whichever of its IDs has it"/>
-    <field name="fileCap" id="15" type="int64" sinceVersion="8" description="Likewise, that of the leader's key_rates"/>
-    <field name="hasFoundersRoot" id="16" type="int8" sinceVersion="8" description="1 if the node still accepts the root that init drew"/>
+    <field name="sharedCap" id="14" type="int32" description="With a verdict: the log's cap that holds for the subject, whichever of its IDs has it"/>
+    <field name="fileCap" id="15" type="int64" description="Likewise, that of the leader's key_rates"/>
+    <field name="hasFoundersRoot" id="16" type="int8" description="1 if the node still accepts the root that init drew"/>
   </sbe:message>
 </sbe:messageSchema>

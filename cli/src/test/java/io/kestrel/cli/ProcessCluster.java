@@ -21,10 +21,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -81,12 +83,15 @@ final class ProcessCluster implements AutoCloseable {
 
     /** Formatted, running, and with every node in good standing. */
     static ProcessCluster started(int size, String... settings) {
-        ProcessCluster made = planned(size, settings);
+        return planned(size, settings).foundOrClose();
+    }
+
+    ProcessCluster foundOrClose() {
         try {
-            made.found();
-            return made;
+            found();
+            return this;
         } catch (RuntimeException | AssertionError e) {
-            made.close();
+            close();
             throw e;
         }
     }
@@ -130,6 +135,16 @@ final class ProcessCluster implements AutoCloseable {
 
     Path data(int id) {
         return folder.resolve("node-" + id);
+    }
+
+    Map<Path, Integer> hashesOfFiles(int id) throws IOException {
+        Map<Path, Integer> hashes = new TreeMap<>();
+        try (Stream<Path> files = Files.walk(data(id))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                hashes.put(file, Arrays.hashCode(Files.readAllBytes(file)));
+            }
+        }
+        return hashes;
     }
 
     /** Starts a verb against this cluster. */

@@ -16,7 +16,7 @@ class RecoveryAfterRaiseIT extends TwoReleases {
 
     @Test
     void backupThatSpansTheRaiseNeedsTheNewReleaseAndAnEarlierOneUndoesTheRaise() {
-        try (ProcessCluster cluster = startedAtOldVersion()) {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
             Path early = folder.resolve("early");
             Path spanning = folder.resolve("spanning");
             cluster.publish(1, "before\n");

@@ -8,14 +8,10 @@ import io.kestrel.client.Via;
 import io.kestrel.client.status.AdminChange;
 import io.kestrel.client.status.AdminClient;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The procedures of docs/upgrading.md under load, between this build and the one that verification/next-release makes of it. The gateways are of this build. */
@@ -75,7 +71,7 @@ class RollingUpgradeIT extends TwoReleases {
 
     @Test
     void versionIsRaisedOnlyOnceEveryMemberCanFollowAndThenStopsOlderProgramsHarmlessly() throws IOException {
-        try (ProcessCluster cluster = startedAtOldVersion();
+        try (ProcessCluster cluster = ProcessCluster.started(3);
                 Kestrel kestrel = cluster.connect(Via.UDP)) {
             String relayAddress = freeAddress();
             Run oldRelay = startRelay(cluster, OLD, relayAddress);
@@ -114,9 +110,9 @@ class RollingUpgradeIT extends TwoReleases {
             // The raise is in the last segment at first, and later only in checkpoints.
             for (int id : List.of(0, 1)) {
                 cluster.node(id).terminate().succeeds();
-                Map<Path, Integer> files = hashes(cluster.data(id));
+                Map<Path, Integer> files = cluster.hashesOfFiles(id);
                 cluster.start(id).failsWith(1, RAISED);
-                assertThat(hashes(cluster.data(id))).isEqualTo(files);
+                assertThat(cluster.hashesOfFiles(id)).isEqualTo(files);
                 start(cluster, id, NEW);
                 assertThat(cluster.metric(id, "kestrel_witnessed_starts_total")).isOne();
                 traffic.awaitMoreAcknowledged(12_000);
@@ -154,15 +150,5 @@ class RollingUpgradeIT extends TwoReleases {
 
     private static Run read(ProcessCluster cluster, int version, Object... flags) {
         return run(cluster, version, "sub", "--json", "--from=start", flags);
-    }
-
-    private static Map<Path, Integer> hashes(Path folder) throws IOException {
-        Map<Path, Integer> hashes = new TreeMap<>();
-        try (Stream<Path> files = Files.walk(folder)) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                hashes.put(file, Arrays.hashCode(Files.readAllBytes(file)));
-            }
-        }
-        return hashes;
     }
 }

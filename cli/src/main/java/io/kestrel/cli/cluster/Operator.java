@@ -100,7 +100,6 @@ public final class Operator {
 
         /**
          * The longest retention among the voters, once a majority has told theirs. The operator's own cluster file may have any other.
-         * A node of 0.2.0 tells none.
          */
         public OptionalLong retentionNs() {
             long[] told = members.voterIds().stream()

@@ -198,11 +198,14 @@ public final class NodeCommand implements Runnable {
         AddressCheck.onThisHost(cluster.nodes())
                 .ofNode(id, cluster.peerAddress(id))
                 .require();
+        Key key = options.nodeKey(keyFile);
+        if (!isFreshlyFormatted()) {
+            UpgradeCheck.requireJoinable(cluster, key);
+        }
         LossRecords records = new LossRecords(
                 options.file(), data, id, cluster.settings().cold().exists());
         mode = records.atStart(mode, trustHistory, hasNoRevocations);
         HeapNeed.NODE.require(cluster.settings(), Runtime.getRuntime().maxMemory());
-        Key key = options.nodeKey(keyFile);
         CompletableFuture<Void> stop = Termination.interceptInServer();
         boolean spins = cluster.settings().spinNs() > 0;
         // A node that returns is missed, and falls further behind with each moment, so it rehearses once it is level.

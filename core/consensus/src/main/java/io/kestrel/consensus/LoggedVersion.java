@@ -16,6 +16,12 @@ public final class LoggedVersion extends LoggedValue<Integer> {
         return Objects.requireNonNullElse(committed(), ClusterVersion.FIRST);
     }
 
+    /** For the leader that is about to write position 0, whose checkpoint then states the version. */
+    public void found(int version) {
+        clear();
+        onValue(version, 0);
+    }
+
     /** For a leader. */
     public void append(Appender appender, int version) {
         onValue(version, appender.claim(Frame.CLUSTER_VERSION, 0, version, 0));
@@ -30,6 +36,13 @@ public final class LoggedVersion extends LoggedValue<Integer> {
     public void apply(Batch record) {
         if (record.type() == Frame.CLUSTER_VERSION) {
             onValue((int) record.seq(), record.framePosition());
+        } else if (record.type() == Frame.CHECKPOINT && record.position() == 0) {
+            // Until the first checkpoint is committed, another leader may replace it.
+            clear();
+            int body = Format1.wrote(record) ? -1 : section().find(record);
+            if (body >= 0) {
+                found(record.buffer().getInt(body));
+            }
         }
     }
 

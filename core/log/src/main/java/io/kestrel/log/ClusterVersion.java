@@ -1,15 +1,16 @@
 package io.kestrel.log;
 
 /**
- * The cluster's version is the wire version that every member must speak, and so says which mandatory records the log may hold. It starts
- * at {@link #FIRST}, and only a {@link Frame#CLUSTER_VERSION} raises it. Until then, any node may go back to the earlier release.
+ * The cluster's version is the wire version that every member must speak, and so says which mandatory records the log may hold.
+ * A new log's first checkpoint states it, and only a {@link Frame#CLUSTER_VERSION} raises it. Until then, any node may go back to the
+ * earlier release.
  */
 public final class ClusterVersion {
-    /** The version of a log that has never been raised. */
+    /** The version of a log that states none. */
     public static final int FIRST = 7;
 
     /** The newest that this build can follow. It equals the version in wire.xml. */
-    public static final int NEWEST = 8;
+    public static final int NEWEST = 9;
 
     private ClusterVersion() {}
 

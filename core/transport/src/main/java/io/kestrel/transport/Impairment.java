@@ -5,13 +5,25 @@ package io.kestrel.transport;
  * privileges. All of it is off by default, as it only harms a real cluster. Turn it on in a test or a bench. See journal/switches.md.
  *
  * @param isolationSwitch the file through which a test can cut a process off; empty if there is none
+ * @param foundingVersion the version at which a new cluster starts, as if an earlier release had founded it
  */
 public record Impairment(
-        double loss, double duplication, double reordering, long delayNs, long jitterNs, String isolationSwitch) {
+        double loss,
+        double duplication,
+        double reordering,
+        long delayNs,
+        long jitterNs,
+        String isolationSwitch,
+        int foundingVersion) {
     public static final Impairment NONE = new Impairment(0, 0, 0, 0, 0);
 
     public Impairment(double loss, double duplication, double reordering, long delayNs, long jitterNs) {
-        this(loss, duplication, reordering, delayNs, jitterNs, "");
+        this(loss, duplication, reordering, delayNs, jitterNs, "", VersionRange.CURRENT.newest());
+    }
+
+    /** No trouble, but for a cluster that has yet to be raised from that version. */
+    public static Impairment foundingAt(int version) {
+        return new Impairment(0, 0, 0, 0, 0, "", version);
     }
 
     /** Whether datagrams need to be handled one by one. */

@@ -10,6 +10,7 @@ import io.kestrel.client.status.AdminChange;
 import io.kestrel.client.status.AdminClient;
 import io.kestrel.client.status.MemberChangeClient;
 import io.kestrel.client.status.NodeState;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.From;
 import io.kestrel.log.MemberChange;
 import io.kestrel.log.Memory;
@@ -198,6 +199,19 @@ final class Rig {
         await("the leader decides", () -> client.poll() >= 0 && client.ruling().isPresent());
         tool.kill();
         return client.ruling().orElseThrow();
+    }
+
+    /** Waits until the cluster's version is the newest. */
+    void raiseVersion() {
+        Program tool = outside.start("operator");
+        AdminClient client = new AdminClient(
+                tool.host(),
+                tool.host().networks().get(),
+                cluster,
+                key(Grant.Role.ADMIN, 0),
+                AdminChange.raiseVersion(ClusterVersion.NEWEST));
+        await("the version is raised", () -> client.poll() >= 0 && client.isDone());
+        tool.kill();
     }
 
     /** Restarts every node with that key. */

@@ -74,11 +74,7 @@ final class SeekRequest {
                 || (result == Place.Result.EXPIRED && from.kind() == From.Kind.POSITION);
         if (isOfOwnStream && !othersMayKnow) {
             end(new Place(
-                    result,
-                    found.batch(),
-                    found.position(),
-                    Math.max(0, found.expiredMessages()),
-                    found.hasPassedTime() == 1));
+                    result, found.batch(), found.position(), found.expiredMessages(), found.hasPassedTime() == 1));
         }
         return result;
     }

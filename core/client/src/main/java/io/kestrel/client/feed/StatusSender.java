@@ -70,7 +70,7 @@ final class StatusSender {
 
     /** Every demand repeats the last proof of a commit, so that nodes whose volumes were rolled back learn what they lack. */
     void keepProofOf(OfferDecoder offer) {
-        if (offer.commitProof() != 0 && offer.commitProof() != OfferDecoder.commitProofNullValue()) {
+        if (offer.commitProof() != 0) {
             provenCommit = offer.commit();
             commitProof = offer.commitProof();
         }

@@ -24,7 +24,7 @@ public final class ClusterFile {
     public static final String NAME = "cluster.toml";
     /** These are for tests, so a new file lists only those that are set. */
     public static final List<String> FAULT_SETTINGS =
-            List.of("loss", "duplication", "reordering", "delay", "jitter", "isolation_switch");
+            List.of("loss", "duplication", "reordering", "delay", "jitter", "isolation_switch", "founding_version");
 
     private static final Pattern ADDED_MEMBER = Pattern.compile("(\\d{1,9})=(.+)");
 

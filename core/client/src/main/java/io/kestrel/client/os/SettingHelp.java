@@ -79,6 +79,7 @@ public record SettingHelp(String name, String defaultValue, String limits, Strin
             case "reordering" -> "The share of datagrams that each process holds back, so that later ones pass them.";
             case "delay" -> "How long each process holds every datagram before it sends it.";
             case "jitter" -> "The most that is added at random to `delay`.";
+            case "founding_version" -> "The version at which a new cluster starts, for a test of an upgrade.";
             case "isolation_switch" -> "The file through which a test can cut a process off from the network.";
             default -> throw new IllegalStateException("Add the meaning of the setting " + name + " to SettingHelp.");
         };

@@ -5,6 +5,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Settings;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Impairment;
+import io.kestrel.transport.VersionRange;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -73,6 +74,7 @@ final class SettingsTable {
         all.put("delay", Quantities.formatDuration(impairment.delayNs()));
         all.put("jitter", Quantities.formatDuration(impairment.jitterNs()));
         all.put("isolation_switch", impairment.isolationSwitch());
+        all.put("founding_version", String.valueOf(impairment.foundingVersion()));
         return all;
     }
 
@@ -136,7 +138,8 @@ final class SettingsTable {
                         read("reordering", Quantities::share),
                         duration("delay", 0, MINUTE_NS),
                         duration("jitter", 0, MINUTE_NS),
-                        values.get("isolation_switch")),
+                        values.get("isolation_switch"),
+                        count("founding_version", VersionRange.CURRENT.oldest(), VersionRange.CURRENT.newest())),
                 duration("behind_after", 100 * MILLISECOND_NS, 5 * MINUTE_NS),
                 duration("gateway_timeout", 300 * MILLISECOND_NS, 60 * MINUTE_NS),
                 multicast(),

@@ -37,7 +37,8 @@ class ClusterFileTest {
     void nodesCompareEverySettingButThoseOfGatewaysAndThoseThatInjectFaults() {
         List<String> names =
                 new ArrayList<>(SettingsTable.describe(Settings.defaults(2)).keySet());
-        names.removeAll(List.of("loss", "duplication", "reordering", "delay", "jitter", "isolation_switch"));
+        names.removeAll(List.of(
+                "loss", "duplication", "reordering", "delay", "jitter", "isolation_switch", "founding_version"));
         names.remove("publish_relay");
 
         assertThat(Setting.values()).extracting(Setting::key).containsExactlyInAnyOrderElementsOf(names);

@@ -122,7 +122,7 @@ final class NodeAuth implements ReaderAuth {
             return false;
         }
         use(relay, issued, mac, nowNs);
-        if (in.ticketWord() != 0 && in.ticketWord() != ReceiptDecoder.ticketWordNullValue()) {
+        if (in.ticketWord() != 0) {
             return onTicketCheck(in, relay, from, mac, nowNs);
         }
         long keyId = in.revokedKeyId();

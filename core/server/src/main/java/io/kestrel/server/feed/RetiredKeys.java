@@ -25,11 +25,11 @@ import java.util.concurrent.TimeUnit;
  * and its holder need not renew it. So the relay shows each ticket that is in use to a node, and is told whether that node would
  * still issue it. A key from the relay's own root needs no such check, as the relay is retired with it.
  *
- * <p>Silence admits nobody: while the relay is in touch, a session begins and lasts only on one of the {@link FreshTickets}. A node of
- * 0.2.0 answers no check, so the tickets that it issues through this relay count too.
+ * <p>Silence admits nobody: while the relay is in touch, a session begins and lasts only on one of the {@link FreshTickets}. A ticket
+ * that a node issues through this relay is fresh at once.
  */
 final class RetiredKeys {
-    /** A Receipt's {@code ticketVerdict}. It is 0 in one that is about a revocation, and negative from version 7. */
+    /** A Receipt's {@code ticketVerdict}. It is 0 in one that is about a revocation. */
     static final byte STILL_ISSUED = 1;
 
     static final byte RETIRED = 2;

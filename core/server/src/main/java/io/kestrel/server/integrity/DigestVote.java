@@ -45,9 +45,6 @@ final class DigestVote {
         boolean wasReported;
         StoredRanges.Lookup stored;
 
-        /** Only asks who is there. A recovering node of wire version 7 gives no account, but does answer for a range. */
-        RangeVote.Tally rollCall;
-
         Tally(HashedSegment subject, int self) {
             this.subject = subject;
             answered.set(self);
@@ -59,7 +56,6 @@ final class DigestVote {
     private final NodeStorage storage;
     private final SegmentDigester digester;
     private final ArchiveStatusClient statusClient;
-    private final RangeVote ranges;
     private final SilenceRule silence;
     private final StoredRanges storedRanges;
     /** Whether a reader waits for a segment. */
@@ -78,9 +74,7 @@ final class DigestVote {
             SegmentDigester digester,
             LongPredicate hasReader,
             SilenceRule silence,
-            StoredRanges storedRanges,
-            RangeVote ranges) {
-        this.ranges = ranges;
+            StoredRanges storedRanges) {
         this.silence = silence;
         this.storedRanges = storedRanges;
         this.hasReader = hasReader;
@@ -108,13 +102,7 @@ final class DigestVote {
         }
         statusClient.poll();
         if (!tallies.isEmpty()) {
-            tallies.values().removeIf(tally -> {
-                boolean isOver = isOutdated(tally.subject) || conclude(tally, nowNs);
-                if (isOver && tally.rollCall != null) {
-                    tally.rollCall.close();
-                }
-                return isOver;
-            });
+            tallies.values().removeIf(tally -> isOutdated(tally.subject) || conclude(tally, nowNs));
         }
     }
 
@@ -166,12 +154,7 @@ final class DigestVote {
     /** The store is asked last, once the peers have left the question open. */
     private boolean hasHeardAllInReach(Tally tally) {
         long segment = tally.subject.segment();
-        if (!node.members().allVoters(tally.answered::get)
-                && !silence.areEnough(slot ->
-                        tally.replied.get(slot) || (tally.rollCall != null && tally.rollCall.hasReplied(slot)))) {
-            if (tally.rollCall == null) {
-                tally.rollCall = ranges.openOnFirstEpoch(segment, segment + Long.BYTES, false);
-            }
+        if (!node.members().allVoters(tally.answered::get) && !silence.areEnough(tally.replied::get)) {
             return false;
         }
         if (tally.stored == null) {

@@ -186,10 +186,6 @@ final class RangeVote {
                     && (rivals.size() >= node.members().majoritySize() || rivals.containsValue(true));
         }
 
-        boolean hasReplied(int peer) {
-            return findings.containsKey(peer);
-        }
-
         boolean isUrgent() {
             return isUrgent;
         }

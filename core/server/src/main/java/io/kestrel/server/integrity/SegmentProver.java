@@ -85,8 +85,7 @@ public final class SegmentProver implements Worker {
         this.digestVerifier = new DigestVerifier(segments, digester, node.host().memory(), network::giveWay);
         SilenceRule silence = new SilenceRule(node, leader);
         this.rangeVote = new RangeVote(node, network, storage, silence, storedRanges);
-        this.vote =
-                new DigestVote(node, network, storage, digester, jobs::containsKey, silence, storedRanges, rangeVote);
+        this.vote = new DigestVote(node, network, storage, digester, jobs::containsKey, silence, storedRanges);
         this.tailCheck = new TailCheck(node, storage, rangeVote);
         this.strideCheck = new StrideCheck(storage, rangeVote);
         this.terms = storage.terms;

@@ -44,9 +44,7 @@ public final class MemberGossip {
         } else {
             withLeader.remove(greeting.sender());
         }
-        boolean mayTell = election.hasLiveLeader(nowNs)
-                || greeting.history() == GreetingDecoder.historyNullValue()
-                || history().continues(greeting.history());
+        boolean mayTell = election.hasLiveLeader(nowNs) || history().continues(greeting.history());
         return mayTell && greeting.membersVersion() < members.committed().version() ? members.committed() : null;
     }
 

@@ -99,7 +99,7 @@ public final class PeerChannel {
     }
 
     /** The newest wire version that this node and that peer both speak; 0 until they have greeted each other. */
-    int versionWith(int peer) {
+    public int versionWith(int peer) {
         return versions[peer];
     }
 

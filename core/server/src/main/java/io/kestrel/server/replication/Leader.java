@@ -11,6 +11,7 @@ import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.log.Appender;
 import io.kestrel.log.Bottleneck;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.Counter;
 import io.kestrel.log.MemberList;
 import io.kestrel.log.StreamId;
@@ -25,6 +26,7 @@ import io.kestrel.server.sequencer.EventWriter;
 import io.kestrel.server.sequencer.QuorumSpace;
 import io.kestrel.server.sequencer.Sequencer;
 import io.kestrel.server.status.StatusService;
+import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.HeartbeatEncoder;
 import io.kestrel.transport.wire.MatchEncoder;
@@ -123,6 +125,7 @@ final class Leader implements StatusService.ReadIndex {
             boolean isFounding = replica.history().id() == 0;
             replica.replicatedState.foundStream(
                     isFounding ? StreamId.draw(node.host().random()) : StreamId.UNKNOWN);
+            replica.replicatedState.version().found(foundingVersion());
         }
         this.leadership =
                 new Leadership(epoch, replica.replicatedState.loggedStreamId(), replica.history(), replica.end());
@@ -155,6 +158,16 @@ final class Leader implements StatusService.ReadIndex {
         clock.compare(replica.chain.timeNs());
         replica.commitTo(replica.commit());
         sequencer.setTimestampsUncertain(!clock.isBorneOut(replica.chain.timeNs()));
+    }
+
+    /** The newest version that every member is known to speak. */
+    private int foundingVersion() {
+        int version =
+                Math.min(ClusterVersion.NEWEST, node.settings().impairment().foundingVersion());
+        for (int peer = 0; peer < Membership.SLOTS; peer++) {
+            version = peers.isPeer(peer) ? Math.min(version, peers.versionWith(peer)) : version;
+        }
+        return Math.max(version, VersionRange.CURRENT.oldest());
     }
 
     void onWonOnTrust() {
