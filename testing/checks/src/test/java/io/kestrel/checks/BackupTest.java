@@ -168,6 +168,23 @@ class BackupTest {
     }
 
     @Test
+    void noByteOfTheUnfinishedSegmentsLastPieceCanChangeUnnoticed() {
+        begin(5, false).publish(3);
+        backUp();
+        Site site = cluster.sites.getFirst();
+        site.wipe();
+        byte[] piece = new TreeMap<>(vault.objects()).floorEntry("unfinished/~").getValue();
+        for (int at = 0; at < piece.length; at++) {
+            piece[at] ^= 1;
+            assertThatThrownBy(() -> restore(site), "byte " + at)
+                    .isInstanceOfAny(Finding.class, KestrelException.class);
+            piece[at] ^= 1;
+            site.wipe();
+        }
+        assertThat(restore(site).wasPresent()).isFalse();
+    }
+
+    @Test
     void clusterThatHasLostMessagesCannotOverwriteTheirBackup() {
         begin(6, false).publish(10);
         cluster.world.runFor(SECOND);

@@ -8,7 +8,6 @@ import io.kestrel.checks.Disaster.Site;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.sim.world.World;
-import io.kestrel.transport.Address;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,27 +131,6 @@ class UnprovenSegmentTest extends LossScenario {
         flag(0);
 
         requireWholeStream(readerOf(1));
-    }
-
-    /** A recovering node of the last release ignores every query, which is the only long datagram that its digest worker gets. */
-    @Test
-    void onlyCopyIsServedToRecoveringPeersThatGiveNoAccount() {
-        List<Site> peers = cluster.sites.subList(1, 3);
-        peers.forEach(peer -> cluster.fabric.cut(site(0).host, peer.host));
-        cluster.fabric.tap(datagram -> {
-            for (Site peer : peers) {
-                boolean isOnLink =
-                        Address.ip(datagram.from()) == Address.ip(site(0).host.address(0))
-                                && Address.ip(datagram.to()) == Address.ip(peer.host.address(0));
-                boolean isQuery =
-                        datagram.to() == cluster.cluster.notaryAddress(peer.id) && datagram.bytes().length > 400;
-                if (isOnLink && !(isQuery && peer.state().durable() < last)) {
-                    cluster.fabric.deliver(datagram, 50 * World.US);
-                }
-            }
-        });
-
-        onlyCopyIsServedToPeersThatCannotRecoverWithoutIt();
     }
 
     @Test

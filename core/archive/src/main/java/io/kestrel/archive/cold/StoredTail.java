@@ -1,6 +1,7 @@
 package io.kestrel.archive.cold;
 
 import io.kestrel.archive.Hash;
+import io.kestrel.archive.Hasher;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
@@ -44,6 +45,8 @@ public final class StoredTail {
     private static final int KEY_ID = 2 * Integer.BYTES;
     private static final int MAC = KEY_ID + Long.BYTES;
     private static final int TRAILER_BYTES = MAC + Hash.BYTES;
+    /** In place of a key's ID, where the trailer has a plain SHA-256 of the frame. */
+    private static final long UNSIGNED = -1;
 
     /** Ends the name of a voucher. Earlier releases take one for the remains of an upload, and delete it with its segment's pieces. */
     private static final String VOUCHER_SUFFIX = ".voucher";
@@ -78,7 +81,7 @@ public final class StoredTail {
     /**
      * It knows of no piece until {@link #list} is called.
      *
-     * @param signer null for a reader that goes by checksums alone
+     * @param signer null to go by checksums alone, as a backup does, whose manifest vouches for the stream
      */
     public StoredTail(Store store, String folder, Geometry geometry, Memory memory, IndexSigner signer) {
         this.store = store;
@@ -177,9 +180,10 @@ public final class StoredTail {
         int frameBytes = codec.compress(stride, object(), 0);
         object.putInt(frameBytes, SKIPPABLE_FRAME);
         object.putInt(frameBytes + Integer.BYTES, TRAILER_BYTES - KEY_ID);
-        object.putLong(frameBytes + KEY_ID, signer.keyId());
-        object.putBytes(
-                frameBytes + MAC, signer.signObject(name, object, frameBytes).bytes());
+        object.putLong(frameBytes + KEY_ID, signer == null ? UNSIGNED : signer.keyId());
+        Hash proof =
+                signer == null ? new Hasher().hash(object, 0, frameBytes) : signer.signObject(name, object, frameBytes);
+        object.putBytes(frameBytes + MAC, proof.bytes());
         store.put(name, object, frameBytes + TRAILER_BYTES);
         readBack = readBack == null ? memory.allocate(geometry.strideBytes()) : readBack;
         // While the nodes' key changes, a node with the other key may just have written the same piece.
@@ -266,11 +270,22 @@ public final class StoredTail {
         int length = copy.get(piece.name, 0, object(), object.capacity());
         int frameBytes = length - TRAILER_BYTES;
         boolean isDecoded = frameBytes > 0
-                && (signer == null || isBelieved(piece, frameBytes, takesOtherKey))
+                && object.getInt(frameBytes) == SKIPPABLE_FRAME
+                && object.getInt(frameBytes + Integer.BYTES) == TRAILER_BYTES - KEY_ID
+                && (signer == null ? isIntact(frameBytes) : isBelieved(piece, frameBytes, takesOtherKey))
                 && codec.decompress(object, 0, frameBytes, into);
         Chain chain = new Chain(geometry);
         chain.startAt(strideOf(piece));
         return isDecoded && chain.extendThrough(into, 0, (int) (piece.end - strideOf(piece)));
+    }
+
+    /**
+     * A zstd frame has bits that do not change what it decodes to, so only a digest shows all damage. A signed piece has none, which
+     * takes both another ID and other bytes in the digest's place.
+     */
+    private boolean isIntact(int frameBytes) {
+        boolean hasDigest = new Hasher().hash(object, 0, frameBytes).equals(Hash.read(object, frameBytes + MAC));
+        return hasDigest == (object.getLong(frameBytes + KEY_ID) == UNSIGNED);
     }
 
     private boolean isBelieved(Piece piece, int frameBytes, boolean takesOtherKey) {

@@ -158,7 +158,7 @@ public final class Backup {
 
         new StoredHistories(target.store(), geometry, host.memory()).record(cut.history());
         // The tail goes first, while the nodes still have it in memory.
-        StoredTail tail = target.tail(cut, signer(key, cut));
+        StoredTail tail = target.tail(cut);
         Hash hash = copyTail(cut, nodes, tail, ofFullSegments);
         AtomicLong next = new AtomicLong(start);
         inParallel.accept(() ->

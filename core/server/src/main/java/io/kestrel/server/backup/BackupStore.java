@@ -2,7 +2,6 @@ package io.kestrel.server.backup;
 
 import io.kestrel.archive.cold.ColdReader;
 import io.kestrel.archive.cold.HistoryStore;
-import io.kestrel.archive.cold.IndexSigner;
 import io.kestrel.archive.cold.ManifestHeader;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.archive.cold.StoredTail;
@@ -50,15 +49,15 @@ public record BackupStore(Store store, Cluster cluster, Memory memory) {
     StoredStream stream(Manifest manifest) {
         Cut cut = manifest.cut();
         return new StoredStream(
-                "the backup", geometry(), segments(cut), tail(cut, null), cut.history(), manifest.start(), cut.end());
+                "the backup", geometry(), segments(cut), tail(cut), cut.history(), manifest.start(), cut.end());
     }
 
     ColdReader segments(Cut cut) {
         return HistoryStore.reader(store, geometry(), memory, cut.history());
     }
 
-    StoredTail tail(Cut cut, IndexSigner signer) {
-        return new StoredTail(store, TAIL_FOLDER, geometry(), memory, signer).list(cut.streamId(), cut.history());
+    StoredTail tail(Cut cut) {
+        return new StoredTail(store, TAIL_FOLDER, geometry(), memory, null).list(cut.streamId(), cut.history());
     }
 
     private Geometry geometry() {
