@@ -75,6 +75,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="KestrelTwinShutOut", instance="leader"}', value: 1}
 
+  - name: a rollback that is reported before a restarted leader's first scrape raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_rollbacks_reported_total{instance="leader"}', values: 0 0 _ 1}
+      - {series: 'kestrel_rollbacks_reported_total{instance="follower"}', values: 0+0x3}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="KestrelRollbackReported", instance="leader"}', value: 1}
+
   - name: damage in a cold store pages while it lasts, and warns once it is mended
     interval: 1m
     input_series:

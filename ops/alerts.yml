@@ -187,6 +187,16 @@ groups:
           summary: "Twins sent different bytes, and {{ $labels.instance }} has logged which one is shut out."
           runbook: "docs/runbook.md#a-twin-is-shut-out"
 
+      - alert: KestrelRollbackReported
+        expr: |
+          increase(kestrel_rollbacks_reported_total[1h]) > 0
+            or (kestrel_rollbacks_reported_total > 0 unless kestrel_rollbacks_reported_total offset 1h)
+            or (kestrel_rollbacks_reported_total > 0 and kestrel_uptime_seconds < 3600)
+        labels: {severity: page}
+        annotations:
+          summary: "A client says that the stream lacks acknowledged messages. The log of {{ $labels.instance }} names it."
+          runbook: "docs/runbook.md#a-client-reports-a-rollback"
+
       - alert: KestrelArchiveDamaged
         expr: |
           increase(kestrel_damaged_strides_total[1h]) > 0

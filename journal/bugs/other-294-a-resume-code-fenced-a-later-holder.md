@@ -16,7 +16,7 @@ The generation alone would not do as a code, since a freed ID and an accepted lo
 **The fix's own bug.** An independent check found that the third request gave its wait as of then, but with the earlier ticket. The gateway then counted as a round trip older than it was, and an older one could fence it.
 The wait now stays with its ticket (`FencingTest.openingThatBeganOverARoundTripEarlierDoesNotFenceADistantTakeOver`).
 
-**Still open.** The count starts again at random where no gateway is replaced: after twins, a freed ID or an accepted loss. It also does so with a client or leader of 0.2.0. Two gateways on either side of such a break share a code once in 524,288 times.
+**What that left,** until [a resume named its holder](../a-gateway-that-was-told-more.md#a-resume-names-its-holder). The count starts again at random where no gateway is replaced: after twins, a freed ID or an accepted loss. It also does so with a client or leader of 0.2.0. Two gateways on either side of such a break share a code once in 524,288 times.
 A twin's token has no room for the count, so closing the first break needs a new field in every fence and checkpoint. `Kestrel.resume(holder, firstSeq)` is exact.
 
 **Tried.** The client took its ticket's generation as its code. That closed the break at twins, but two tests of resumption failed, which was not traced.

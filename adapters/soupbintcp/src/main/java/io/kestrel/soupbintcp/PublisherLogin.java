@@ -45,8 +45,7 @@ final class PublisherLogin {
         // If there is nobody to resume, the leader says why.
         Gateway gateway = resumes ? kestrel.resume(holder, requested) : kestrel.takeOver(holder, requested);
         try {
-            PublisherName next =
-                    PublisherName.of(Kind.SESSION, name.client(), holder.generation() + 1, gateway.resumeCode());
+            PublisherName next = PublisherName.of(Kind.SESSION, gateway.holder());
             return new Opened(new Publishing(gateway, next, firstNumber(gateway.lastSequenced())));
         } catch (KestrelException e) {
             if (e instanceof UnsettledOpeningException || gateway.endedBy().orElse(null) != Failure.FENCED) {

@@ -37,6 +37,7 @@ class PublisherNameTest {
                         .mapToObj(generation -> new Holder(
                                 client,
                                 generation == 2 ? HolderQuery.Kind.GATEWAY : HolderQuery.Kind.RESUMED_GATEWAY,
+                                0,
                                 generation,
                                 CODE,
                                 0,
@@ -49,7 +50,7 @@ class PublisherNameTest {
     void nameDoesNotMatchAnotherPublisherWhoseGenerationIsUsedAgain() {
         PublisherName name = PublisherName.of(Kind.SESSION, 12, 1, CODE);
 
-        assertThat(name.isCurrent(new Holder(12, HolderQuery.Kind.GATEWAY, 1, CODE - 1, 0, 0)))
+        assertThat(name.isCurrent(new Holder(12, HolderQuery.Kind.GATEWAY, 0, 1, CODE - 1, 0, 0)))
                 .isFalse();
     }
 

@@ -1,12 +1,12 @@
 package io.kestrel.client;
 
-import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.LivenessProber;
 import io.kestrel.client.publish.NodeSession;
 import io.kestrel.client.publish.Outbox;
 import io.kestrel.client.publish.UplinkLimit;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.CloseGuard;
+import io.kestrel.transport.Grant;
 import io.kestrel.transport.HolderQuery;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -67,7 +67,7 @@ public final class Connection implements AutoCloseable {
     private final LivenessProber prober = new LivenessProber();
     private final Socket.Listener receiver = this::onDatagram;
     private final int maxPayloadBytes;
-    private final boolean hasNodesKeyId;
+    private final Grant grant;
 
     /** The present sessions of {@link #members}, at hand for each poll. */
     private NodeSession[] lines = {};
@@ -88,7 +88,7 @@ public final class Connection implements AutoCloseable {
         this.socket = network.open(0);
         Wire wire = new Wire(cluster.settings().datagramBytes());
         this.maxPayloadBytes = cluster.settings().geometry().maxPayloadBytes();
-        this.hasNodesKeyId = Key.isNodesId(key.grant().keyId());
+        this.grant = key.grant();
         this.requests = new RequestTracker(host, key.grant(), options, maxPayloadBytes);
         this.presence = new PresenceSender(wire, socket, requests.publishers, leader, clock.nanoTime());
         this.uplink = new UplinkLimit(options.timeoutNs());
@@ -123,7 +123,7 @@ public final class Connection implements AutoCloseable {
         if (Key.isNodesId(keyId)) {
             throw new KestrelException("The nodes' own key cannot be revoked.");
         }
-        return command(Request.REVOKE, hasNodesKeyId ? Request.FROM_RESERVE : 0, keyId);
+        return command(Request.REVOKE, Key.isNodesId(grant.keyId()) ? Request.FROM_RESERVE : 0, keyId);
     }
 
     /** Sends, receives and calls the listeners. Returns 0 if there was nothing to do. If a listener throws, the next poll goes on with the outcome after. */
@@ -267,11 +267,6 @@ public final class Connection implements AutoCloseable {
         }
     }
 
-    /** Whether the cluster is known to have accepted a loss of messages at some time. */
-    boolean hasSeenLoss() {
-        return leader.history != 0;
-    }
-
     long history() {
         return leader.history;
     }
@@ -321,6 +316,13 @@ public final class Connection implements AutoCloseable {
     CompletableFuture<Long> askHolder(int client, long query) {
         touch();
         return requests.commands.ask(Request.ASK_HOLDER, client, query);
+    }
+
+    /** Has the leader raise an alert. Messages leave room in the outbox for the first such report. */
+    void reportRollback(int client, long lostSeq) {
+        if (requests.outbox.hasRoomForControl()) {
+            var _ = askHolder(client, HolderQuery.rollbackReport(lostSeq));
+        }
     }
 
     /** Has the next poll send what that publisher owes. */
@@ -427,6 +429,9 @@ public final class Connection implements AutoCloseable {
                 haveMembersChanged |= members.onMembersWord(line, value, answered);
             } else if (kind == Answer.LEADING) {
                 onLeading(line, (int) value);
+            } else if (kind == Answer.HOLDER && line.isAskedForProof) {
+                // A majority follows a leader of an earlier epoch, so the nodes were rolled back.
+                leader.startOver(lines);
             } else if (pipe == leader.pipe) {
                 onAnswer(kind, answered, value);
             }
@@ -436,6 +441,11 @@ public final class Connection implements AutoCloseable {
 
     private void onLeading(NodeSession line, int leaderEpoch) {
         KnownLeader.Change change = leader.onLeading(line, leaderEpoch);
+        line.isAskedForProof = false;
+        if (change == KnownLeader.Change.EARLIER_LEADER) {
+            line.askForProof(leaderEpoch, grant);
+            return;
+        }
         if (change == KnownLeader.Change.NEW_LEADER) {
             requests.onNewLeader();
             presence.onNewLeader();

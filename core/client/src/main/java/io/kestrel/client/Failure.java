@@ -11,7 +11,7 @@ public enum Failure {
     AFTER_GAP(true, "the message before it was refused; send that one again first"),
     LOST(
             true,
-            "the cluster has lost part of the stream, perhaps with messages of this client that it had acknowledged, and has ended every publisher; reconcile them, then open the client ID again, unless this publisher had been replaced, and go on from its last number"),
+            "the cluster has lost part of the stream, perhaps with messages of this client that it had acknowledged; reconcile them, then open the client ID again, unless this publisher had been replaced, and go on from its last number"),
     /** Ends every publisher of a connection, and any that is opened on it later. */
     OTHER_STREAM(
             false,

@@ -1,7 +1,6 @@
 package io.kestrel.client;
 
 import io.kestrel.log.Topic;
-import io.kestrel.transport.Open;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -31,9 +30,6 @@ import java.util.concurrent.TimeUnit;
  * number is free, the message stays unknown, as a successor may be sending it.
  */
 public final class Gateway {
-    /** A {@link #resumeCode} has so many bits. It follows that of the gateway which this one replaced, and is otherwise random. */
-    public static final int RESUME_CODE_BITS = Open.RESUME_CODE_BITS;
-
     private final GatewayWorker gatewayWorker;
     private final GatewayState gatewayState;
     private final long topic;
@@ -85,10 +81,13 @@ public final class Gateway {
         return gatewayWorker.endOf(gatewayState);
     }
 
-    /** What to give {@link Kestrel#resume}. It waits and throws as {@link #lastSequenced} does. */
-    public int resumeCode() {
+    /**
+     * Names this gateway's opening and its last number, for {@link Kestrel#resume}. A gateway that has resumed another
+     * has a holder of its own, so save that one. This call waits and throws as {@link #lastSequenced} does.
+     */
+    public Holder holder() {
         gatewayWorker.awaitOpen(gatewayState);
-        return gatewayState.resumeCode();
+        return gatewayWorker.holderOf(gatewayState);
     }
 
     /**

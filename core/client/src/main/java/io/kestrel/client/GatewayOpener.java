@@ -24,7 +24,10 @@ final class GatewayOpener {
 
     private record TimeRequest(GatewayState gatewayState, long timeNs) {}
 
-    private record Question(int client, long query, CompletableFuture<Long> answer) {
+    /** The value of a leader's answer, and the history in which it leads. */
+    private record Reply(long value, long history) {}
+
+    private record Question(int client, long query, CompletableFuture<Reply> answer) {
         void abandon() {
             answer.completeExceptionally(new KestrelException("This client has ended."));
         }
@@ -87,16 +90,17 @@ final class GatewayOpener {
     /** Any thread that may block. */
     Holder holder(int client) {
         long askedNs = clock.nanoTime();
-        CompletableFuture<Long> fence = ask(client, HolderQuery.FENCE);
-        CompletableFuture<Long> lastSeq = ask(client, HolderQuery.LAST_SEQ);
+        CompletableFuture<Reply> fence = ask(client, HolderQuery.FENCE);
+        CompletableFuture<Reply> lastSeq = ask(client, HolderQuery.LAST_SEQ);
         try {
-            long value = fence.join();
+            long value = fence.join().value();
             return new Holder(
                     client,
                     HolderQuery.kind(value),
+                    fence.join().history(),
                     HolderQuery.generation(value),
                     HolderQuery.resumeCode(value),
-                    lastSeq.join(),
+                    lastSeq.join().value(),
                     askedNs);
         } catch (CompletionException _) {
             Rejection claimed = diagnosis.rejection();
@@ -174,7 +178,7 @@ final class GatewayOpener {
         return count;
     }
 
-    private CompletableFuture<Long> ask(int client, long query) {
+    private CompletableFuture<Reply> ask(int client, long query) {
         Question question = new Question(client, query, new CompletableFuture<>());
         if (!handOver.offer(question, questions)) {
             question.abandon();
@@ -190,7 +194,7 @@ final class GatewayOpener {
             var _ = connection.askHolder(question.client, question.query).whenComplete((value, closed) -> {
                 unansweredQuestions--;
                 if (closed == null) {
-                    question.answer.complete(value);
+                    question.answer.complete(new Reply(value, connection.history()));
                 } else {
                     question.abandon();
                 }

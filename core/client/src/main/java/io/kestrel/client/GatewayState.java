@@ -1,7 +1,6 @@
 package io.kestrel.client;
 
-import io.kestrel.client.publish.FenceRequest;
-import io.kestrel.transport.Open;
+import io.kestrel.transport.HolderQuery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +40,6 @@ final class GatewayState implements Publisher.Listener {
     private volatile long wantedTimeNs = Publisher.NO_TIME;
     private volatile boolean hasOpened;
     private volatile long lastSequenced;
-    private volatile int resumeCode;
 
     /** It adds itself to {@code overdue} when it needs {@link #pollOverdue}. */
     GatewayState(int client, boolean twin, FenceRequest fenceRequest, Set<GatewayState> overdue) {
@@ -77,8 +75,17 @@ final class GatewayState implements Publisher.Listener {
         return lastSequenced;
     }
 
-    int resumeCode() {
-        return resumeCode;
+    /** For any thread, once it has opened. Nothing changes the opening's fields after {@link #hasOpened} is set. */
+    Holder holder(long nowNs) {
+        HolderQuery.Kind lone = fenceRequest.resumes() ? HolderQuery.Kind.RESUMED_GATEWAY : HolderQuery.Kind.GATEWAY;
+        return new Holder(
+                client,
+                twin ? HolderQuery.Kind.TWINS : lone,
+                fenceRequest.history,
+                fenceRequest.generation,
+                twin ? 0 : fenceRequest.ownCode,
+                lastSequenced,
+                nowNs);
     }
 
     /**
@@ -127,7 +134,6 @@ final class GatewayState implements Publisher.Listener {
             return false;
         }
         lastSequenced = publisher.lastSequenced();
-        resumeCode = Open.resumeCode(publisher.token);
         hasOpened = fenceRequest.obstacle == null;
         endOpening(fenceRequest.obstacle);
         return true;

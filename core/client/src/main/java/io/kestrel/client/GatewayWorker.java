@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.log.Topic;
 import io.kestrel.log.os.LentMemory;
 import io.kestrel.transport.Host;
@@ -134,6 +133,11 @@ final class GatewayWorker implements Worker {
     Holder holder(int client) {
         requireMayBlock();
         return opener.holder(client);
+    }
+
+    /** Any thread, once that gateway has opened. */
+    Holder holderOf(GatewayState gatewayState) {
+        return gatewayState.holder(clock.nanoTime());
     }
 
     /** Any thread. */

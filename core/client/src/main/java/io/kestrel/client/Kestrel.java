@@ -4,7 +4,6 @@ import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.os.MemberWatch;
-import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.log.StreamId;
@@ -100,7 +99,7 @@ public final class Kestrel implements AutoCloseable {
      * the gateway, as each takes about a kilobyte until this client is closed.
      */
     public Gateway gateway(int client) {
-        return open(client, false, 0, FenceRequest.ANEW);
+        return open(client, false, 0);
     }
 
     /**
@@ -108,19 +107,7 @@ public final class Kestrel implements AutoCloseable {
      * and {@link Gateway#lastSequenced} throws.
      */
     public Gateway gateway(int client, long firstSeq) {
-        return open(client, false, firstSeq, FenceRequest.ANEW);
-    }
-
-    /**
-     * As {@link #gateway(int, long)}, in the place of the gateway that had that {@link Gateway#resumeCode}, and with the
-     * same code. If any other has taken the client ID since, that one keeps it, and {@link Gateway#lastSequenced} throws.
-     * It also throws, with other words, if the cluster has no record of the ID.
-     */
-    public Gateway resume(int client, long firstSeq, int resumeCode) {
-        if (resumeCode >>> Gateway.RESUME_CODE_BITS != 0) {
-            throw new IllegalArgumentException(resumeCode + " is no gateway's resume code.");
-        }
-        return open(client, false, firstSeq, resumeCode);
+        return open(client, false, firstSeq);
     }
 
     /**
@@ -134,18 +121,25 @@ public final class Kestrel implements AutoCloseable {
 
     /**
      * As {@link #gateway(int, long)}, but only from that holder. If the client ID has been opened since, this gateway fences nobody,
-     * and ends as {@link Failure#FENCED}. It counts as having begun when the holder was asked for.
+     * and ends as {@link Failure#FENCED}. If the cluster has lost part of the stream since, it ends as
+     * {@link Failure#LOST}. It counts as having begun when the holder was asked for.
      */
     public Gateway takeOver(Holder from, long firstSeq) {
-        return open(from, firstSeq, FenceRequest.ANEW);
+        return open(from.client(), false, FenceRequest.takingOver(from, firstSeq));
     }
 
     /**
-     * As {@link #resume(int, long, int)} with that holder's code, on the terms of {@link #takeOver}. If a change of leader leaves it unknown
-     * whether the one opening since was this gateway's, it ends as {@link Failure#OPEN_AGAIN}; ask for the holder again.
+     * As {@link #takeOver}, but in that gateway's place: a standby that began to open after that one still counts as
+     * newer. {@link Gateway#lastSequenced} throws {@link NotResumedException} if the ID is no longer that gateway's.
+     *
+     * <p>If a change of leader leaves it unknown whether the one opening since was this gateway's, it ends as
+     * {@link Failure#OPEN_AGAIN}; ask for the holder again.
      */
     public Gateway resume(Holder holder, long firstSeq) {
-        return open(holder, firstSeq, holder.resumeCode());
+        return open(
+                holder.client(),
+                false,
+                FenceRequest.resuming(holder, firstSeq, host.clock().nanoTime()));
     }
 
     /**
@@ -155,7 +149,7 @@ public final class Kestrel implements AutoCloseable {
      * This client's twins share a second connection and thread.
      */
     public Gateway twin(int client) {
-        return open(client, true, 0, FenceRequest.ANEW);
+        return open(client, true, 0);
     }
 
     /**
@@ -288,14 +282,8 @@ public final class Kestrel implements AutoCloseable {
         }
     }
 
-    private Gateway open(int client, boolean twin, long firstSeq, int resumeCode) {
-        return open(client, twin, new FenceRequest(host.clock().nanoTime(), firstSeq, resumeCode));
-    }
-
-    private Gateway open(Holder holder, long firstSeq, int resumeCode) {
-        FenceRequest fenceRequest = new FenceRequest(holder.askedNs(), firstSeq, resumeCode);
-        fenceRequest.onlyGeneration = holder.generation();
-        return open(holder.client(), false, fenceRequest);
+    private Gateway open(int client, boolean twin, long firstSeq) {
+        return open(client, twin, new FenceRequest(host.clock().nanoTime(), firstSeq, FenceRequest.ANEW));
     }
 
     private synchronized Gateway open(int client, boolean twin, FenceRequest fenceRequest) {

@@ -13,7 +13,9 @@ final class KnownLeader {
         NONE,
         /** The same leader has announced itself in a new session. */
         NEW_PIPE,
-        NEW_LEADER
+        NEW_LEADER,
+        /** A leader of an earlier epoch, which has been replaced unless the nodes were rolled back. */
+        EARLIER_LEADER
     }
 
     /** Null if none is known. */
@@ -50,7 +52,7 @@ final class KnownLeader {
             return Change.NONE;
         }
         if (order < 0 || (order == 0 && from.pipe() == pipe)) {
-            return Change.NONE;
+            return order < 0 && from.history == history ? Change.EARLIER_LEADER : Change.NONE;
         }
         withoutPipe = null;
         history = from.history;
@@ -59,6 +61,14 @@ final class KnownLeader {
         line = from;
         pipe = from.pipe();
         return order > 0 ? Change.NEW_LEADER : Change.NEW_PIPE;
+    }
+
+    /** Forgets the epoch, and has every node announce itself in a new session. The history and the stream stay. */
+    void startOver(NodeSession[] members) {
+        epoch = 0;
+        line = null;
+        pipe = null;
+        Arrays.stream(members).forEach(NodeSession::close);
     }
 
     /** Whether another node than {@link #line} may lead: that one has stopped answering, or one without a pipe has spoken since. */

@@ -35,16 +35,21 @@ final class MessageSettler {
         boolean mayBeOwn = !publisher.twin || (kind == Answer.OWN_COPY && !outbox.firstWasSentOnce());
         if (kind == Answer.LOST || publisher.precedesLoss()) {
             publisher.end(Failure.LOST);
+        } else if (lastSeqAtMost(publisher, seq, kind, value) < publisher.lastSequenced()) {
+            publisher.onRollback();
         }
         boolean isEnd =
                 kind == Answer.FENCED || kind == Answer.LOST || kind == Answer.SHUT_OUT || kind == Answer.OPEN_AGAIN;
-        Failure failure = isEnd ? onEnded(publisher, at, kind, value) : failureOf(publisher, at, kind, value);
+        boolean isTurnedDown = kind == Answer.GAP || kind == Answer.FULL;
+        Failure failure = isEnd || (isTurnedDown && publisher.state() == Publisher.State.LOST)
+                ? onEnded(publisher, at, kind, value)
+                : failureOf(publisher, at, kind, value);
         if (publisher.twin) {
             twins.onAnswered(publisher, at, kind);
         } else if (failure != null) {
             onFailure(publisher, at, failure, reported);
         }
-        if (kind == Answer.GAP || kind == Answer.FULL) {
+        if (isTurnedDown) {
             long lastSeq = kind == Answer.GAP ? value : seq - 1;
             publisher.onSequencedThrough(lastSeq);
             if (publisher.twin) {
@@ -102,7 +107,21 @@ final class MessageSettler {
             return why;
         }
         boolean isOnlySender = !publisher.twin && outbox.has(at, Outbox.NEW);
-        return isOnlySender && Request.seq(ring, at) > lastSeq ? Failure.LOST : Failure.INTERRUPTED;
+        // After a rollback the operator may yet put the latest folders back, and those may have the message.
+        return publisher.precedesLoss() && isOnlySender && Request.seq(ring, at) > lastSeq
+                ? Failure.LOST
+                : Failure.INTERRUPTED;
+    }
+
+    /** The highest that the client's last number can have been when the leader gave that answer to that message. */
+    private static long lastSeqAtMost(Publisher publisher, long seq, Answer kind, long value) {
+        return switch (kind) {
+            case GAP, FENCED, SHUT_OUT, OPEN_AGAIN -> value;
+            case SEQUENCED -> seq - 1;
+            // A twin is also told so if there is no room to shut it out.
+            case FULL -> publisher.twin ? Long.MAX_VALUE : seq - 1;
+            default -> Long.MAX_VALUE;
+        };
     }
 
     /** What that answer proves of the oldest request, a message. Null if it is in the stream. */

@@ -52,8 +52,11 @@ final class OpenRequests {
         boolean wasResent = !outbox.firstWasSentOnce();
         outbox.removeFirst();
         publisher.opening.onAnswer(kind, ticket, value, wasResent);
-        if (kind == Answer.RACED && publisher.opening.isOvertaken(value)) {
-            publisher.end(publisher.opening.mayBeOwnFence(value) ? Failure.OPEN_AGAIN : Failure.FENCED);
+        if (kind == Answer.RACED && publisher.opening.expectsOtherHistory(publisher.history())) {
+            publisher.opening.isNotResumed = publisher.opening.resumes();
+            publisher.end(Failure.LOST);
+        } else if (kind == Answer.RACED && publisher.opening.isOvertaken(value)) {
+            onOvertaken(publisher, value);
         } else if (kind == Answer.RACED && publisher.wantsToOpen(clock.nanoTime())) {
             add(publisher, value);
             return;
@@ -77,9 +80,26 @@ final class OpenRequests {
             }
             case OPEN_AGAIN -> publisher.end(Failure.OPEN_AGAIN);
             case LOST -> publisher.end(Failure.LOST);
-            case GAP -> publisher.onOpeningRefused(publisher.whySkipsAhead(value));
+            case GAP -> {
+                if (value < publisher.lastSequenced()) {
+                    publisher.onRollback();
+                } else {
+                    publisher.onOpeningRefused(publisher.whySkipsAhead(value));
+                }
+            }
             case FULL -> publisher.onOpeningRefused(ARCHIVE_FULL);
             default -> publisher.onOpeningRefused(grant.isNarrow() ? TABLE_FULL : ONLY_RESERVE_LEFT);
+        }
+    }
+
+    /** That ticket has another generation than the one holder which the opening may displace. */
+    private static void onOvertaken(Publisher publisher, long ticket) {
+        if (publisher.opening.showsRollback(ticket)) {
+            publisher.onRollback();
+        } else if (Open.generation(ticket) == 0 && publisher.opening.resumes()) {
+            publisher.end(Failure.OPEN_AGAIN, NOTHING_TO_RESUME);
+        } else {
+            publisher.end(publisher.opening.mayBeOwnFence(ticket) ? Failure.OPEN_AGAIN : Failure.FENCED);
         }
     }
 }

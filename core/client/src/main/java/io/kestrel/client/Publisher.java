@@ -1,7 +1,6 @@
 package io.kestrel.client;
 
 import io.kestrel.client.publish.Credit;
-import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.OfferedNumbers;
 import io.kestrel.client.publish.Outbox;
 import io.kestrel.log.Topic;
@@ -59,7 +58,7 @@ public final class Publisher {
         OPEN,
         /** A publisher that began to open after this one has the client ID, or this one is a twin that has been shut out. */
         FENCED,
-        /** The cluster has accepted a loss, which ends every publisher. Messages that it had acknowledged may be gone. */
+        /** The cluster has accepted a loss, or was rolled back. Messages that it had acknowledged may be gone. */
         LOST,
         /** The cluster would not hand over the client ID, as when it has no room, or it has revoked the key. */
         REFUSED,
@@ -92,7 +91,6 @@ public final class Publisher {
 
     private State state = State.OPENING;
     private volatile Failure endedBy;
-    private long openedInHistory;
     private long lastSequenced;
     private long highestOffered;
     /** A copy of any number up to this one may still be on its way, though a leader has turned another down. */
@@ -114,6 +112,7 @@ public final class Publisher {
         this.client = client;
         this.twin = twin;
         this.opening = opening;
+        this.lastSequenced = opening.knownLastSeq();
         this.outcomes = new OutcomeQueue(this, listener);
     }
 
@@ -316,8 +315,9 @@ public final class Publisher {
 
     void onOpened(long lastSeq, int generation) {
         state = state == State.OPENING ? State.OPEN : state;
-        openedInHistory = connection.history();
-        token = twin ? Open.twinToken(generation, openedInHistory) : token;
+        opening.history = history();
+        token = twin ? Open.twinToken(generation, history()) : token;
+        opening.ownCode = Open.resumeCode(token);
         opening.obstacle = null;
         opening.deadlineNs = Long.MAX_VALUE;
         opening.generation = generation;
@@ -336,7 +336,20 @@ public final class Publisher {
 
     /** Once open: whether the cluster is known to have accepted a loss since. The {@link #state} shows that only once a message is answered, or the time is asked for. */
     public boolean precedesLoss() {
-        return connection.history() != openedInHistory;
+        return history() != opening.history;
+    }
+
+    /** The ID of the history in which the connection's leader is. */
+    long history() {
+        return connection.history();
+    }
+
+    /** A leader lacks what this publisher was told is sequenced, and no operator has accepted that loss. */
+    void onRollback() {
+        if (endedBy == null) {
+            end(Failure.LOST);
+            connection.reportRollback(client, lastSequenced);
+        }
     }
 
     /** Whether an offer that the connection has room for would be taken, or turned down for good. */
@@ -360,14 +373,14 @@ public final class Publisher {
     /** What to say of a number that skips ahead of that one. */
     String whySkipsAhead(long lastSeq) {
         String loss = ", and earlier ones may be among the acknowledged messages that the cluster has lost";
-        return Failure.SKIPS_AHEAD.reason() + (connection.hasSeenLoss() ? loss : "") + "; the client's next number is "
+        return Failure.SKIPS_AHEAD.reason() + (history() != 0 ? loss : "") + "; the client's next number is "
                 + (lastSeq + 1);
     }
 
     /** What to say of an opening that was told that another has the ID. */
     String whyFenced() {
         String loss = ", unless it is only the record of this one that the cluster has lost";
-        return Failure.FENCED.reason() + (opening.resumes() && connection.hasSeenLoss() ? loss : "");
+        return Failure.FENCED.reason() + (opening.resumes() && history() != 0 ? loss : "");
     }
 
     void onSequencedThrough(long seq) {

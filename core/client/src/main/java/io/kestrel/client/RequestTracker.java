@@ -1,7 +1,6 @@
 package io.kestrel.client;
 
 import io.kestrel.client.publish.Credit;
-import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.client.publish.Outbox;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Ring;

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Timeout;
 class ResendQueueTest {
     private static final Content CONTENT = new Content(Topic.NONE, new byte[1]);
 
-    private final Publisher publisher = new Publisher(null, 0, 1, true, null, null);
+    private final Publisher publisher = new Publisher(null, 0, 1, true, new FenceRequest(0, 0, -1), null);
 
     /** It takes a fraction of a second, and a walk of the queue for each number would take an hour. */
     @Test

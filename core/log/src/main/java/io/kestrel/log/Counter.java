@@ -117,6 +117,7 @@ public enum Counter {
             "The retention that this node has in force; or its setting, while it has no record of an earlier one."),
     VOTERS_LEAVING(
             "1 while this node does not know that a voter's removal is committed, so that a unanimous election needs that voter."),
+    ROLLBACKS_REPORTED("Clients that told this leader that the stream lacks what they had been told is sequenced."),
     ;
 
     private final String help;

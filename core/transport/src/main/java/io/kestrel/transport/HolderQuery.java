@@ -21,6 +21,16 @@ public final class HolderQuery {
 
     private HolderQuery() {}
 
+    /** As {@link #FENCE}, and tells the leader that it lacks that number, which the client was told is sequenced. */
+    public static long rollbackReport(long lostSeq) {
+        return -lostSeq;
+    }
+
+    /** The number in a {@link #rollbackReport}; not positive for any other query. */
+    public static long lostSeq(long query) {
+        return -query;
+    }
+
     public static long encode(Kind kind, int generation, int resumeCode) {
         return ((long) kind.ordinal() << FIELD_BITS | generation) << FIELD_BITS | resumeCode;
     }

@@ -5,6 +5,7 @@ import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Failure;
+import io.kestrel.client.Holder;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient;
@@ -18,7 +19,9 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
@@ -307,21 +310,42 @@ class FencingTest {
 
     @Test
     void gatewaysThatReplaceEachOtherNeverShareAResumeCode() {
-        assertThat(resumeCodesOfManyGateways(() -> {})).doesNotHaveDuplicates();
+        assertThat(resumeCodesOfManyGateways()).doesNotHaveDuplicates();
+    }
+
+    /** Twins break the count of codes, so among 3,000 gateways about eight pairs have the same. */
+    @Test
+    void resumptionDoesNotFenceALaterHolderThatHasItsResumeCode() {
+        Map<Integer, Holder> byCode = new HashMap<>();
+        int pairs = 0;
+        for (int i = 0; i < 3000; i++) {
+            second.awaitOpen(second.client.twin(1));
+            Caller later = first.awaitOpen(first.client.gateway(1));
+            Holder earlier = byCode.put(later.resumeCode(), later.holder());
+            if (earlier != null) {
+                pairs++;
+                assertThat(second.publish(second.client.resume(earlier), "stale"))
+                        .isEqualTo(new Outcome.Refused(Outcome.NO_SEQ, Failure.FENCED.reason()));
+                assertThat(first.publish(later, "live")).isInstanceOf(Outcome.Sequenced.class);
+            }
+        }
+        assertThat(pairs).isPositive();
     }
 
     @Test
-    @KnownIssue("other-294")
-    void gatewaysShareNoResumeCodeThoughTwinsHaveHadTheIdBetweenThem() {
-        assertThat(resumeCodesOfManyGateways(() -> second.awaitOpen(second.client.twin(1))))
-                .doesNotHaveDuplicates();
+    void eachResumedGatewayIsResumedFromItsOwnHolder() {
+        Caller gateway = first.client.gateway(1);
+        for (long seq = 1; seq <= 3; seq++) {
+            assertThat(first.publish(gateway, "next")).matches(Outcome.Sequenced.class::isInstance);
+            assertThat(gateway.holder().lastSequenced()).isEqualTo(seq);
+            gateway = first.client.resume(gateway.holder());
+        }
     }
 
     /** Among so many random codes, about eight pairs would be equal. */
-    private List<Integer> resumeCodesOfManyGateways(Runnable beforeEach) {
+    private List<Integer> resumeCodesOfManyGateways() {
         List<Integer> codes = new ArrayList<>();
         while (codes.size() < 3000) {
-            beforeEach.run();
             codes.add(first.awaitOpen(first.client.gateway(1)).resumeCode());
         }
         return codes;

@@ -49,7 +49,7 @@ class RollbackBesideReaderTest extends LossScenario {
     }
 
     @Test
-    @KnownIssue("loss-610")
+    @Assumption("No unannounced rollback")
     void votersDoNotGoOnFromLessThanAGatewayWasTold() {
         goOnFromSnapshots(false);
         cluster.relay.kill();

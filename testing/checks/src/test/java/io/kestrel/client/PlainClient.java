@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.kestrel.client.publish.FenceRequest;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.log.StreamId;
@@ -48,8 +47,12 @@ public final class PlainClient {
             return gatewayState.mayFence();
         }
 
+        public Holder holder() {
+            return gatewayWorker.holderOf(gatewayState);
+        }
+
         public int resumeCode() {
-            return gatewayState.resumeCode();
+            return holder().resumeCode();
         }
 
         public long lastSequenced() {
@@ -98,16 +101,28 @@ public final class PlainClient {
         return open(client, false, firstSeq, FenceRequest.ANEW);
     }
 
+    /** As a client of an earlier release resumes, by the code alone. */
     public Caller resume(Caller earlier) {
-        return open(earlier.gatewayState.client, false, 0, earlier.gatewayState.resumeCode());
+        return open(earlier.gatewayState.client, false, 0, earlier.resumeCode());
     }
 
-    /** As {@link Kestrel#takeOver}, or as {@link Kestrel#resume(Holder, long)}. */
+    /** As {@link Kestrel#resume}. */
+    public Caller resume(Holder holder) {
+        return open(holder, FenceRequest.resuming(holder, 0, host.clock().nanoTime()));
+    }
+
+    /** As {@link Kestrel#takeOver}, or as {@link Kestrel#resume}. */
     public Caller replace(Caller holder, int generation, boolean resumes) {
-        int code = resumes ? holder.gatewayState.resumeCode() : FenceRequest.ANEW;
-        FenceRequest fenceRequest = new FenceRequest(host.clock().nanoTime(), 0, code);
-        fenceRequest.onlyGeneration = generation;
-        return new Caller(gatewayWorker.open(holder.gatewayState.client, false, fenceRequest));
+        Holder own = holder.holder();
+        Holder named = new Holder(
+                own.client(),
+                own.kind(),
+                own.history(),
+                generation,
+                own.resumeCode(),
+                0,
+                host.clock().nanoTime());
+        return resumes ? resume(named) : open(named, FenceRequest.takingOver(named, 0));
     }
 
     public Caller twin(int client) {
@@ -116,6 +131,10 @@ public final class PlainClient {
 
     public void close() {
         gatewayWorker.end(Failure.CLOSED.reason());
+    }
+
+    private Caller open(Holder holder, FenceRequest fenceRequest) {
+        return new Caller(gatewayWorker.open(holder.client(), false, fenceRequest));
     }
 
     private Caller open(int client, boolean twin, long firstSeq, int resumeCode) {

@@ -7,12 +7,14 @@ import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.Answer;
+import io.kestrel.transport.Grant;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.PresencePace;
+import io.kestrel.transport.Request;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
@@ -57,6 +59,9 @@ public final class NodeSession {
     public long streamId;
     /** Null unless the node has sent, in this session, a mandatory answer that this client does not know. Then it says which. */
     public String refusedAnswer;
+
+    /** Whether the node has been asked, in this session, to prove that it leads. */
+    public boolean isAskedForProof;
 
     /** By the node's {@code gateway_timeout} if it has told that, and otherwise by this client's. */
     public long presenceGapNs;
@@ -229,6 +234,17 @@ public final class NodeSession {
         return false;
     }
 
+    /** Asks a question that the node answers only once a majority has confirmed that it leads that epoch. */
+    public void askForProof(int epoch, Grant grant) {
+        if (grant.mayPublishAs(grant.firstClient()) && pipe.writable() >= 2 * Request.HEADER_BYTES) {
+            Request.putHeader(pipe.out(), pipe.written(), Request.BEGIN, epoch, 0, 0, 0);
+            pipe.write(Request.HEADER_BYTES);
+            Request.putHeader(pipe.out(), pipe.written(), Request.ASK_HOLDER, grant.firstClient(), 0, 0, 0);
+            pipe.write(Request.HEADER_BYTES);
+            isAskedForProof = true;
+        }
+    }
+
     /** Until then it neither holds a place at the node nor asks for one. */
     void stayAwayUntil(long untilNs) {
         awayUntilNs = untilNs;
@@ -352,6 +368,7 @@ public final class NodeSession {
         session = opened;
         history = 0;
         refusedAnswer = null;
+        isAskedForProof = false;
         memberWords.clear();
         folderWords.clear();
         udp = new UdpPipe(opened, wire, socket, out, in, true);

@@ -43,6 +43,19 @@ final class AccessLog {
                 lastSeq);
     }
 
+    /** A report is only its client's word, so it names the key, and shares the fences' limit. */
+    void onRollbackReport(int client, long lostSeq, long keyId, long nowNs) {
+        if (lines.available(nowNs) > 0) {
+            lines.spend(1);
+            LOG.error(
+                    "Key {} reports that message {} of client {} was acknowledged, and is no longer in the stream. If the"
+                            + " voters' volumes were rolled back, stop the nodes, and put the latest folders back or accept the loss",
+                    describe(keyId),
+                    lostSeq,
+                    client);
+        }
+    }
+
     void onRevocation(long revokedKeyId, long keyId) {
         LOG.info("Key {} revokes key {}", describe(keyId), describe(revokedKeyId));
     }

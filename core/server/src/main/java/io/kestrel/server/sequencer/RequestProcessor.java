@@ -170,6 +170,10 @@ public final class RequestProcessor {
         value = 0;
         if (!Request.isMessage(type)) {
             if (type == Request.ASK_HOLDER) {
+                if (HolderQuery.lostSeq(seq) > 0) {
+                    counters.increment(Counter.ROLLBACKS_REPORTED);
+                    accessLog.onRollbackReport(id, HolderQuery.lostSeq(seq), keyId, nowNs);
+                }
                 value = describeHolder(clients.get(id), seq);
                 return Answer.HOLDER;
             }

@@ -1,4 +1,4 @@
-package io.kestrel.client.publish;
+package io.kestrel.client;
 
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Answer;
@@ -10,11 +10,11 @@ import java.util.concurrent.TimeUnit;
  * One publisher's asking for its client ID. The first request only fetches a ticket, and the next takes the ID over on
  * the terms that {@link Open} describes.
  */
-public final class FenceRequest {
+final class FenceRequest {
     /** A ticket is good for this long, and for twice as long as it took to get, so that a slow cluster can be opened too. */
     private static final long TICKET_NS = TimeUnit.SECONDS.toNanos(1);
 
-    public static final int ANEW = -1;
+    static final int ANEW = -1;
 
     private final long beganNs;
     /** That of the publisher which this one resumes, or {@link #ANEW}. */
@@ -22,19 +22,23 @@ public final class FenceRequest {
 
     /** The number of the first message that is to follow, or 0. */
     long firstSeq;
-    /** Unless negative, it takes the ID only from the fence of this generation. */
-    public int onlyGeneration = -1;
+    /** The one holder from which it may take the ID, or null for any. */
+    private Holder expected;
     /** Nobody waits for the ID after this, so it is not asked for. */
-    public long deadlineNs = Long.MAX_VALUE;
+    long deadlineNs = Long.MAX_VALUE;
     /** Whether a request is in the outbox. */
-    public boolean isAsking;
+    boolean isAsking;
     /** That of this publisher's own fence, or 0 if it has none yet. */
-    public int generation;
+    int generation;
+    /** The ID of the history in which its fence is. */
+    long history;
+    /** The resume code in its fence. */
+    int ownCode;
     /** Why it has not got the ID, if a leader has said so. */
-    public String obstacle;
+    String obstacle;
 
     /** A leader has said that the holder is not the publisher which this one resumes. Any thread may read it. */
-    public volatile boolean isNotResumed;
+    volatile boolean isNotResumed;
 
     /** How long before its present ticket came it had begun. */
     private long waitedNs;
@@ -50,41 +54,71 @@ public final class FenceRequest {
     /** Set before a request with a ticket leaves. A ticket is void by the deadline, so whoever finds it false then may rely on it. */
     private volatile boolean mayFence;
 
-    public FenceRequest(long beganNs, long firstSeq, int resumeCode) {
+    FenceRequest(long beganNs, long firstSeq, int resumeCode) {
         this.beganNs = beganNs;
         this.firstSeq = firstSeq;
         this.resumeCode = resumeCode;
     }
 
+    static FenceRequest takingOver(Holder holder, long firstSeq) {
+        return new FenceRequest(holder.askedNs(), firstSeq, ANEW).onlyFrom(holder);
+    }
+
+    static FenceRequest resuming(Holder holder, long firstSeq, long nowNs) {
+        return new FenceRequest(nowNs, firstSeq, holder.resumeCode()).onlyFrom(holder);
+    }
+
+    private FenceRequest onlyFrom(Holder holder) {
+        expected = holder;
+        // The leader then fences nobody unless it has all that the holder was told is sequenced.
+        firstSeq = Math.max(firstSeq, holder.lastSequenced() + 1);
+        return this;
+    }
+
+    /** The last number that is known to be in the stream before this opening. */
+    long knownLastSeq() {
+        return expected == null ? 0 : expected.lastSequenced();
+    }
+
+    /** Whether the cluster has accepted a loss since the one holder that this opening may displace. */
+    boolean expectsOtherHistory(long presentHistory) {
+        return expected != null && expected.history() != presentHistory;
+    }
+
+    /** Whether that ticket lacks a fence of the expected holder. An ID is freed only if it has never had a message. */
+    boolean showsRollback(long ticket) {
+        return knownLastSeq() > 0 && Open.generation(ticket) < expected.generation();
+    }
+
     /** A single publisher's token. */
-    public long tokenFrom(long random) {
+    long tokenFrom(long random) {
         return Open.token(resumeCode == ANEW ? random : Open.withResumeCode(random, resumeCode));
     }
 
     /** A single publisher's token, once it has a ticket. */
-    public long tokenWith(long token, long ticket, long history, long nowNs) {
+    long tokenWith(long token, long ticket, long history, long nowNs) {
         return resumes() && ticket != Open.NO_TICKET
                 ? Open.resumptionToken(token, ticket, nowNs - beganNs, history)
                 : token;
     }
 
     /** Whether it may have the ID only as its holder's successor. */
-    public boolean resumes() {
+    boolean resumes() {
         return resumeCode != ANEW;
     }
 
     /** Whether that ticket shows that the ID has been opened since the one holder that this opening may displace. */
-    public boolean isOvertaken(long ticket) {
-        return onlyGeneration >= 0 && Open.generation(ticket) != onlyGeneration;
+    boolean isOvertaken(long ticket) {
+        return expected != null && Open.generation(ticket) != expected.generation();
     }
 
     /** Whether the fence that has overtaken this opening may be its own. A leader recognises only those that resume nothing. */
-    public boolean mayBeOwnFence(long ticket) {
-        return resumes() && mayHaveWon && Open.generation(ticket) == onlyGeneration + 1;
+    boolean mayBeOwnFence(long ticket) {
+        return resumes() && mayHaveWon && Open.generation(ticket) == expected.generation() + 1;
     }
 
     /** For any thread: whether a request of its has taken the ID from another, or may yet, for all that it knows. */
-    public boolean mayFence() {
+    boolean mayFence() {
         return mayFence;
     }
 
@@ -92,24 +126,26 @@ public final class FenceRequest {
      * A request can win only the generation in its ticket, so one that was resent may have won if that has moved on. If a newer
      * publisher has the ID, it no longer matters.
      */
-    public void onAnswer(Answer kind, long ticket, long value, boolean wasResent) {
+    void onAnswer(Answer kind, long ticket, long value, boolean wasResent) {
         mayHaveWon |= kind == Answer.RACED
                 && wasResent
                 && ticket != Open.NO_TICKET
                 && Open.generation(value) != Open.generation(ticket);
         keepsTicket = kind == Answer.HOLDER;
-        isNotResumed = kind == Answer.LOST || (kind == Answer.FENCED && value == Open.NOT_RESUMED);
+        isNotResumed = kind == Answer.LOST
+                || (kind == Answer.FENCED && value == Open.NOT_RESUMED)
+                || (kind == Answer.RACED && resumes() && isOvertaken(value) && !mayBeOwnFence(value));
         mayFence = kind == Answer.OPENED
                 || (mayHaveWon && kind != Answer.FENCED && kind != Answer.LOST && kind != Answer.OPEN_AGAIN);
     }
 
-    public void putTerms(Ring ring, long request, boolean usesReserve, long nowNs) {
+    void putTerms(Ring ring, long request, boolean usesReserve, long nowNs) {
         if (Request.seq(ring, request) != Open.NO_TICKET) {
             mayFence = true;
         }
         int options = (resumes() ? Open.RESUMES : Open.NEXT_CODE)
                 | (usesReserve ? Open.USES_RESERVE : 0)
-                | (onlyGeneration >= 0 ? Open.ONE_GENERATION : 0);
+                | (expected != null ? Open.ONE_GENERATION : 0);
         waitedNs = keepsTicket ? waitedNs : nowNs - beganNs;
         long ticketNs = TICKET_NS + (isAsking ? 2 * (nowNs - askedNs) : 0);
         Open.putTerms(ring, request, waitedNs, Math.min(nowNs + ticketNs, deadlineNs) - nowNs, firstSeq, options);
@@ -119,7 +155,7 @@ public final class FenceRequest {
     }
 
     /** The log's clock may have stood still between two leaders, so the new one cannot tell how old the last one's ticket is. */
-    public void onNewLeader(Ring ring) {
+    void onNewLeader(Ring ring) {
         if (isAsking) {
             Open.voidTicket(ring, requestAt);
         }

@@ -1,0 +1,47 @@
+# A gateway that was told more than the cluster has
+
+**The problem.** Every voter's volume is rolled back, and nobody says so ([loss-610](bugs/loss-610-voters-ignore-a-relay-that-knows-more.md)). A running gateway knows that its message 150 was
+acknowledged, and the leader's last number for it is 100. It was told `AFTER_GAP`, "send that one again first", for every message, and stayed open. No operator heard of it.
+
+| option | verdict |
+|---|---|
+| The gateway's proof stops the voters | Tried earlier. It stopped them in 4 of 10 timings, since they cannot wait for a client that may not exist. That part stays an assumption. |
+| The gateway sends its last position and epoch, as in ZooKeeper | A fork soon passes any position, and uses epochs again. |
+| The gateway checks each answer's last number against what it was told | **Chosen.** It needs no new field, and a false claim ends only its maker. |
+
+**The rule.** An answer shows how high the client's last number was. `GAP`, `FENCED`, `SHUT_OUT` and `OPEN_AGAIN` carry it. `SEQUENCED` shows that it was one below the message, and so does
+`FULL` to a lone publisher. If that is below what the publisher was told, it ends as `LOST`. All of these rest on committed state under a confirmed leader, so none can be low without a rollback.
+`AGAIN` carries the number too, but is not confirmed, so it does not count. An opening from a `Holder` starts with that holder's number, and asks the leader to fence nobody if it has less.
+
+What was on its way is *unknown*, not *refused*: the operator may put the latest folders back, and those may have it.
+
+**The alert.** The gateway tells the leader, which logs it and counts it for `KestrelRollbackReported`. A new type of request would get the session expelled by an older node, so the report is an
+`ASK_HOLDER` with a negative number, which those answer like any other. The leader does not check the claim, as a liar could name any number. The log's line names the key.
+
+**A hole in the first plan: the epoch.** One condition on the number passed the known issue's test, in which no election lay between the snapshot and the rollback. With five elections between them, the
+rolled-back cluster's leader has a lower epoch than the gateway has seen, so the gateway ignored it for ever, and every message timed out. A replaced leader that wakes from a pause looks just the same.
+So the connection asks such a leader a question that is answered only once a majority has confirmed it. A replaced leader never answers. If the answer comes, the connection forgets its epoch,
+and the rule above judges each publisher.
+
+## What a rolled-back cluster can and cannot show
+
+| since the rollback | the gateway's next answer | it ends as |
+|---|---|---|
+| nothing | `GAP`, or `SEQUENCED` for a retry | `LOST` |
+| its own opening is gone too | `FENCED`, with a lower number | `LOST` |
+| a later holder has not reached its number | `FENCED`, with a lower number | `LOST` |
+| a later holder has passed its number | `FENCED`, as after any take-over. A retry of a lost number is refused as a conflict, if the bytes differ. | `FENCED`, with no alert |
+| a twin has passed its number | as usual. The numbers and bytes are in again, at other positions than it was told. | it does not |
+| it lost none of its own messages | as usual | it does not |
+| it publishes nothing | none | it does not, until it publishes |
+
+A number cannot show the fourth and fifth rows. Only the bytes at an old position can, which is a subscriber's check.
+
+## A resume names its holder
+
+[other-294](bugs/other-294-a-resume-code-fenced-a-later-holder.md) was the same flaw in 19 bits: a code was taken for an identity. `Gateway.holder()` now gives the history, the generation and the code, and `resume` is a
+compare-and-set on all three. The review that proposed this called the generation exact, but an accepted loss uses generations again, so `Holder` gained the history.
+A resume counts as begun when it is called, since a saved holder's clock means nothing in another process.
+
+One case rests on the code alone. An ID that never had a message can be freed when its key is revoked, and then counts its generations from 1 again. A later holder of the same generation has the
+same code once in 524,288 times. Closing that needs the leader to remember freed IDs, which is what freeing avoids.
