@@ -92,14 +92,6 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <!-- Only for the order of a parallel build: real processes must not compete with the simulator for cores. -->
-      <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-checks</artifactId>
-      <version>${project.version}</version>
-      <type>pom</type>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>
@@ -236,11 +228,13 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <properties>
-            <!-- One class at a time for every six cores, as each runs a cluster of real processes. -->
+            <!-- One test at a time for every two cores, as each runs a cluster of real processes that mostly wait. -->
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled = true
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.17
-              junit.jupiter.execution.parallel.mode.classes.default = concurrent
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.5
+              junit.jupiter.execution.parallel.mode.default = concurrent
+              junit.jupiter.extensions.autodetection.enabled = true
+              junit.jupiter.testclass.order.default = io.kestrel.cli.CoreSharing
               junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
             </configurationParameters>
           </properties>

@@ -15,7 +15,9 @@
 
   <properties>
     <tests.parallel>true</tests.parallel>
-    <tests.memory>-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:InitialRAMPercentage=5 -XX:MaxRAMPercentage=45</tests.memory>
+    <tests.memory>-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:InitialRAMPercentage=5 -XX:MaxRAMPercentage=45 ${lowest.priority}</tests.memory>
+    <!-- The simulator has no deadlines, so it takes only the cores that the tests of real processes leave. -->
+    <lowest.priority>-XX:-PrintWarnings -XX:ThreadPriorityPolicy=1 -XX:JavaPriority5_To_OSPriority=19 -XX:JavaPriority9_To_OSPriority=19</lowest.priority>
   </properties>
 
   <dependencies>

@@ -13,6 +13,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@OneAtATime
 class AgentStoreIT {
     @Test
     void agentUsesTheNodesTemporaryFolder(@TempDir Path folder, @TempDir Path temporary) throws IOException {

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Bad input gets a clear error and loses nothing. The tests share a cluster; each has client IDs of its own. */
+@OneAtATime
 class BadInputIT {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 

@@ -13,13 +13,12 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Subscribers of real nodes that are seconds behind, but only a few bytes. */
-@Execution(ExecutionMode.SAME_THREAD)
+@OneAtATime
+@AsInProduction
 class BehindByAgeIT {
     /** Well beyond the default {@code behind_after}. */
     private static final Duration STALE = Duration.ofSeconds(2);

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A real node's kernel tells its peers that the node has died. */
+@AsInProduction
 class DeathNoticeIT {
     private static final String CONNECTED = "kestrel_lifelines_connected";
 

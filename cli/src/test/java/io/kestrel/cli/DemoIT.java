@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@AsInProduction
 class DemoIT {
     @Test
     void theVenueOutlivesItsLeadersAndEnginesAndAReplayGivesTheSameTrades(@TempDir Path output, @TempDir Path scratch) {

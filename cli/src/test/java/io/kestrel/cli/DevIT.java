@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** A newcomer's first minutes, with the default folder under a home of the test's own. */
+@AsInProduction
 class DevIT {
     private final Path home = ProcessCluster.temporaryFolder();
     private final int port = ProcessCluster.freePorts(5 * Cluster.PORTS);

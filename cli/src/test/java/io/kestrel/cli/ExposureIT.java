@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** What a cluster on loopback, with a relay and clients, leaves open to other users and hosts, as the kernel sees it. */
+@OneAtATime
 class ExposureIT {
     private static ProcessCluster cluster;
     private static Run sub;

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The promises, with real processes that lose packets and are killed. */
+@AsInProduction
 class FaultsIT {
     /** More than the term buffers hold, so that a replay starts on disk. */
     private static final int BEYOND_MEMORY = 20_000;

@@ -20,7 +20,6 @@ import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.parallel.ResourceLock;
 import quickfix.ConfigError;
 import quickfix.FileStore;
 import quickfix.FileStoreFactory;
@@ -28,8 +27,7 @@ import quickfix.Message;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
 
-/** The example's gateway, engine and two clusters, as processes, with two QuickFIX/J initiators logged on. QuickFIX/J has one table of sessions for the JVM, so only one venue may run at a time. */
-@ResourceLock("quickfix.Session")
+/** The example's gateway, engine and two clusters, as processes, with two QuickFIX/J initiators logged on. */
 abstract class FixVenue {
     private static final String NON_STOP = "NonStopSession=Y";
 
@@ -176,6 +174,7 @@ abstract class FixVenue {
         ProcessBuilder java = new ProcessBuilder(
                 System.getProperty("java.home") + "/bin/java",
                 "-Xmx256m",
+                "-XX:TieredStopAtLevel=1",
                 "@examples/java.args",
                 "@examples/fix.args",
                 main.getName(),

@@ -48,6 +48,7 @@ import org.junit.jupiter.api.Test;
  * What an attacker on the path cannot do to real nodes. Where it can, a test ends by sending the genuine datagram the
  * same way, to show that only the forgery was in the way.
  */
+@OneAtATime
 class ForgeryIT implements Publisher.Listener {
     private static final String DROPPED = "kestrel_malformed_datagrams_total";
 

@@ -10,4 +10,5 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 @Target(ElementType.TYPE)
 @Retention(RetentionPolicy.RUNTIME)
 @ResourceLock("heavy")
+@AsInProduction
 @interface Heavy {}

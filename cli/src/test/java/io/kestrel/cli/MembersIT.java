@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The runbook's changes of members, with real processes under load. The clients keep the founders' cluster file throughout. */
+@AsInProduction
 class MembersIT {
     @Test
     void standbyServesReadersAndShowsItsLagWhileItIsDown() throws IOException {

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real nodes, relays and subscribers, whose hashes the benchmark checks. They run in a new network namespace that has only a loopback interface. */
+@OneAtATime
+@AsInProduction
 class MulticastIT {
     private static final String ROUTE = "ip route add 239.0.0.0/8 dev lo";
     private static final int SECONDS = 4;

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** {@code top}, {@code doctor}, {@code bench --cluster}, and what ops/ expects of the metrics. */
+@AsInProduction
 class OperatorToolsIT {
     @Test
     void topShowsTheLeadersRateAndThenItsDeath() {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Upgrades of a cluster that the previous release has founded and runs. */
+@AsInProduction
 class PreviousReleaseIT {
     @BeforeAll
     static void build() {

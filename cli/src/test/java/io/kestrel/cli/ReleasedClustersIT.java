@@ -27,8 +27,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Opens the data folders, cold stores and keys that each release has written; {@code verification/releases/make_fixtures.py} makes
  * them. A cold store belongs to its list of members, so each cluster runs at its original loopback addresses.
  */
-@Execution(ExecutionMode.SAME_THREAD)
+@OneAtATime
 class ReleasedClustersIT {
     private static final ObjectMapper JSON = new ObjectMapper();
 

@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The procedures of docs/upgrading.md under load, between this build and the one that verification/next-release makes of it. The gateways are of this build. */
+@AsInProduction
 class RollingUpgradeIT extends TwoReleases {
     @Test
     void everyNodeGoesForwardAndBackThroughCrashesWhileClientsAndRelaysOfBothReleasesRunOn() {

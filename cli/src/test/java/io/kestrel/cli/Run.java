@@ -33,7 +33,8 @@ public final class Run implements AutoCloseable {
             name = String.join(" ", builder.command());
             out = Files.createTempFile(folder, builder.command().get(1) + "-", ".out");
             err = Path.of(out.toString().replaceFirst("out$", "err"));
-            process = builder.redirectOutput(out.toFile())
+            process = builder.command(CoreSharing.withPriority(builder.command()))
+                    .redirectOutput(out.toFile())
                     .redirectError(err.toFile())
                     .start();
         } catch (IOException e) {
@@ -47,6 +48,7 @@ public final class Run implements AutoCloseable {
                 words(System.getProperty("kestrel.launcher"), arguments).toList());
         // Nodes then end with this JVM, however it ends.
         builder.environment().put(Termination.STOP_AT_EOF, "1");
+        CoreSharing.setFlags(builder);
         return builder;
     }
 

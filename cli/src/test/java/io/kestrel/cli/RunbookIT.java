@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
+@AsInProduction
 class RunbookIT {
     private static final Pattern COMMAND = Pattern.compile("(?m)^ {7}kestrel (.+)$");
     private static final int SLOW_NODE = 1;

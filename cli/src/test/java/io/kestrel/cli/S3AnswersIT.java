@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The S3 client, against a server that gives one fixed answer and hangs up. */
+@OneAtATime
 class S3AnswersIT {
     private final List<String> requestLines = new CopyOnWriteArrayList<>();
 

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** A relay's SoupBinTCP, as outside clients see it. The tests share a cluster; each has client IDs of its own. */
+@OneAtATime
 class SoupBinTcpIT {
     private static final Map<String, String> PASSWORDS = new HashMap<>();
 

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What an operator sees of the stages on real processes: the log, the metrics, {@code top} and the trace. */
+@AsInProduction
 class StageTimingIT {
     @Test
     void slowDiskThatCommitsWaitForIsNamedInTheLogsTheMetricsAndTop() {

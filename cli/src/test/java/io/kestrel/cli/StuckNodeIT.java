@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@AsInProduction
 class StuckNodeIT {
     /** Runs its other arguments with stderr on a full pipe, which nobody reads. */
     private static final String WITH_FULL_STDERR =

@@ -13,6 +13,7 @@ import java.util.Locale;
 import org.junit.jupiter.api.Test;
 
 /** A killed process loses no writes, so only holding up the real system call shows that an acknowledgment waits for it. */
+@AsInProduction
 class SyncIT {
     private static final Path GCC = Path.of("/usr/bin/gcc");
 

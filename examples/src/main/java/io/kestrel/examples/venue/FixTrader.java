@@ -38,7 +38,8 @@ public final class FixTrader implements AutoCloseable {
 
     /** @param answers takes each report and each reject */
     public FixTrader(String name, String password, int port, Consumer<Message> answers) throws ConfigError {
-        SessionID id = new SessionID("FIX.4.4", name, "VENUE");
+        // QuickFIX/J has one table of sessions for the JVM. The qualifier is never sent, and keeps two venues' apart.
+        SessionID id = new SessionID("FIX.4.4", name, "VENUE", String.valueOf(port));
         SessionSettings settings = new SessionSettings();
         settings.setString(id, "ConnectionType", "initiator");
         settings.setString(id, "SocketConnectHost", "127.0.0.1");

@@ -1,0 +1,61 @@
+package io.kestrel.cli;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.ClassDescriptor;
+import org.junit.jupiter.api.ClassOrderer;
+import org.junit.jupiter.api.ClassOrdererContext;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.platform.commons.support.AnnotationSupport;
+
+/**
+ * Shares the host among tests of real processes that run at once. Most of a short-lived node's processor time goes into
+ * the optimising compiler. So unless a test is {@link AsInProduction}, its programs do without that, and yield to those that are.
+ * Classes whose tests run one after another take longest, and start first.
+ */
+public final class CoreSharing implements BeforeAllCallback, BeforeEachCallback, ClassOrderer {
+    private static final String THRIFTY_FLAGS = "-XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch";
+
+    /** Ahead of the simulator's threads, which have the lowest priority of all. */
+    private static final List<String> YIELDING = List.of("nice", "-n", "6");
+
+    /** Threads that a test starts inherit this. */
+    private static final ThreadLocal<Boolean> IS_THRIFTY = new InheritableThreadLocal<>();
+
+    static void setFlags(ProcessBuilder launcher) {
+        if (Boolean.TRUE.equals(IS_THRIFTY.get())) {
+            launcher.environment().put("KESTREL_JAVA_OPTS", THRIFTY_FLAGS);
+        }
+    }
+
+    static List<String> withPriority(List<String> command) {
+        return Boolean.TRUE.equals(IS_THRIFTY.get())
+                ? Stream.concat(YIELDING.stream(), command.stream()).toList()
+                : command;
+    }
+
+    @Override
+    public void beforeAll(ExtensionContext context) {
+        IS_THRIFTY.set(!AnnotationSupport.isAnnotated(context.getRequiredTestClass(), AsInProduction.class));
+    }
+
+    @Override
+    public void beforeEach(ExtensionContext context) {
+        beforeAll(context);
+    }
+
+    @Override
+    public void orderClasses(ClassOrdererContext context) {
+        context.getClassDescriptors()
+                .sort(Comparator.comparingInt(CoreSharing::rank).thenComparing(ClassDescriptor::getDisplayName));
+    }
+
+    private static int rank(ClassDescriptor test) {
+        return test.isAnnotated(Heavy.class)
+                ? 0
+                : test.isAnnotated(OneAtATime.class) ? 1 : test.isAnnotated(AsInProduction.class) ? 2 : 3;
+    }
+}
