@@ -12,10 +12,14 @@
 /*
  * A twin sends the numbers 1 to NUMBERS, each with the right bytes or wrong ones, and may leave some out. Another twin appends
  * right ones at any time. No message may be taken from the first twin if an earlier one of it differs from the log.
- * Each of the three switches below turns one rule off.
+ * Another client ID shares the connection, and has one message, which has the number 0 here. It must get its answer however long a
+ * look-up of the twin's takes. Each switch from SHUT_OUT on turns one rule off.
  */
 #ifndef NUMBERS
 #define NUMBERS 3
+#endif
+#ifndef NEIGHBOUR /* whether the other client ID is there */
+#define NEIGHBOUR 0
 #endif
 #ifndef SHUT_OUT /* a conflict appends a record that shuts the twin out: TwinGuard.shutOut */
 #define SHUT_OUT 1
@@ -25,6 +29,12 @@
 #endif
 #ifndef HOLD_BACK /* the client marks later messages as repeats: Requests.keepForComparison */
 #define HOLD_BACK 1
+#endif
+#ifndef LOOKING_UP /* a look-up does not end the connection's attempt: RequestProcessor.askToWait */
+#define LOOKING_UP 1
+#endif
+#ifndef GUARDS_LOOK_UP /* the leader takes a message that is being looked up to be uncompared: TwinGuard.onAnswer */
+#define GUARDS_LOOK_UP 1
 #endif
 
 #define RIGHT 1
@@ -39,10 +49,11 @@ byte last, committed, offered;
 bool isShutOut, shutOutIsCommitted, mustBeginAgain, isVoided, hasEnded;
 byte shutOutAfter;       /* the last number before the record */
 byte uncompared, repeats; /* sets of numbers */
-byte outbox[NUMBERS], queued, ruled;
-mtype answers[NUMBERS];  /* for the first `ruled` of the outbox */
+byte outbox[NUMBERS + 1], queued, ruled;
+mtype answers[NUMBERS + 1]; /* for the first `ruled` of the outbox */
 byte inOutbox;           /* a set of numbers */
-hidden byte i, n;
+bool hasNeighbourSent;
+hidden byte i, n, trips;
 
 inline enqueue(seq) {
     outbox[queued] = seq; queued++; inOutbox = inOutbox | 1 << seq;
@@ -52,16 +63,25 @@ inline enqueue(seq) {
     fi
 }
 
+/* A message that is in the stream may go again as a repeat, and stays uncompared until it is answered. */
+inline probe(seq) {
+    outbox[queued] = seq; queued++; inOutbox = inOutbox | 1 << seq; repeats = repeats | 1 << seq
+}
+
 inline beginAgain() {
-    for (i : 0 .. NUMBERS - 1) { answers[i] = 0 };
+    for (i : 0 .. NUMBERS) { answers[i] = 0 };
     ruled = 0; isVoided = false
 }
 
-/* With `fails`, there is no room, or the first copy cannot be found. */
-inline rule(fails) {
+/* With `fails`, there is no room, or the first copy cannot be found. With `looksUp`, a first copy is not at hand yet. */
+inline rule(fails, looksUp) {
     n = outbox[ruled];
     if
-    :: isShutOut -> answers[ruled] = ends
+    :: n == 0 -> answers[ruled] = agrees
+    :: n > 0 && isShutOut -> answers[ruled] = ends
+    :: n > 0 && !isShutOut && looksUp && n <= last && !LOOKING_UP -> answers[ruled] = again; isVoided = true
+    :: n > 0 && !isShutOut && looksUp && n <= last && LOOKING_UP ->
+        answers[ruled] = turnedDown; mustBeginAgain = mustBeginAgain || (GUARDS_LOOK_UP && !(repeats & 1 << n))
     :: else ->
         if
         :: fails || n > last + 1 || (n == last + 1 && (repeats & 1 << n)) ->
@@ -100,11 +120,21 @@ inline readAnswer() {
             fi
         fi;
         repeats = repeats & ~(1 << n); inOutbox = inOutbox & ~(1 << n);
-        for (i : 1 .. NUMBERS - 1) { outbox[i - 1] = outbox[i]; answers[i - 1] = answers[i] };
-        outbox[NUMBERS - 1] = 0; answers[NUMBERS - 1] = 0; queued--; ruled--
+        for (i : 1 .. NUMBERS) { outbox[i - 1] = outbox[i]; answers[i - 1] = answers[i] };
+        outbox[NUMBERS] = 0; answers[NUMBERS] = 0; queued--; ruled--
     fi
 }
 
+/* No look-up ends from here on. One round trip finishes what is on its way, and one may go to stopping the twin's pipeline. */
+inline requireNeighbourIsServed() {
+    for (trips : 1 .. 3) {
+        do :: ruled < queued && !isVoided -> rule(false, true) :: else -> break od;
+        do :: ruled > 0 -> readAnswer() :: else -> break od
+    };
+    require(!(inOutbox & 1), "a wrong publisher waited for a look-up: the twin's neighbour\n")
+}
+
+#define MAY_PROBE(seq) (MAY_RESEND(seq) && seq <= committed)
 #define MAY_OFFER (!hasEnded && offered < NUMBERS)
 #define MAY_RESEND(seq) (!hasEnded && (uncompared & ~inOutbox & 1 << seq))
 
@@ -118,9 +148,15 @@ end:
     :: d_step { MAY_RESEND(2) -> enqueue(2) }
     :: d_step { MAY_RESEND(3) -> enqueue(3) }
     :: d_step { MAY_RESEND(4) -> enqueue(4) }
+    :: d_step { MAY_PROBE(1) -> probe(1) }
+    :: d_step { MAY_PROBE(2) -> probe(2) }
+    :: d_step { MAY_PROBE(3) -> probe(3) }
+    :: d_step { NEIGHBOUR && !hasNeighbourSent -> hasNeighbourSent = true; outbox[queued] = 0; queued++; inOutbox = inOutbox | 1 }
+    :: d_step { inOutbox & 1 -> requireNeighbourIsServed(); skip }; break
     :: d_step { last < NUMBERS -> last++; stream[last] = RIGHT }
-    :: d_step { ruled < queued && !isVoided -> rule(false) }
-    :: d_step { ruled < queued && !isVoided -> rule(true) }
+    :: d_step { ruled < queued && !isVoided -> rule(false, false) }
+    :: d_step { ruled < queued && !isVoided -> rule(true, false) }
+    :: d_step { ruled < queued && !isVoided -> rule(false, true) }
     /* An answer leaves only once all before it is committed. */
     :: d_step { ruled > 0 -> committed = last; shutOutIsCommitted = isShutOut; readAnswer(); skip }
     /* A new leader or session: answers that were on their way are lost. Then the same, with the log's last entry cut. */

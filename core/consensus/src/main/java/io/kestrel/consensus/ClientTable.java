@@ -39,6 +39,12 @@ public final class ClientTable implements LogState {
     private static final int MAX_RECENT = 8192;
     private static final long MAX_RECENT_IN_ALL = 6 << 20;
 
+    /** Takes a client ID and its last number. */
+    @FunctionalInterface
+    public interface LastSeqConsumer {
+        void accept(int client, long lastSeq);
+    }
+
     private final Geometry geometry;
     private final CheckpointLimits limits;
     private final LoggedTime time;
@@ -328,14 +334,11 @@ public final class ClientTable implements LogState {
         }
     }
 
-    /** A client's last number by the section with that body. */
-    static long lastSeqIn(DirectBuffer buffer, int offset, int bytes, int id) {
+    /** Passes each client's last number by the section with that body. */
+    static void forEachLastSeq(DirectBuffer buffer, int offset, int bytes, LastSeqConsumer consumer) {
         for (int at = offset; at < offset + bytes; at += LINE_BYTES) {
-            if (buffer.getInt(at) == id) {
-                return lastSeqOf(buffer, at);
-            }
+            consumer.accept(buffer.getInt(at), lastSeqOf(buffer, at));
         }
-        return 0;
     }
 
     private static long lastSeqOf(DirectBuffer buffer, int line) {

@@ -295,8 +295,15 @@ public final class ReplicatedState implements Appender.Checkpoints {
 
     /** A client's last number before the segment whose checkpoint is the batch's current frame. */
     public static long lastSeqAt(Batch checkpoint, int id) {
+        long[] found = {0};
+        forEachLastSeq(checkpoint, (client, lastSeq) -> found[0] = client == id ? lastSeq : found[0]);
+        return found[0];
+    }
+
+    /** As {@link #lastSeqAt}, for every client. */
+    public static void forEachLastSeq(Batch checkpoint, ClientTable.LastSeqConsumer consumer) {
         int body = find(checkpoint, Section.CLIENTS);
-        return ClientTable.lastSeqIn(checkpoint.buffer(), body, bodyBytes(checkpoint, Section.CLIENTS), id);
+        ClientTable.forEachLastSeq(checkpoint.buffer(), body, bodyBytes(checkpoint, Section.CLIENTS), consumer);
     }
 
     /** The epochs before the segment whose checkpoint is the batch's current frame. */

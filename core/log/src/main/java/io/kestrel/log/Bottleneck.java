@@ -10,5 +10,7 @@ public enum Bottleneck {
     /** Commits are slow, and not for the leader's link: a majority's disks are at their limit. */
     DISK,
     /** The disks are nearly full, and the cold store frees them more slowly than publishers would fill them. */
-    COLD_STORE
+    COLD_STORE,
+    /** Retries of old messages wait for their first copies to be read from an archive. */
+    LOOKUPS
 }

@@ -28,8 +28,7 @@ import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.census.ClientCensus;
 import io.kestrel.server.census.ReaderCensus;
-import io.kestrel.server.dedup.LookupBufferPool;
-import io.kestrel.server.dedup.PeerRetryLookup;
+import io.kestrel.server.dedup.LookupWorker;
 import io.kestrel.server.dedup.RetryLookups;
 import io.kestrel.server.disk.DiskScheduler;
 import io.kestrel.server.disk.ReadClass;
@@ -334,10 +333,9 @@ public final class Node implements AutoCloseable {
         replica.replicatedState
                 .shutOutTwins()
                 .setCommitListener(new ShutOutReporter(replica, counters, node::nowNs)::onCommitted);
-        LookupBufferPool pool = new LookupBufferPool(node.geometry(), host.memory());
-        PeerRetryLookup peerRetryLookup = new PeerRetryLookup(node, pool, resources.network(), terms, archives);
-        resources.add(peerRetryLookup::close);
-        workers.add(peerRetryLookup);
+        LookupWorker lookups = new LookupWorker(node, resources.network(), terms, archive, archives);
+        resources.add(lookups::close);
+        workers.add(lookups);
         Retention retention = addHousekeeping(node, disk, storage, writer, archives);
         workers.addAll(archiveServices.workers(writer, retention));
         SequencerPipe[] sequencerPipes = addLanes(node, coreNetwork, storage);
@@ -347,7 +345,7 @@ public final class Node implements AutoCloseable {
                 sequencerPipes,
                 addReplicators(node, storage, peers.challenges),
                 archive,
-                new RetryLookups(archive, peerRetryLookup, pool, host.memory(), counters),
+                new RetryLookups(lookups, counters),
                 retention,
                 archiveServices,
                 archiveServices.coldTierCheck,

@@ -19,6 +19,9 @@ public final class Request {
     /** Starts afresh with the leader of the epoch in {@code client}; {@code seq} numbers the attempt. */
     public static final int BEGIN = 1;
 
+    /** A flag in the token of a {@link #BEGIN}: the connection knows {@link Answer#LOOKING_UP}. */
+    public static final long TAKES_LOOKING_UP = 1;
+
     public static final int MESSAGE = 2;
     /** Takes over a client ID, with the ticket in {@code seq} and on the terms that {@link Open} describes. */
     public static final int OPEN = 3;

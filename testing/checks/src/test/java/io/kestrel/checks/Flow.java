@@ -100,6 +100,11 @@ final class Flow implements Publisher.Listener {
         }
     }
 
+    private static final long RETRY_PAUSE_NS = 100 * World.MS;
+    private static final long SLOW_NS = 200 * World.MS;
+
+    private record Retry(long seq, long sinceNs, long dueNs) {}
+
     final List<Failure> failures = new ArrayList<>();
     final int payloadBytes;
     final Publisher publisher;
@@ -109,6 +114,9 @@ final class Flow implements Publisher.Listener {
     private final long gapNs;
     private final Queue<Long> unansweredSinceNs = new ArrayDeque<>();
     private final List<Long> latenciesNs = new ArrayList<>();
+    private final Queue<Retry> retries = new ArrayDeque<>();
+    private boolean retriesUnknown;
+    private long lastSlowNs;
     private long dueNs;
     private boolean isStopped;
 
@@ -134,6 +142,23 @@ final class Flow implements Publisher.Listener {
         isStopped = false;
     }
 
+    /** From now on it sends each unknown outcome again after a pause, before any new message, as the guide advises. */
+    void retryUnknownOutcomes() {
+        retriesUnknown = true;
+    }
+
+    /** Sends that number again, now. */
+    void retry(long seq) {
+        retries.add(new Retry(seq, world.nowNs(), world.nowNs()));
+    }
+
+    /** When a message was last slow: its outcome was a failure, came over 200 ms after it was due, or is still overdue. */
+    long lastSlowNs() {
+        Long oldestNs = unansweredSinceNs.peek();
+        boolean isOverdue = !retries.isEmpty() || (oldestNs == null ? dueNs : oldestNs) < world.nowNs() - SLOW_NS;
+        return isOverdue ? world.nowNs() : lastSlowNs;
+    }
+
     long bytes() {
         return (long) latenciesNs.size() * payloadBytes;
     }
@@ -153,16 +178,27 @@ final class Flow implements Publisher.Listener {
     @Override
     public void onSequenced(long seq, long position, boolean duplicate) {
         latenciesNs.add(world.nowNs() - unansweredSinceNs.remove());
+        lastSlowNs = latenciesNs.getLast() > SLOW_NS ? world.nowNs() : lastSlowNs;
     }
 
     @Override
     public void onFailed(long seq, Failure failure) {
-        unansweredSinceNs.remove();
+        long sinceNs = unansweredSinceNs.remove();
         failures.add(failure);
+        lastSlowNs = world.nowNs();
+        if (retriesUnknown && !failure.isRefusal()) {
+            retries.add(new Retry(seq, sinceNs, world.nowNs() + RETRY_PAUSE_NS));
+        }
     }
 
     private void offerWhatIsDue() {
         dueNs = gapNs == 0 || publisher.state() == Publisher.State.OPENING ? world.nowNs() : dueNs;
+        while (!retries.isEmpty() && retries.element().dueNs <= world.nowNs()) {
+            if (publisher.offer(retries.element().seq, payload, 0, payloadBytes) != Publisher.Offer.ACCEPTED) {
+                return;
+            }
+            unansweredSinceNs.add(retries.remove().sinceNs);
+        }
         while (!isStopped
                 && dueNs <= world.nowNs()
                 && publisher.offer(payload, 0, payloadBytes) == Publisher.Offer.ACCEPTED) {

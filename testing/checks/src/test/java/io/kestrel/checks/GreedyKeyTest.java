@@ -148,7 +148,10 @@ class GreedyKeyTest {
         Rig rig = new Rig(Long.MAX_VALUE, 2 * crowdSize, 2 * Rig.SEGMENT_BYTES);
         Key wide = rig.key(Grant.Role.PUBLISH, 100, 999);
         Sender honest = new Sender(rig, rig.outside, 1).awaitOpen().publish(1);
+        int strideBytes = rig.cluster.settings().geometry().strideBytes();
+        // Each first message has a stride to itself, so that no retry is answered by another's read.
         List<Sender> crowd = IntStream.range(100, 100 + crowdSize)
+                .peek(_ -> honest.publish(strideBytes / Sender.PAYLOAD_BYTES + 1))
                 .mapToObj(id -> new Sender(rig, rig.outside, wide, id, false)
                         .awaitOpen()
                         .publish(1))
@@ -158,11 +161,12 @@ class GreedyKeyTest {
         crowd.forEach(sender -> assertThat(sender.offerAs(1)).isTrue());
         rig.world.runFor(50 * MS);
         Counters counters = rig.nodes[rig.leader()].counters();
-        long lookUpsBefore = counters.get(Counter.ARCHIVE_LOOKUPS);
+        long readBefore = counters.get(Counter.REPLAY_BYTES_READ);
 
         assertThat(honest.publishAs(1).failures).isEmpty();
 
-        assertThat(counters.get(Counter.ARCHIVE_LOOKUPS) - lookUpsBefore).isBetween(1L, crowdSize / 10L);
+        assertThat((counters.get(Counter.REPLAY_BYTES_READ) - readBefore) / strideBytes).isBetween(1L, crowdSize / 10L);
+        assertThat(counters.get(Counter.DUPLICATES)).isLessThan(crowdSize / 5L);
     }
 
     @Test

@@ -72,13 +72,24 @@ class LostAnswersTest {
     }
 
     @Test
-    @KnownIssue("hang-881")
     void distantTwinsDoNotTakeARoundTripEach() {
         List<Flow> flows = startDistantFlows(true);
 
         cut(flows, 8, () -> {});
 
         assertServedSoon(flows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 8, 12})
+    void distantTwinsAreServedWithinThreeSecondsOfTheCutsEnd(int cutSeconds) {
+        List<Flow> flows = startDistantFlows(true);
+        cut(flows, cutSeconds, () -> {});
+        flows.forEach(Flow::startMeasuring);
+
+        rig.world.runUntil(() -> flows.stream().allMatch(flow -> flow.bytes() > 0), 3 * SECOND);
+
+        assertThat(flows).allMatch(flow -> flow.bytes() > 0);
     }
 
     private List<Flow> startDistantFlows(boolean twins) {

@@ -2,263 +2,212 @@ package io.kestrel.server.dedup;
 
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
-import io.kestrel.log.Memory;
+import io.kestrel.server.dedup.NumberSearch.Purpose;
 import io.kestrel.server.replay.ArchiveReader;
-import io.kestrel.server.replay.ReadContext;
-import io.kestrel.server.replay.ReadRequest;
 import io.kestrel.transport.ExpiredEnd;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Has retries that are too old for memory looked up by the {@link ArchiveReader}, or else by {@link PeerRetryLookup}, and remembers the latest answers. It belongs
- * to the consensus thread and is asked over and over, so it allocates only to start a search. Turns go to sessions and not to client IDs, as
- * each twin of an ID lags by a distance of its own.
+ * Finds the first copies of retries that the client table no longer remembers. It belongs to the consensus thread, and never waits: a
+ * copy is in the {@link LoadedStrides}, or the {@link LookupWorker} is asked to search for it, and the client asks again.
  */
 public final class RetryLookups {
-    private static final int MAX_KEPT = 256;
-    private static final int KEPT_RUNS = 32;
-    private static final int MAX_PENDING = 8;
+    /** Bounds the searches of one key. Further clients of that key wait until one of these has had its answer. */
+    private static final int MAX_ASKERS = 1024;
+
+    /** A client that has not asked for this long is taken to be gone. */
+    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(5);
     /** Nodes expire a segment moments apart, and hear of it later still, so nothing is called missing sooner than this. */
     private static final long PEERS_NS = TimeUnit.SECONDS.toNanos(2);
-    /** After this a search at the peers goes on, for a later retry, but holds up no connection. */
-    private static final long SLOW_PEERS_NS = TimeUnit.SECONDS.toNanos(3);
-    /** After this the peers are asked again, as one that keeps more may have come back. */
+    /** After this a number that nobody had is searched for again, as a node that keeps more may have come back. */
     private static final long ASK_AGAIN_NS = TimeUnit.SECONDS.toNanos(3);
+    /** Look-ups are the bottleneck once retries have been waiting for this long without a break. */
+    private static final long STANDING_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** @param coldThrough once it has gone to the cold tier, the client's last number that is only there */
-    private record Search(
-            int session,
-            int client,
-            long seq,
-            AtomicLong coldThrough,
-            ReadRequest<RetryLookup> lookup,
-            int forgotten) {}
+    /** What is known of a number. */
+    public enum Status {
+        /** See {@link #copy}. */
+        FOUND,
+        SEARCHING,
+        EXPIRED,
+        MISSING
+    }
 
-    private record PeerSearch(
-            int session, int client, long seq, long askedNs, CompletableFuture<RetryLookup> result, int forgotten) {}
+    /** One client ID in one session. Each twin of an ID lags by a distance of its own. */
+    private static final class Asker {
+        NumberSearch search;
+        NumberSearch readAhead;
+        long askedNs;
+        /** Until when the ended search's word that a number is too old is believed. */
+        long believedUntilNs;
 
+        boolean isWaiting;
+        /** The last number that was found, and in which slot. */
+        long seq = -1;
+
+        int slot;
+        int stridesUntilReadAhead;
+    }
+
+    private final LookupWorker worker;
     private final ArchiveReader archive;
-    private final PeerRetryLookup peers;
-    private final LookupBufferPool pool;
+    private final LoadedStrides strides;
     private final Counters counters;
-    /** Holds the frames of the kept look-ups, each new one in the place of the oldest. */
-    private final UnsafeBuffer ring;
-    /** Oldest first. */
-    private final List<RetryLookup> kept = new ArrayList<>();
+    private final FirstCopy shared = new FirstCopy();
+    /** For each key, the one that asked longest ago is first. */
+    private final Long2ObjectHashMap<SequencedMap<Long, Asker>> askersByKey = new Long2ObjectHashMap<>();
 
-    private final List<Search> pending = new ArrayList<>();
-    private final LookupQueue waiting = new LookupQueue();
-    private final LookupQueue waitingForPeers = new LookupQueue();
+    private FirstCopy copy;
+    private Asker lastAsker;
+    private long lastAskerId;
+    private long lastKeyId;
 
-    private PeerSearch atPeers;
-    private long peersFailedUntilNs = Long.MIN_VALUE;
     /** The stream before this was lacked though it had not expired; and when that has lasted long enough to be believed. */
     private long lackedEnd;
 
     private long missingFromNs;
-    /** Where in the ring the next look-up goes. */
-    private int ringAt;
 
-    /** How often {@link #forget} has been called. A search that began before the last time counts for nothing. */
-    private int forgotten;
-
-    public RetryLookups(
-            ArchiveReader archive, PeerRetryLookup peers, LookupBufferPool pool, Memory memory, Counters counters) {
-        this.pool = pool;
-        this.ring = memory.allocate(KEPT_RUNS * pool.runBytes);
-        this.archive = archive;
-        this.peers = peers;
+    public RetryLookups(LookupWorker worker, Counters counters) {
+        this.worker = worker;
+        this.archive = worker.sources.archive();
+        this.strides = worker.sources.strides();
         this.counters = counters;
     }
 
     /** At the start of each epoch, so that nothing is remembered from a history that has been given up. */
     public void forget() {
-        forgotten++;
-        kept.clear();
+        strides.forget();
+        askersByKey.clear();
+        lastAsker = null;
     }
 
-    /**
-     * Null if the answer is not at hand; the caller asks again later. A client that retries one number after another, as a
-     * twin that lags does, has its next run read ahead, up to its {@code lastSeq}.
-     */
-    public RetryLookup find(long keyId, int session, int client, long seq, long lastSeq, long nowNs) {
-        keepFinished(nowNs);
-        RetryLookup retryLookup = keptFor(client, seq, nowNs);
-        if (retryLookup == null) {
-            want(keyId, session, client, seq, nowNs);
-            return null;
+    /** The message that was last {@link Status#FOUND}. It is valid until the next call of {@link #find}. */
+    public FirstCopy copy() {
+        return copy;
+    }
+
+    public boolean areBottleneck(long nowNs) {
+        return worker.busySinceNs() <= nowNs - STANDING_NS;
+    }
+
+    /** A client that retries one number after another, as a twin that lags does, has the next read ahead, up to its {@code lastSeq}. */
+    public Status find(long keyId, int session, int client, long seq, long lastSeq, long nowNs) {
+        Asker asker = askerOf(keyId, (long) session << Integer.SIZE | client, nowNs);
+        if (asker == null) {
+            return Status.SEARCHING;
         }
-        retryLookup.unclaimedUntilNs = Long.MIN_VALUE;
-        if (!retryLookup.isFollowed && retryLookup.hasRunUpTo(seq)) {
-            retryLookup.isFollowed = true;
-            if (retryLookup.nextSeq() <= lastSeq && keptFor(client, retryLookup.nextSeq(), nowNs) == null) {
-                want(keyId, session, client, retryLookup.nextSeq(), nowNs);
+        asker.askedNs = nowNs;
+        NumberSearch search = asker.search;
+        NumberSearch.Result result = search == null ? NumberSearch.Result.FAILED : search.result;
+        // A search that has left the disk may wait for good, so it does not stand in for one of the disk.
+        boolean isUnderWay = result == null && (search.slowThrough == 0 || seq <= search.slowThrough);
+        // While a search is under way, all the numbers behind it come here in vain, so that must be cheap.
+        int slot = strides.find(client, seq, asker.slot, isUnderWay ? 1 : LoadedStrides.SLOTS, shared);
+        copy = slot != LoadedStrides.NOWHERE ? shared : search != null && search.seq == seq ? search.found : null;
+        if (copy != null) {
+            if (isTimeToReadAhead(asker, seq, slot) && seq < lastSeq) {
+                asker.readAhead = submit(Purpose.READ_AHEAD, keyId, client, seq, lastSeq, nowNs);
             }
+            return Status.FOUND;
         }
-        return retryLookup;
-    }
-
-    /** For a number that the look-up lacks, though it is past {@code expiredEnd}: whether it is too soon to call it missing. */
-    public boolean awaitsPeers(
-            RetryLookup retryLookup, long keyId, int session, int client, long seq, long expiredEnd, long nowNs) {
-        if (retryLookup.staleNs == Long.MAX_VALUE && nowNs >= peersFailedUntilNs) {
-            wantFromPeers(keyId, session, client, seq, nowNs);
-            return atPeers == null || nowNs - atPeers.askedNs < SLOW_PEERS_NS;
+        if (result == NumberSearch.Result.TOO_OLD && asker.believedUntilNs == Long.MAX_VALUE) {
+            asker.believedUntilNs = nowNs + ASK_AGAIN_NS;
         }
-        // One wait for all, as each holds up a whole connection.
-        if (lackedEnd <= expiredEnd) {
-            lackedEnd = retryLookup.oldest();
-            missingFromNs = nowNs + PEERS_NS;
-        }
-        return nowNs < missingFromNs;
-    }
-
-    /** Of what a search lacked, only what is before this has expired. Negative while this node cannot tell. */
-    public long expiredEnd() {
-        return ExpiredEnd.certain(archive.expiredEnd());
-    }
-
-    private RetryLookup keptFor(int client, long seq, long nowNs) {
-        long oldest = archive.oldest();
-        for (int i = kept.size() - 1; i >= 0; i--) {
-            RetryLookup retryLookup = kept.get(i);
-            if (retryLookup.covers(client, seq, oldest) && nowNs < retryLookup.staleNs) {
-                return retryLookup;
-            }
-        }
-        return null;
-    }
-
-    private void want(long keyId, int session, int client, long seq, long nowNs) {
-        waiting.onAsked(keyId, session, client, seq, !isPending(session, client, seq), nowNs);
-        while (!waiting.isEmpty() && pendingOnDisk() < MAX_PENDING && hasRoomForAnother(nowNs)) {
-            int next = waiting.next(nowNs);
-            if (next == LookupQueue.NOBODY) {
-                return;
+        boolean isBelieved = isUnderWay || (result == NumberSearch.Result.TOO_OLD && nowNs < asker.believedUntilNs);
+        NumberSearch.Lack lack = isBelieved ? search.lack : null;
+        // That a number is too old holds only until the archive reaches further back, as when its store returns.
+        boolean isLacked = lack != null && seq <= lack.lastSeq() && lack.oldest() <= archive.oldest();
+        if (isUnderWay) {
+            search.wantedUntilNs = nowNs + PATIENCE_NS;
+        } else if (!isLacked) {
+            if (search != null) {
+                search.wantedUntilNs = nowNs;
             }
             counters.increment(Counter.ARCHIVE_LOOKUPS);
-            int nextClient = waiting.client();
-            long nextSeq = waiting.seq();
-            RetryLookup.Last before = lastBefore(nextClient, nextSeq);
-            AtomicLong coldThrough = new AtomicLong();
-            ReadRequest<RetryLookup> lookup = archive.lookUp(
-                    context -> search(context, nextClient, nextSeq, before, coldThrough), RetryLookup.NOTHING, null);
-            pending.add(new Search(next, nextClient, nextSeq, coldThrough, lookup, forgotten));
+            asker.search = submit(Purpose.RETRY, keyId, client, seq, seq == asker.seq + 1 ? lastSeq : seq, nowNs);
+            asker.believedUntilNs = Long.MAX_VALUE;
         }
+        Status status = isLacked ? statusOfLacked(lack.oldest(), isUnderWay, nowNs) : Status.SEARCHING;
+        asker.isWaiting = status == Status.SEARCHING;
+        return status;
     }
 
-    private void wantFromPeers(long keyId, int session, int client, long seq, long nowNs) {
-        boolean isUnderWay =
-                atPeers != null && atPeers.client == client && (atPeers.session == session || atPeers.seq == seq);
-        waitingForPeers.onAsked(keyId, session, client, seq, !isUnderWay, nowNs);
-        int next = atPeers == null ? waitingForPeers.next(nowNs) : LookupQueue.NOBODY;
-        if (next != LookupQueue.NOBODY) {
-            int nextClient = waitingForPeers.client();
-            long nextSeq = waitingForPeers.seq();
-            CompletableFuture<RetryLookup> result =
-                    peers.search(nextClient, nextSeq, lastBefore(nextClient, nextSeq), archive.oldest());
-            atPeers = new PeerSearch(next, nextClient, nextSeq, nowNs, result, forgotten);
+    private Status statusOfLacked(long end, boolean arePeersAsked, long nowNs) {
+        long expiredEnd = ExpiredEnd.certain(archive.expiredEnd());
+        if (end <= expiredEnd) {
+            return Status.EXPIRED;
         }
+        if (expiredEnd < 0 || arePeersAsked) {
+            return expiredEnd >= 0 && worker.sources.peers().areFailing(nowNs) ? Status.MISSING : Status.SEARCHING;
+        }
+        // One wait for all, as each holds up a client.
+        if (lackedEnd <= expiredEnd) {
+            lackedEnd = end;
+            missingFromNs = nowNs + PEERS_NS;
+        }
+        return nowNs < missingFromNs ? Status.SEARCHING : Status.MISSING;
     }
 
-    /** Otherwise the searches of distant clients would push each other out, each before its client had asked again. */
-    private boolean hasRoomForAnother(long nowNs) {
-        int count = pendingOnDisk() + 1;
-        long bytes = (count + 1L) * pool.bufferBytes;
-        boolean isPinned = false;
-        for (int i = 0; i < kept.size(); i++) {
-            isPinned |= nowNs < kept.get(i).unclaimedUntilNs;
-            count += isPinned ? 1 : 0;
-            bytes += isPinned ? kept.get(i).keptBytes() : 0;
+    /** Notes that the number was found in that slot. Reading ahead goes on each time half of what it read has been used. */
+    private static boolean isTimeToReadAhead(Asker asker, long seq, int slot) {
+        boolean isInSequence = seq == asker.seq + 1;
+        asker.isWaiting = false;
+        asker.seq = seq;
+        if (slot != LoadedStrides.NOWHERE && slot != asker.slot) {
+            asker.slot = slot;
+            asker.stridesUntilReadAhead--;
         }
-        return count <= MAX_KEPT && bytes <= ring.capacity();
-    }
-
-    private RetryLookup.Last lastBefore(int client, long seq) {
-        RetryLookup.Last before = null;
-        for (int i = kept.size() - 1; i >= 0 && before == null; i--) {
-            before = kept.get(i).lastBefore(client, seq);
+        if (!isInSequence) {
+            asker.stridesUntilReadAhead = 0;
         }
-        return before;
-    }
-
-    /** On a reader's thread. Returns null if the answer lies in the cold tier. */
-    private RetryLookup search(
-            ReadContext context, int client, long seq, RetryLookup.Last before, AtomicLong coldThrough) {
-        RetryLookup retryLookup = RetryLookup.search(pool, context.reader(), context.stride(), client, seq, before);
-        if (retryLookup.lacks(seq) && context.coldTierHasMore()) {
-            coldThrough.set(retryLookup.lastSeqBefore());
-            return null;
-        }
-        return retryLookup;
-    }
-
-    private void keepFinished(long nowNs) {
-        if (atPeers != null && atPeers.result.isDone()) {
-            RetryLookup found = atPeers.result.join();
-            if (!found.covers(atPeers.client, atPeers.seq, Long.MAX_VALUE)) {
-                peersFailedUntilNs = nowNs + ASK_AGAIN_NS;
-            } else if (found.lacks(atPeers.seq)) {
-                found.staleNs = nowNs + ASK_AGAIN_NS;
-            }
-            keep(found, atPeers.forgotten);
-            atPeers = null;
-        }
-        for (int i = 0; i < pending.size(); ) {
-            if (pending.get(i).lookup.isDone()) {
-                Search done = pending.remove(i);
-                RetryLookup found = done.lookup.result();
-                if (found.keptBytes() > 0 && !found.readOn()) {
-                    found.unclaimedUntilNs = waiting.goneNs(done.session);
-                }
-                keep(found, done.forgotten);
-            } else {
-                i++;
+        boolean isTime = isInSequence
+                && asker.stridesUntilReadAhead <= 0
+                && (asker.readAhead == null || asker.readAhead.result != null);
+        if (isTime) {
+            asker.stridesUntilReadAhead = NumberSearch.STRIDES_AHEAD / 2;
+            if (asker.readAhead != null) {
+                asker.readAhead.wantedUntilNs = asker.askedNs;
             }
         }
+        return isTime;
     }
 
-    private void keep(RetryLookup retryLookup, int forgottenThen) {
-        int at = ringAt + retryLookup.keptBytes() > ring.capacity() ? 0 : ringAt;
-        ringAt = at + retryLookup.keptBytes();
-        for (int i = kept.size() - 1; i >= 0; i--) {
-            if (kept.get(i).liesIn(at, ringAt)) {
-                kept.remove(i);
+    private NumberSearch submit(Purpose purpose, long keyId, int client, long seq, long readAheadThrough, long nowNs) {
+        NumberSearch search = new NumberSearch(worker.sources, keyId, client, seq, readAheadThrough, purpose);
+        search.wantedUntilNs = nowNs + PATIENCE_NS;
+        worker.submit(search);
+        return search;
+    }
+
+    /** Null if the key has too many that wait. */
+    private Asker askerOf(long keyId, long id, long nowNs) {
+        if (lastAsker != null && id == lastAskerId && keyId == lastKeyId) {
+            return lastAsker;
+        }
+        if (!askersByKey.containsKey(keyId)) {
+            askersByKey.values().removeIf(askers -> isGone(askers.lastEntry().getValue(), nowNs));
+            askersByKey.put(keyId, new LinkedHashMap<>());
+        }
+        SequencedMap<Long, Asker> askers = askersByKey.get(keyId);
+        Asker asker = askers.get(id);
+        if (asker == null && askers.size() == MAX_ASKERS) {
+            var first = askers.pollFirstEntry();
+            if (first.getValue().isWaiting && !isGone(first.getValue(), nowNs)) {
+                askers.putLast(first.getKey(), first.getValue());
+                return null;
             }
         }
-        retryLookup.moveTo(ring, at);
-        if (forgottenThen == forgotten) {
-            kept.add(retryLookup);
-        }
-        if (kept.size() > MAX_KEPT) {
-            kept.removeFirst();
-        }
+        lastAsker = asker == null ? new Asker() : asker;
+        lastAskerId = id;
+        lastKeyId = keyId;
+        askers.putLast(id, lastAsker);
+        return lastAsker;
     }
 
-    /** A search that waits for the cold tier, as it may for good, does not stand in for one of the disk. */
-    private boolean isPending(int session, int client, long seq) {
-        for (int i = 0; i < pending.size(); i++) {
-            Search search = pending.get(i);
-            if (search.client == client
-                    && (search.session == session || search.seq == seq)
-                    && search.forgotten == forgotten
-                    && (!search.lookup.isCold() || seq <= search.coldThrough.get())) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private int pendingOnDisk() {
-        int count = 0;
-        for (int i = 0; i < pending.size(); i++) {
-            count += pending.get(i).lookup.isCold() ? 0 : 1;
-        }
-        return count;
+    private static boolean isGone(Asker asker, long nowNs) {
+        return nowNs - asker.askedNs > PATIENCE_NS;
     }
 }

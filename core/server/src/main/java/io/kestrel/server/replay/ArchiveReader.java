@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -73,8 +72,12 @@ public final class ArchiveReader {
 
     /** For any thread: the oldest position in any tier. */
     public long oldest() {
-        long local = Math.min(strideSource.oldest(), terms.floor());
-        return cold == null ? local : Math.min(local, cold.oldest());
+        return cold == null ? oldestOnDisk() : Math.min(oldestOnDisk(), cold.oldest());
+    }
+
+    /** For any thread: the oldest position that can be read without the cold tier. */
+    public long oldestOnDisk() {
+        return Math.min(strideSource.oldest(), terms.floor());
     }
 
     /**
@@ -86,12 +89,13 @@ public final class ArchiveReader {
     }
 
     public ReadRequest<Place> find(From from, Network asker) {
-        return lookUp(context -> context.find(from), ReadContext.UNAVAILABLE, asker);
+        return submit(
+                ReadClass.LOOKUP, this, new ReadRequest<>(context -> context.find(from), ReadContext.UNAVAILABLE, asker));
     }
 
-    /** The parameters are a {@link ReadRequest}'s. */
-    public <T> ReadRequest<T> lookUp(Function<ReadContext, T> search, T refusal, Network asker) {
-        return submit(ReadClass.LOOKUP, this, new ReadRequest<>(search, refusal, asker));
+    /** Reads a stride in which a client's number is looked for. The result is as {@link StreamReader#read} returns. */
+    public ReadRequest<Integer> readForLookUp(long start, UnsafeBuffer into, Network asker) {
+        return read(ReadClass.LOOKUP, this, start, into, asker);
     }
 
     /** Its result is as {@link StreamReader#read} returns. */

@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** What one reading thread carries out requests with. Its buffers are made at the first search, as most never search. */
-public final class ReadContext {
+final class ReadContext {
     static final Place UNAVAILABLE = Place.failure(Place.Result.UNAVAILABLE, 0);
 
     private final StreamReader reader;
@@ -31,17 +31,13 @@ public final class ReadContext {
         this.expiredEnd = expiredEnd;
     }
 
-    public StreamReader reader() {
-        return reader;
-    }
-
-    public UnsafeBuffer stride() {
+    private UnsafeBuffer stride() {
         stride = stride != null ? stride : memory.allocate(reader.geometry().strideBytes());
         return stride;
     }
 
     /** Whether a request that returns null is run again with more of the stream's past. */
-    public boolean coldTierHasMore() {
+    private boolean coldTierHasMore() {
         return colder != null && colder.oldest() < reader.oldest();
     }
 

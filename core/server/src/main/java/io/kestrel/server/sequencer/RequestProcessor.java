@@ -13,7 +13,6 @@ import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Ring;
 import io.kestrel.log.TermBuffers;
-import io.kestrel.server.dedup.RetryLookup;
 import io.kestrel.server.dedup.RetryLookups;
 import io.kestrel.server.replica.DamagedMemoryException;
 import io.kestrel.server.replica.Replica;
@@ -89,6 +88,7 @@ public final class RequestProcessor {
     private long roomEnd;
     private int sequenced;
     private long value;
+    private boolean takesLookingUp;
 
     /** The generation of the twin whose copy a retry was last compared with, or 0. */
     private int comparedAuthor;
@@ -143,6 +143,11 @@ public final class RequestProcessor {
             return Long.MAX_VALUE;
         }
         return majority.end() < room.end() ? Math.min(limit, majority.end()) : limit;
+    }
+
+    /** Says whether the requests that follow are of a connection that {@link Request#TAKES_LOOKING_UP}. */
+    void setTakesLookingUp(boolean takes) {
+        takesLookingUp = takes;
     }
 
     /** How many messages it has appended in this batch. */
@@ -255,32 +260,25 @@ public final class RequestProcessor {
         int offset = buffers.ring().offset(value);
         long twin = client.twinOf(seq);
         if (value < buffers.floor()) {
-            RetryLookup retryLookup = retryLookups.find(keyId, session, id, seq, client.lastSeq(), nowNs);
-            long expiredEnd = retryLookup != null && retryLookup.lacks(seq) ? retryLookups.expiredEnd() : 0;
-            boolean isMissing = retryLookup != null && retryLookup.lacks(seq) && retryLookup.oldest() > expiredEnd;
-            if (retryLookup == null
-                    || expiredEnd < 0
-                    || (isMissing
-                            && retryLookups.awaitsPeers(retryLookup, keyId, session, id, seq, expiredEnd, nowNs))) {
-                value = client.lastSeq();
-                return Answer.AGAIN;
+            RetryLookups.Status status = retryLookups.find(keyId, session, id, seq, client.lastSeq(), nowNs);
+            if (status == RetryLookups.Status.SEARCHING) {
+                return askToWait(client);
             }
-            if (retryLookup.lacks(seq)) {
+            if (status != RetryLookups.Status.FOUND) {
                 value = 0;
-                return isMissing ? Answer.MISSING : Answer.EXPIRED;
+                return status == RetryLookups.Status.MISSING ? Answer.MISSING : Answer.EXPIRED;
             }
-            first = retryLookup.frames();
-            offset = retryLookup.offsetOf(seq);
-            value = retryLookup.positionOf(seq);
-            twin = retryLookup.twinOf(seq);
+            first = retryLookups.copy().frame;
+            offset = 0;
+            value = retryLookups.copy().position;
+            twin = retryLookups.copy().author;
         }
         if (Frame.client(first, offset) != id || Frame.seq(first, offset) != seq) {
             throw new DamagedMemoryException(value);
         }
         boolean same = Request.hasPayloadOf(in, at, first, offset);
         if (!same && !isKnownToBeIntact(value)) {
-            value = client.lastSeq();
-            return Answer.AGAIN;
+            return askToWait(client);
         }
         comparedAuthor = Open.generation(twin);
         counters.increment(same ? Counter.DUPLICATES : Counter.CONFLICTS);
@@ -290,6 +288,11 @@ public final class RequestProcessor {
         return twin != 0 && comparedAuthor == Open.generation(Request.token(in, at))
                 ? Answer.OWN_COPY
                 : Answer.DUPLICATE;
+    }
+
+    private Answer askToWait(ClientRecord client) {
+        value = client.lastSeq();
+        return takesLookingUp ? Answer.LOOKING_UP : Answer.AGAIN;
     }
 
     /** A flipped bit in the first copy must not be blamed on the client. Returns false if there is no time to check now. */

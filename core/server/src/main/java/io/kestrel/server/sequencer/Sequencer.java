@@ -58,6 +58,7 @@ public final class Sequencer implements IngressScheduler.Sink {
     private final StageTrace.Stamper queueStage;
     private final StageTrace.Stamper commitStage;
     private final RequestProcessor requestProcessor;
+    private final RetryLookups retryLookups;
     private final Appender appender;
     private final Leadership leadership;
     private final LeaderClock logClock;
@@ -106,6 +107,7 @@ public final class Sequencer implements IngressScheduler.Sink {
         this.replica = parts.replica();
         this.replicatedState = replica.replicatedState;
         this.sequencerPipes = parts.sequencerPipes();
+        this.retryLookups = parts.retryLookups();
         this.counters = node.counters();
         StageTrace trace = counters.traces().requests();
         this.sampler = trace.sampler();
@@ -120,7 +122,7 @@ public final class Sequencer implements IngressScheduler.Sink {
                 geometry, replica.terms, replica.chain, replicatedState, stamps, logClock::checkpointReadingNs, epoch);
         appender.setReadings(this::dueReadingNs);
         this.requestProcessor = new RequestProcessor(
-                node, replica, parts.retryLookups(), parts.retention(), room, appender, logClock, epoch, stepDown);
+                node, replica, retryLookups, parts.retention(), room, appender, logClock, epoch, stepDown);
 
         this.maxUncommittedBytes = geometry.segmentBytes() / 2;
 
@@ -270,7 +272,8 @@ public final class Sequencer implements IngressScheduler.Sink {
     }
 
     public Bottleneck bottleneck(long nowNs) {
-        return scheduler.bottleneck(nowNs);
+        Bottleneck ofIngress = scheduler.bottleneck(nowNs);
+        return ofIngress == Bottleneck.NONE && retryLookups.areBottleneck(nowNs) ? Bottleneck.LOOKUPS : ofIngress;
     }
 
     public void close() {
@@ -356,6 +359,7 @@ public final class Sequencer implements IngressScheduler.Sink {
     private Answer answerRequests(int lane, Ring in, long envelope) {
         int session = Envelope.slot(in, envelope) * sequencerPipes.length + lane;
         long end = envelope + Envelope.bytes(in, envelope);
+        requestProcessor.setTakesLookingUp(Envelope.takesLookingUp(in, envelope));
         Answer run = null;
         long runValue = 0;
         long runEnd = 0;
@@ -388,7 +392,7 @@ public final class Sequencer implements IngressScheduler.Sink {
     }
 
     private static boolean mayShareReply(Answer answer) {
-        return answer.isPositioned() || answer == Answer.FULL || answer == Answer.GAP;
+        return answer.isPositioned() || answer == Answer.FULL || answer == Answer.GAP || answer == Answer.LOOKING_UP;
     }
 
     private boolean isRevoked(Ring in, long envelope) {

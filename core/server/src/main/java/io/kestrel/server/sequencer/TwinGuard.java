@@ -38,7 +38,7 @@ final class TwinGuard {
 
     /** Takes the answer to a twin's message that was not marked as a repeat. */
     void onAnswer(int session, Answer answer) {
-        if (answer == Answer.GAP || answer == Answer.FULL || answer == Answer.MISSING) {
+        if (answer == Answer.GAP || answer == Answer.FULL || answer == Answer.MISSING || answer == Answer.LOOKING_UP) {
             sessionsWithUncompared.set(session);
         }
     }

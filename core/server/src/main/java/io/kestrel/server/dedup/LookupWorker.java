@@ -1,0 +1,275 @@
+package io.kestrel.server.dedup;
+
+import io.kestrel.log.Chain;
+import io.kestrel.log.Geometry;
+import io.kestrel.log.TermBuffers;
+import io.kestrel.server.disk.DiskScheduler;
+import io.kestrel.server.replay.ArchiveReader;
+import io.kestrel.server.replay.ReadRequest;
+import io.kestrel.server.retention.PeerArchives;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Network;
+import io.kestrel.transport.Worker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Indexes each stride soon after it is committed, and runs every {@link NumberSearch}. A stride is read once for all the searches
+ * that wait for it. Keys take turns at the reads (round robin), a key's oldest search goes first, and reading ahead comes last.
+ */
+public final class LookupWorker implements Worker {
+    /** A small part of the time for which the term buffers hold a stride at the highest rates. */
+    private static final long INDEXING_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final int MAX_COLD_READS = LoadedStrides.SLOTS / 4;
+    /** Copies of messages stay with their searches, as a distant client may ask again only after the stride has been replaced. */
+    private static final int MAX_FOUND_BYTES = 8 << 20;
+
+    /** What a search costs in memory, apart from its copy. */
+    private static final int SEARCH_BYTES = 512;
+
+    private record Read(LoadedStride stride, ReadRequest<Integer> request) {}
+
+    final NumberSearch.Sources sources;
+
+    private final NodeContext node;
+    private final Geometry geometry;
+    private final Network network;
+    private final TermBuffers terms;
+    private final ArchiveReader archive;
+    private final NumberIndex index;
+    private final LoadedStrides strides;
+    private final PeerStrides peers;
+    private final Chain chain;
+    private final UnsafeBuffer newest;
+
+    private final Queue<NumberSearch> submitted = new ConcurrentLinkedQueue<>();
+    /** The keys are in the order of their turns. */
+    private final SequencedMap<Long, List<NumberSearch>> waitingByKey = new LinkedHashMap<>();
+
+    private final List<Read> reads = new ArrayList<>();
+    private final Queue<NumberSearch> holdingCopies = new ArrayDeque<>();
+    private int foundBytes;
+
+    private long historyId;
+    private long streamId;
+    private long nextToIndex;
+
+    /** Since when some retry has been waiting for a read, without a break; {@link Long#MAX_VALUE} if none is. */
+    private volatile long busySinceNs = Long.MAX_VALUE;
+
+    public LookupWorker(
+            NodeContext node, Network network, TermBuffers terms, ArchiveReader archive, PeerArchives archives) {
+        this.node = node;
+        this.geometry = node.geometry();
+        this.network = network;
+        this.terms = terms;
+        this.archive = archive;
+        this.index = new NumberIndex(geometry, node.host().memory());
+        this.strides = new LoadedStrides(geometry, node.host().memory(), index);
+        this.peers = new PeerStrides(node, network, terms, archives);
+        this.sources = new NumberSearch.Sources(geometry, index, strides, archive, peers);
+        this.chain = new Chain(geometry);
+        this.newest = node.host().memory().allocate(geometry.strideBytes());
+    }
+
+    /** For any thread. Each caller bounds what it has outstanding. */
+    void submit(NumberSearch search) {
+        submitted.add(search);
+        network.wake();
+    }
+
+    /** For any thread. */
+    long busySinceNs() {
+        return busySinceNs;
+    }
+
+    @Override
+    public String name() {
+        return "lookup";
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public long patienceNs() {
+        long nowNs = node.nowNs();
+        return Math.clamp(peers.dueNs(), nowNs, nowNs + INDEXING_PAUSE_NS) - nowNs;
+    }
+
+    @Override
+    public boolean latencyMatters() {
+        return false;
+    }
+
+    @Override
+    public int doWork() {
+        long nowNs = node.nowNs();
+        if (historyId != terms.historyId() || streamId != terms.streamId()) {
+            historyId = terms.historyId();
+            streamId = terms.streamId();
+            strides.forget();
+            index.clear();
+            nextToIndex = 0;
+            waitingByKey.values().forEach(waiting -> waiting.forEach(search -> search.end(NumberSearch.Result.FAILED)));
+        }
+        int work = indexNextStride() + takeSubmitted() + takeFinishedReads(nowNs);
+        if (!waitingByKey.isEmpty()) {
+            dropEnded(nowNs);
+            work += startReads(false, nowNs) + startReads(true, nowNs);
+        }
+        return work;
+    }
+
+    public void close() {
+        peers.close();
+    }
+
+    /** A stride that is missed here is indexed when a search needs it. */
+    private int indexNextStride() {
+        long stride = Math.max(nextToIndex, terms.floor());
+        if (geometry.strideEnd(stride) > terms.commit()) {
+            return 0;
+        }
+        nextToIndex = geometry.strideEnd(stride);
+        chain.startAt(stride);
+        if (terms.copy(stride, newest, 0, newest.capacity()) && chain.extendThrough(newest, 0, newest.capacity())) {
+            index.add(stride, newest, newest.capacity());
+        }
+        return 1;
+    }
+
+    private int takeSubmitted() {
+        int count = 0;
+        for (NumberSearch search; (search = submitted.poll()) != null; count++) {
+            search.begin(terms.commit());
+            advance(search);
+            if (!search.isDone()) {
+                waitingByKey
+                        .computeIfAbsent(search.keyId, _ -> new ArrayList<>())
+                        .add(search);
+            }
+        }
+        return count;
+    }
+
+    private int takeFinishedReads(long nowNs) {
+        int count = 0;
+        for (int i = 0; i < reads.size(); i++) {
+            if (reads.get(i).request.isDone()) {
+                Read read = reads.remove(i--);
+                onRead(read.stride, read.stride.start, read.request.result());
+                count++;
+            }
+        }
+        PeerStrides.Fetched fetched = peers.poll(nowNs);
+        if (fetched != null) {
+            onRead(fetched.stride(), fetched.start(), fetched.bytes());
+            count++;
+        }
+        return count;
+    }
+
+    private void onRead(LoadedStride stride, long start, int bytes) {
+        if (stride != null) {
+            strides.onLoaded(stride, bytes);
+        }
+        for (List<NumberSearch> waiting : waitingByKey.values()) {
+            for (NumberSearch search : waiting) {
+                if (search.wanted == start && !search.isDone()) {
+                    if (bytes < 0) {
+                        search.onReadFailed(bytes);
+                    }
+                    advance(search);
+                }
+            }
+        }
+    }
+
+    private void advance(NumberSearch search) {
+        boolean hadResult = search.result != null;
+        search.advance();
+        if (!hadResult && search.found != null) {
+            holdingCopies.add(search);
+            foundBytes += SEARCH_BYTES + search.found.frame.capacity();
+        }
+        while (foundBytes > MAX_FOUND_BYTES) {
+            NumberSearch oldest = holdingCopies.remove();
+            foundBytes -= SEARCH_BYTES + oldest.found.frame.capacity();
+            oldest.found = null;
+        }
+    }
+
+    private void dropEnded(long nowNs) {
+        boolean isBusy = false;
+        for (List<NumberSearch> waiting : waitingByKey.values()) {
+            for (NumberSearch search : waiting) {
+                if (nowNs > search.wantedUntilNs || (search.wanted < archive.oldest() && !search.isAtPeers())) {
+                    search.end(NumberSearch.Result.FAILED);
+                }
+                isBusy |= search.purpose == NumberSearch.Purpose.RETRY && search.result == null;
+            }
+            waiting.removeIf(NumberSearch::isDone);
+        }
+        waitingByKey.values().removeIf(List::isEmpty);
+        busySinceNs = isBusy ? Math.min(busySinceNs, nowNs) : Long.MAX_VALUE;
+    }
+
+    private int startReads(boolean ahead, long nowNs) {
+        int count = 0;
+        for (Long served; (served = startRead(ahead, nowNs)) != null; count++) {
+            waitingByKey.putLast(served, waitingByKey.get(served));
+        }
+        return count;
+    }
+
+    /** Returns the key for which it has started one, or null. Each tier has its own limit, so a slow one holds up no other. */
+    private Long startRead(boolean ahead, long nowNs) {
+        long oldest = archive.oldest();
+        long oldestOnDisk = archive.oldestOnDisk();
+        int cold = 0;
+        for (Read read : reads) {
+            cold += read.stride.start < oldestOnDisk ? 1 : 0;
+        }
+        boolean diskHasRoom = reads.size() - cold < DiskScheduler.MAX_READS && reads.size() < LoadedStrides.SLOTS / 2;
+        for (Map.Entry<Long, List<NumberSearch>> turn : waitingByKey.entrySet()) {
+            for (NumberSearch search : turn.getValue()) {
+                long wanted = search.wanted;
+                if (search.readsAhead() != ahead) {
+                    continue;
+                }
+                if (wanted < oldest) {
+                    if (search.isAtPeers() && peers.isIdle()) {
+                        peers.fetch(wanted == NumberSearch.PEERS_START ? null : strides.claim(wanted), nowNs);
+                        return turn.getKey();
+                    }
+                } else if ((wanted < oldestOnDisk ? cold < MAX_COLD_READS : diskHasRoom) && !isBeingRead(wanted)) {
+                    LoadedStride stride = strides.claim(wanted);
+                    reads.add(new Read(stride, archive.readForLookUp(wanted, stride.buffer, network)));
+                    return turn.getKey();
+                }
+            }
+        }
+        return null;
+    }
+
+    private boolean isBeingRead(long start) {
+        for (int i = 0; i < reads.size(); i++) {
+            if (reads.get(i).stride.start == start) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
