@@ -155,6 +155,7 @@
     <field name="request" id="3" type="int32"/>
     <field name="kind" id="4" type="int32"/>
     <field name="history" id="5" type="int64"/>
+    <field name="client" id="6" type="int32" sinceVersion="9" description="Whose number the value is, for kind 5"/>
   </sbe:message>
   <sbe:message name="Found" id="21">
     <field name="session" id="1" type="int64"/>

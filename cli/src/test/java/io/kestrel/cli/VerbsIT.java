@@ -154,6 +154,17 @@ class VerbsIT {
     }
 
     @Test
+    void subStartsAtAClientsSequenceNumber() {
+        cluster.pub("a\nb\nc\n", "--client=12").succeeds();
+
+        List<JsonNode> lines = cluster.run("sub", "--json", "--client=12", "--seq=2", "--to-end")
+                .succeeds()
+                .json();
+
+        assertThat(lines).map(line -> line.get("seq").asLong()).containsExactly(2L, 3L);
+    }
+
+    @Test
     void subStartsAndStopsAtAPositionOrATime() {
         Run pub = cluster.run("pub", "--json", "--client=4");
         IntStream.rangeClosed(1, 4).forEach(i -> pub.type(i + "\n").awaitJson(i));

@@ -42,7 +42,8 @@ import picocli.CommandLine.Option;
             "",
             "Examples:",
             "  kestrel sub --from start --to-end",
-            "  kestrel sub --from 2027-01-04T09:30:00Z --client 12 --json"
+            "  kestrel sub --from 2027-01-04T09:30:00Z --client 12 --json",
+            "  kestrel sub --client 12 --seq 12345 --to-end"
         })
 public final class SubCommand implements Runnable {
     private static final Duration LEADER_PATIENCE = Duration.ofSeconds(5);
@@ -55,10 +56,12 @@ public final class SubCommand implements Runnable {
 
     @Option(
             names = "--from",
-            defaultValue = "live",
             paramLabel = "start|live|POSITION|ISO-TIME",
-            description = "Where to start. Default: ${DEFAULT-VALUE}.")
+            description = "Where to start. Default: live.")
     From from;
+
+    @Option(names = "--seq", paramLabel = "N", description = "Start at that sequence number of the one --client.")
+    Long seq;
 
     @Option(
             names = "--after",
@@ -161,8 +164,9 @@ public final class SubCommand implements Runnable {
         if (stream != null && !stream.matches("\\p{XDigit}{16}")) {
             throw new UsageException("Give --stream the 16 hexadecimal digits that `kestrel status --json` shows.");
         }
-        if (after != null && (stream != null || !from.equals(From.LIVE))) {
-            throw new UsageException("A bookmark names the place and the stream, so leave out --from and --stream.");
+        From start = seq == null ? Objects.requireNonNullElse(from, From.LIVE) : startAtSeq();
+        if (after != null && (stream != null || !start.equals(From.LIVE))) {
+            throw new UsageException("A bookmark names the place and the stream, so leave out --from, --seq and --stream.");
         }
         Bookmark bookmark = after == null ? null : Bookmark.parse(after);
         Subscriber.Options sources = new Subscriber.Options(via, feeds(), relay != null && node == null, filter());
@@ -174,7 +178,7 @@ public final class SubCommand implements Runnable {
                 EndTime endTime = endsAtTime ? new EndTime(host, options.cluster(), options.key(), to, sources) : null;
                 Network network = host.networks().get();
                 Subscriber subscriber = bookmark == null
-                        ? new Subscriber(host, network, options.cluster(), options.key(), from, sources)
+                        ? new Subscriber(host, network, options.cluster(), options.key(), start, sources)
                         : new Subscriber(host, network, options.cluster(), options.key(), bookmark, sources)) {
             subscriber.keepToStream(stream == null ? StreamId.UNKNOWN : HexFormat.fromHexDigitsToLong(stream));
             if (toEnd) {
@@ -185,6 +189,14 @@ public final class SubCommand implements Runnable {
         } finally {
             out.flush();
         }
+    }
+
+    private From startAtSeq() {
+        NumberRange range = clients.size() == 1 ? NumberRange.ofClients(clients.getFirst()) : null;
+        if (from != null || range == null || range.first() != range.last() || seq < 1) {
+            throw new UsageException("--seq takes a number from 1 on, with one --client ID and no --from.");
+        }
+        return From.seq((int) range.first(), seq);
     }
 
     private Filter filter() {

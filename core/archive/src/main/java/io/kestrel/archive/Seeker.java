@@ -43,6 +43,8 @@ public final class Seeker {
             case POSITION -> findPosition(from.value(), oldest, commit);
             case TIME -> findTime(from.value(), oldest, commit);
             case NUMBER -> findNumber(from.value(), oldest, commit);
+            // The strides are not in the order of any one client's numbers.
+            case SEQ -> failure(StreamReader.UNREADABLE);
         };
     }
 

@@ -114,7 +114,7 @@ public final class Subscriber implements AutoCloseable {
     private boolean polling;
 
     public Subscriber(Host host, Network network, Cluster cluster, Key key, From from, Options asked) {
-        Options options = ReadRights.narrow(asked, key.grant());
+        Options options = ReadRights.narrow(asked, from, key.grant());
         this.guard = network.closeGuard(this::release);
         this.clock = host.clock();
         NanoClock tick = host.ticks().get();

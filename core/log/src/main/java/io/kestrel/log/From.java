@@ -3,8 +3,12 @@ package io.kestrel.log;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 
-/** Where in the stream to start reading. */
-public record From(Kind kind, long value) {
+/**
+ * Where in the stream to start reading.
+ *
+ * @param client whose number the value is, for {@link Kind#SEQ}; otherwise 0
+ */
+public record From(Kind kind, long value, int client) {
     /** The oldest message that is kept. */
     public static final From START = new From(Kind.START, 0);
 
@@ -17,7 +21,20 @@ public record From(Kind kind, long value) {
         LIVE,
         POSITION,
         TIME,
-        NUMBER
+        NUMBER,
+        SEQ
+    }
+
+    public From(Kind kind, long value) {
+        this(kind, value, 0);
+    }
+
+    /** That client's message with that sequence number. It must be in the stream, and the key must allow reading all of that client's. */
+    public static From seq(int client, long seq) {
+        if (client < 0 || seq < 1) {
+            throw new IllegalArgumentException("Client IDs start at 0, and sequence numbers at 1.");
+        }
+        return new From(Kind.SEQ, seq, client);
     }
 
     /** The start or the end of a message, or a position that the cluster reported. */

@@ -336,6 +336,7 @@ public final class Node implements AutoCloseable {
         LookupWorker lookups = new LookupWorker(node, resources.network(), terms, archive, archives);
         resources.add(lookups::close);
         workers.add(lookups);
+        archive.setSeqFinder(lookups::findForReader);
         Retention retention = addHousekeeping(node, disk, storage, writer, archives);
         workers.addAll(archiveServices.workers(writer, retention));
         SequencerPipe[] sequencerPipes = addLanes(node, coreNetwork, storage);

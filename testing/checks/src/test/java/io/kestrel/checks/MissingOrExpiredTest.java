@@ -1019,7 +1019,7 @@ class MissingOrExpiredTest {
     }
 
     private List<From> starts() {
-        return List.of(From.START, EARLIEST_TIME, From.number(1), From.position(acknowledged.firstKey()));
+        return List.of(From.START, EARLIEST_TIME, From.number(1), From.position(acknowledged.firstKey()), From.seq(1, 1));
     }
 
     private From numberAt(long position) {

@@ -46,12 +46,18 @@ final class SeekRequest {
         return from != null && from.kind() == From.Kind.POSITION ? from.value() : -1;
     }
 
+    /** A source of an earlier version would take the question to be malformed. */
+    boolean isUnderstoodIn(Session session) {
+        return from.kind() != From.Kind.SEQ || session.version() >= SeekEncoder.clientSinceVersion();
+    }
+
     void send(Session session, long history, Wire wire, Socket socket) {
         wire.begin(new SeekEncoder())
                 .session(session.id())
                 .value(from.value())
                 .request(request)
                 .history(history)
+                .client(from.client())
                 .kind(from.kind().ordinal());
         session.send(wire, socket);
     }

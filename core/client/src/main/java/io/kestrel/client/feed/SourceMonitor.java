@@ -199,7 +199,11 @@ final class SourceMonitor {
             statusSender.sendWithoutFlow(source, source == sourceSelector.active(), flow.id(), nowNs);
         }
         if (source == sourceSelector.active() && seekRequest.isOn()) {
-            seekRequest.send(source.session, filter.historyId(), wire, socket);
+            if (seekRequest.isUnderstoodIn(source.session)) {
+                seekRequest.send(source.session, filter.historyId(), wire, socket);
+            } else {
+                boolean _ = judge().onDeclined(source, false);
+            }
         }
     }
 }

@@ -125,6 +125,10 @@ public final class StartLocator implements AutoCloseable {
         seekDueNs = nowNs + RETRY_NS;
         statusClient.confirmedLeader().ifPresent(leader -> confirmedEnd = Math.min(confirmedEnd, leader.commit()));
         if (confirmedEnd <= history.positionOf(place.position())) {
+            if (from.kind() == From.Kind.SEQ) {
+                throw new KestrelException("The stream has no message " + from.value() + " of client " + from.client()
+                        + " so far; `kestrel clients` shows each client's last number.");
+            }
             throw absent(
                     from.kind() == From.Kind.NUMBER
                             ? "Message " + from.value()

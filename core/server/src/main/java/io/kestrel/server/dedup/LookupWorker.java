@@ -2,6 +2,7 @@ package io.kestrel.server.dedup;
 
 import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.Place;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.disk.DiskScheduler;
 import io.kestrel.server.replay.ArchiveReader;
@@ -19,6 +20,8 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -28,6 +31,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class LookupWorker implements Worker {
     /** A small part of the time for which the term buffers hold a stride at the highest rates. */
     private static final long INDEXING_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final long READERS_PATIENCE_NS = TimeUnit.MINUTES.toNanos(1);
+    /** In the place of a key's ID. */
+    private static final long READERS_TURN = -1;
 
     private static final int MAX_COLD_READS = LoadedStrides.SLOTS / 4;
     /** Copies of messages stay with their searches, as a distant client may ask again only after the stride has been replaced. */
@@ -85,6 +92,23 @@ public final class LookupWorker implements Worker {
     void submit(NumberSearch search) {
         submitted.add(search);
         network.wake();
+    }
+
+    /** For any thread, as a {@link ArchiveReader.SeqFinder}. All readers share one turn. */
+    public void findForReader(int client, long seq, LongConsumer onPosition, Consumer<Place> onFailure) {
+        NumberSearch search = new NumberSearch(sources, READERS_TURN, client, seq, seq, NumberSearch.Purpose.READER);
+        search.wantedUntilNs = node.nowNs() + READERS_PATIENCE_NS;
+        search.onResult = () -> {
+            switch (search.result) {
+                case FOUND -> onPosition.accept(search.found.position);
+                // The search for a position knows whether what precedes the archive has expired.
+                case TOO_OLD -> onPosition.accept(search.lack.oldest() - 1);
+                case AHEAD -> onFailure.accept(Place.failure(Place.Result.AHEAD, search.commit));
+                case MISSING -> onFailure.accept(Place.failure(Place.Result.MISSING, 0));
+                case FAILED -> onFailure.accept(Place.failure(Place.Result.UNAVAILABLE, 0));
+            }
+        };
+        submit(search);
     }
 
     /** For any thread. */

@@ -83,6 +83,10 @@ final class NumberSearch {
 
     /** The stride that the search needs next. */
     long wanted;
+    /** How far the log was committed when the search began. */
+    long commit;
+    /** The worker runs it as soon as there is a result. It is set before the search is submitted. */
+    Runnable onResult = () -> {};
 
     private final Sources sources;
     private final Geometry geometry;
@@ -91,7 +95,6 @@ final class NumberSearch {
 
     private Step step = Step.FIND_TIER;
     private Tier tier = Tier.DISK;
-    private long commit;
     /** The first and last segments that may hold the number. */
     private long low;
 
@@ -179,8 +182,11 @@ final class NumberSearch {
     }
 
     void end(Result how) {
-        result = result == null ? how : result;
         step = Step.DONE;
+        if (result == null) {
+            result = how;
+            onResult.run();
+        }
     }
 
     /** The wanted stride is a tier's first. Like the other steps, this returns false if it must wait for that. */
@@ -274,7 +280,7 @@ final class NumberSearch {
         FirstCopy copy = new FirstCopy();
         if (stride.copy(client, seq, copy)) {
             found = purpose == Purpose.READ_AHEAD ? null : copy;
-            result = Result.FOUND;
+            end(Result.FOUND);
             step = isWhole ? Step.READ_AHEAD : Step.DONE;
             passStride();
         } else if (isWhole) {

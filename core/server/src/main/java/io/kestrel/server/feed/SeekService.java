@@ -1,5 +1,6 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.log.Place;
 import io.kestrel.server.replay.ArchiveReader;
@@ -40,7 +41,13 @@ final class SeekService {
         if (seek.history() != feed.terms.historyId()) {
             return true;
         }
-        From from = new From(kinds[seek.kind()], seek.value());
+        From from = new From(kinds[seek.kind()], seek.value(), seek.client());
+        // Even whether a client has used a number is for those alone who may read its messages.
+        if (from.kind() == From.Kind.SEQ
+                && (from.client() < 0
+                        || !subscriberSession.session.grant().readable().covers(Filter.client(from.client())))) {
+            return false;
+        }
         if (from.kind() == From.Kind.LIVE) {
             if (!subscriberSession.awaitsEnd) {
                 subscriberSession.awaitsEnd = true;

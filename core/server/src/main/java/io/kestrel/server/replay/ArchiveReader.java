@@ -15,6 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -25,6 +28,13 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class ArchiveReader {
     private static final long IDLE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Finds where a client's number is, on a thread of its own. */
+    @FunctionalInterface
+    public interface SeqFinder {
+        /** In time it passes either a position to look at, or why there is none. */
+        void find(int client, long seq, LongConsumer onPosition, Consumer<Place> onFailure);
+    }
 
     private record ClassQueue(ReadClass readClass, DiskScheduler.Ticket ticket, TurnQueue requests) {}
 
@@ -40,6 +50,8 @@ public final class ArchiveReader {
     private final List<ReaderThread> threads = new ArrayList<>();
     /** The one idle thread that asks again for requests that were refused. */
     private volatile ReaderThread retrier;
+
+    private SeqFinder seqFinder = (_, _, _, onFailure) -> onFailure.accept(ReadContext.UNAVAILABLE);
 
     /**
      * @param cold null if there is no cold tier
@@ -70,6 +82,11 @@ public final class ArchiveReader {
         return threads.getLast();
     }
 
+    /** Before the threads start. A relay has none, and leaves such searches to the nodes. */
+    public void setSeqFinder(SeqFinder finder) {
+        seqFinder = finder;
+    }
+
     /** For any thread: the oldest position in any tier. */
     public long oldest() {
         return cold == null ? oldestOnDisk() : Math.min(oldestOnDisk(), cold.oldest());
@@ -89,8 +106,20 @@ public final class ArchiveReader {
     }
 
     public ReadRequest<Place> find(From from, Network asker) {
-        return submit(
-                ReadClass.LOOKUP, this, new ReadRequest<>(context -> context.find(from), ReadContext.UNAVAILABLE, asker));
+        AtomicReference<From> place = new AtomicReference<>(from);
+        ReadRequest<Place> request =
+                new ReadRequest<>(context -> context.find(place.get()), ReadContext.UNAVAILABLE, asker);
+        if (from.kind() != From.Kind.SEQ) {
+            return submit(ReadClass.LOOKUP, this, request);
+        }
+        // The finder may wait for the cold tier, and limits its own reads.
+        request.markCold();
+        LongConsumer onPosition = position -> {
+            place.set(From.position(position));
+            submit(ReadClass.LOOKUP, this, request);
+        };
+        seqFinder.find(from.client(), from.value(), onPosition, request::finish);
+        return request;
     }
 
     /** Reads a stride in which a client's number is looked for. The result is as {@link StreamReader#read} returns. */

@@ -59,7 +59,7 @@ public final class ReadRequest<T> {
         finish(refusal);
     }
 
-    private void finish(T value) {
+    void finish(T value) {
         result = value;
         if (asker != null) {
             asker.wake();

@@ -80,6 +80,7 @@ final class Reading {
             case TIME ->
                 first.timeNs() >= start.value() && (noneBefore || before.timeNs() < start.value() || run.expires());
             case NUMBER -> first.number() == start.value();
+            case SEQ -> throw new IllegalStateException("no subscriber of a trial starts at a client's number");
         };
         verdict.require(right, 2, "a subscriber starts where it asked to", this, before, first);
     }

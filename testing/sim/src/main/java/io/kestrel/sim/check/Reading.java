@@ -146,7 +146,7 @@ public final class Reading implements Subscriber.Handler {
         }
         next = switch (from.kind()) {
             case LIVE -> found;
-            case POSITION, NUMBER -> firstWanted();
+            case POSITION, NUMBER, SEQ -> firstWanted();
             case START, TIME ->
                 Math.max(
                         firstWanted(),
@@ -158,6 +158,7 @@ public final class Reading implements Subscriber.Handler {
         return switch (from.kind()) {
             case START, LIVE -> 0;
             case POSITION -> chronicle.firstEntry(entry -> entry.position() >= from.value());
+            case SEQ -> throw new IllegalStateException("no simulated reader starts at a client's number");
             case NUMBER -> (int) from.value() - 1;
             case TIME -> chronicle.firstEntry(entry -> !isTooEarly(entry.timeNs()));
         };
