@@ -99,6 +99,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [The plain client, and what `pub` does without a majority](plain-client.md)
 - [Old retries must not starve their connection](old-retries.md)
 - [Twins that differ](twins-that-differ.md)
+- [An index for retries](an-index-for-retries.md)
 - [How a publisher ends](ends-of-a-publisher.md)
 - [A gateway that was told more than the cluster has](a-gateway-that-was-told-more.md)
 - [Events in the stream: gateways that go, and time](events-in-the-stream.md)

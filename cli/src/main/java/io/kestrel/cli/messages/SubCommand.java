@@ -166,7 +166,8 @@ public final class SubCommand implements Runnable {
         }
         From start = seq == null ? Objects.requireNonNullElse(from, From.LIVE) : startAtSeq();
         if (after != null && (stream != null || !start.equals(From.LIVE))) {
-            throw new UsageException("A bookmark names the place and the stream, so leave out --from, --seq and --stream.");
+            throw new UsageException(
+                    "A bookmark names the place and the stream, so leave out --from, --seq and --stream.");
         }
         Bookmark bookmark = after == null ? null : Bookmark.parse(after);
         Subscriber.Options sources = new Subscriber.Options(via, feeds(), relay != null && node == null, filter());

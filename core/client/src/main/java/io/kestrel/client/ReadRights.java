@@ -24,8 +24,9 @@ final class ReadRights {
                     "This key may read only " + readable + ", so it cannot use shared memory; allow UDP.");
         }
         if (from.kind() == From.Kind.SEQ && !readable.covers(Filter.client(from.client()))) {
-            throw new KestrelException("This key may read only " + readable + ", so it cannot look for a number of client "
-                    + from.client() + "; start at a position or a time, or use another key.");
+            throw new KestrelException(
+                    "This key may read only " + readable + ", so it cannot look for a number of client " + from.client()
+                            + "; start at a position or a time, or use another key.");
         }
         if (filter.passesAllMessages()) {
             return new Options(

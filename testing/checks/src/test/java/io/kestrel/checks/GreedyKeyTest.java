@@ -165,7 +165,8 @@ class GreedyKeyTest {
 
         assertThat(honest.publishAs(1).failures).isEmpty();
 
-        assertThat((counters.get(Counter.REPLAY_BYTES_READ) - readBefore) / strideBytes).isBetween(1L, crowdSize / 10L);
+        assertThat((counters.get(Counter.REPLAY_BYTES_READ) - readBefore) / strideBytes)
+                .isBetween(1L, crowdSize / 10L);
         assertThat(counters.get(Counter.DUPLICATES)).isLessThan(crowdSize / 5L);
     }
 

@@ -1019,7 +1019,8 @@ class MissingOrExpiredTest {
     }
 
     private List<From> starts() {
-        return List.of(From.START, EARLIEST_TIME, From.number(1), From.position(acknowledged.firstKey()), From.seq(1, 1));
+        return List.of(
+                From.START, EARLIEST_TIME, From.number(1), From.position(acknowledged.firstKey()), From.seq(1, 1));
     }
 
     private From numberAt(long position) {

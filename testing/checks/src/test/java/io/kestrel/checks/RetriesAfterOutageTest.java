@@ -68,7 +68,9 @@ class RetriesAfterOutageTest {
 
     /** The gateways' rates follow Zipf's law. */
     private static long gapNs(int id) {
-        double all = IntStream.rangeClosed(1, GATEWAYS).mapToDouble(rank -> 1.0 / rank).sum();
+        double all = IntStream.rangeClosed(1, GATEWAYS)
+                .mapToDouble(rank -> 1.0 / rank)
+                .sum();
         return (long) ((double) SECOND * PAYLOAD_BYTES / BYTES_PER_SECOND * all * (id + 1));
     }
 

@@ -98,7 +98,9 @@ class StartAtSeqTest {
         Subscriber subscriber =
                 new Subscriber(program.host(), network, rig.cluster, key, from, Subscriber.Options.DEFAULTS);
         List<Long> positions = new ArrayList<>();
-        rig.await("a message comes", () -> subscriber.poll(message -> positions.add(message.position())) >= 0 && !positions.isEmpty());
+        rig.await(
+                "a message comes",
+                () -> subscriber.poll(message -> positions.add(message.position())) >= 0 && !positions.isEmpty());
         return positions.getFirst();
     }
 }

@@ -128,7 +128,9 @@ final class NumberSearch {
             return;
         }
         long newest = index.hasSegment(high) ? high : high - geometry.segmentBytes();
-        for (long segment = newest; segment >= wanted && index.hasSegment(segment); segment -= geometry.segmentBytes()) {
+        for (long segment = newest;
+                segment >= wanted && index.hasSegment(segment);
+                segment -= geometry.segmentBytes()) {
             if (index.lastSeqBefore(segment, client) < seq) {
                 low = segment;
                 bisect();

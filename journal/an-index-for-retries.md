@@ -1,0 +1,60 @@
+# An index for retries
+
+**The problem.** An independent check paused both followers for 6 s at the peak. The gateways retried their unknown outcomes, as the guide advises, and
+the cluster then took 3 to 10% of the load for good. With no fault at all, one old retry from each of 400 gateways read 29.7 GB, and 3,245 new messages timed out.
+
+**The cause.** A look-up bisected over the checkpoints and then read its segment from the start, for one client. It read on after it had found the number. Nothing was shared: 400
+gateways read the same segment 400 times. New messages waited behind that, timed out, and were retried in turn.
+
+**The rule.** Recovery must cost less than the work that it makes up.
+
+## What was built
+
+| part | what it does |
+|---|---|
+| `NumberIndex` | For each stride, each client's last number in it; for each segment, the checkpoint's last numbers. A ring of half a segment, outside the heap. |
+| `LookupWorker` | On every node, it indexes each stride soon after its commit. It runs all searches, and reads a stride once for all that wait for it. |
+| `LoadedStrides` | The last 64 strides that were read, each with a hash table of all its messages. The consensus thread copies from them under a seqlock. |
+| `Answer.LOOKING_UP` | Says "ask again" without ending the connection's attempt. |
+
+The index is only a cache of committed bytes. So it has no file, no migration and no undo: a table that is absent is made again from the stride, whether that is on this disk, in the cold tier
+or at a peer, and whichever release wrote it. It only says where to look. A hit is the frame itself, "too old" is read from the checkpoint again, and a contradiction empties the index.
+
+## Options
+
+| option | why not |
+|---|---|
+| An index file beside each segment | A stored format, with its own damage, expiry, upload and restore. Segments of released builds and of peers would still need the scan. |
+| Exact positions, 8 bytes a message | A read is verified by the stride, so a position is worth no more than its stride. Per stride, 400 clients take 0.6% of the log's size; exact positions take 6%. |
+| A fingerprint of each payload, so that nothing is read | The answer would rest on the index, not on the log. |
+| Copying out each client's run, as before | It shares a read only among those who wait at that moment. A released client asks for one look-up a round trip, so its 400 twins would share nothing. |
+| Pinning a stride until its asker returns | Dead or distant clients would hold all 64. Each search keeps a copy of its one message instead, so every read makes progress whatever replaces the stride. |
+| Parking the retry in the leader, with answers out of order | The leader would hold payloads, and the client would match answers by number. With `LOOKING_UP` each request still has one answer, in order, and the leader keeps nothing that matters. |
+| Indexing only when a retry asks | The first retry in a segment then waits for half of it: about 30 ms at 1 GB/s, of the 50 that are allowed. This is what a restarted node does. |
+| An elevator over the waiting reads | Not needed so far. Those who lag hit the strides that others have read, and catch up with them. |
+
+These were weighed by arithmetic, not built.
+
+## Twins
+
+`LOOKING_UP` is one more way in which a twin's message goes uncompared, so [the rules for that](twins-that-differ.md) apply unchanged. The model has it, and a neighbour on the same connection.
+Without the leader's guard a diverged twin gets in (`pub-bare-look-up`); with `AGAIN` in its place the neighbour waits for the look-up (`pub-no-looking-up`). A probe goes as a repeat, or each would cost the connection a round trip.
+
+## What each change gains
+
+All in the simulator, in ms. "Normal" is when the last message was slow, counted from the outage's end (`RetriesAfterOutageTest`); 12,000 is the end of the run.
+
+| | no retries | before | the nodes' index alone |
+|---|--:|--:|--:|
+| followers paused 6 s | 2,095 to 2,573 | 12,000 | 3,277 |
+| the same, with fast disks | 98 to 303 | 340 | 163 |
+| half the gateways cut off 6 s | 1,197 | 11,243 | 1,515 |
+| disks stalled 8 s | 2,768 | 12,000 | 3,638 |
+| one old retry from each of 400 gateways: longest wait | | 15 answered in 1,000; 283 MB read | 3; 2 MB read |
+| 400 twins 80 ms away, after cuts of 3, 8 and 12 s | | over 3,000 | 977, 2,059, 2,102 |
+
+## Wrong guesses
+
+- [hang-881](bugs/hang-881-a-look-up-for-each-twin.md) was thought to need a new answer and a new client. It went with the first version, and the old client: the lost answers of 400 twins lie in the same few strides.
+- Slow peers were first given the 2 s that peers who lack a message get, after their own 3. That made 5, and the retry timed out instead of being called missing.
+- The test of turns among keys had all its retries in three strides. One read now answered them all, and it no longer showed anything. Each retry now has a stride of its own.
