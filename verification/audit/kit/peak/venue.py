@@ -52,8 +52,10 @@ class Venue:
         cluster.require("can-drop", "nodes cannot be cut off, which takes root and nft")
         self.recorder = Recorder(cluster, Path(os.environ.get("KESTREL_PEAK_ROWS", self.memory), cluster.name), rate)
         self.keys = {
-            "gateways": cluster.add_key("gateways", "publish", "--client", f"1-{GATEWAYS}"),
-            "service": cluster.add_key("service", "publish-subscribe", "--client", SERVICE_CLIENT, "--read=all"),
+            "gateways": cluster.add_key("gateways", "publish", "--client", f"1-{GATEWAYS}", "--write=all"),
+            "service": cluster.add_key(
+                "service", "publish-subscribe", "--client", SERVICE_CLIENT, "--read=all", "--write=all"
+            ),
             "limited": cluster.add_key("limited", "subscribe", "--topic", 0, "--client", GATEWAYS - 1),
             "relay": cluster.add_key("relay", "relay"),
             "forward": cluster.add_key("forward", "forward"),

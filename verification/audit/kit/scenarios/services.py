@@ -13,7 +13,7 @@ def service_copies(cluster: Cluster) -> None:
     """Each of a service's two copies is killed together with the leader; then all nodes are, and then both copies."""
     cluster.found()
     key = cluster.folder / "service.key"
-    rights = ["--role=publish-subscribe", "--client=900", "--read=all"]
+    rights = ["--role=publish-subscribe", "--client=900", "--read=all", "--write=all"]
     cluster.must(cluster.clients.run("key", "add", "--out", key, *rights), "key add")
 
     def start_copy() -> Any:

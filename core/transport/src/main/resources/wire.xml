@@ -40,6 +40,9 @@
     <field name="hasOwnClients" id="32" type="int8"/>
     <field name="gateway" id="40" type="int32" description="A client ID that the connection publishes as, by which a lane finds its dead predecessor; or -1"/>
     <field name="tunnel" id="70" type="int64" description="The name of a relay's tunnel through which the pipe is to go, or 0"/>
+    <field name="isWriteLimited" id="33" type="int8" sinceVersion="9" description="With the next two, the key's WriteLimit"/>
+    <field name="firstWriteTopic" id="34" type="int64" sinceVersion="9"/>
+    <field name="lastWriteTopic" id="35" type="int64" sinceVersion="9"/>
   </sbe:message>
   <sbe:message name="Challenge" id="2">
     <field name="session" id="1" type="int64"/>
@@ -96,6 +99,9 @@
     <field name="firstTopic" id="30" type="int64" description="With the next two, the key's ReadLimit"/>
     <field name="endTopic" id="31" type="int64"/>
     <field name="hasOwnClients" id="32" type="int8"/>
+    <field name="isWriteLimited" id="33" type="int8" sinceVersion="9" description="With the next two, the key's WriteLimit"/>
+    <field name="firstWriteTopic" id="34" type="int64" sinceVersion="9"/>
+    <field name="lastWriteTopic" id="35" type="int64" sinceVersion="9"/>
   </sbe:message>
   <sbe:message name="Ticket" id="8" description="Followed by the ticket">
     <field name="session" id="1" type="int64"/>
@@ -122,6 +128,9 @@
     <field name="endTopic" id="14" type="int64"/>
     <field name="hasOwnClients" id="15" type="int8"/>
     <field name="ticketVerdict" id="16" type="int8" description="In the answer to that: 1 if it would, 2 if the reader's key is retired"/>
+    <field name="isWriteLimited" id="33" type="int8" sinceVersion="9" description="With the next two, the key's WriteLimit"/>
+    <field name="firstWriteTopic" id="34" type="int64" sinceVersion="9"/>
+    <field name="lastWriteTopic" id="35" type="int64" sinceVersion="9"/>
   </sbe:message>
 
   <!-- Between a connection and a lane, both ways. -->
@@ -427,6 +436,9 @@
     <field name="endTopic" id="31" type="int64"/>
     <field name="hasOwnClients" id="32" type="int8"/>
         <field name="membersVersion" id="70" type="int64" description="Of the latest committed list of members that the sender knows"/>
+    <field name="isWriteLimited" id="33" type="int8" sinceVersion="9" description="With the next two, the key's WriteLimit"/>
+    <field name="firstWriteTopic" id="34" type="int64" sinceVersion="9"/>
+    <field name="lastWriteTopic" id="35" type="int64" sinceVersion="9"/>
   </sbe:message>
   <sbe:message name="State" id="41" description="Followed by the counters">
     <field name="nonce" id="1" type="int64"/>

@@ -161,6 +161,7 @@ abstract class FixVenue {
                         "add",
                         "--role=publish-subscribe",
                         "--read=all",
+                        "--write=all",
                         "--client=900",
                         "--out",
                         site.resolve("engine.key"))

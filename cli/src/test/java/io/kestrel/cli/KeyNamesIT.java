@@ -34,7 +34,7 @@ class KeyNamesIT {
             cluster.kill(cluster.ids());
             cluster.run("key", "revoke", "standby", "--timeout=100ms").failsWith(1, "kestrel status");
             String listed = list(cluster);
-            assertThat(listed).containsPattern(id(standby) + " +publish +12 +\\S+Z +revoking +standby");
+            assertThat(listed).containsPattern(id(standby) + " +publish +12 +12 +\\S+Z +revoking +standby");
 
             Path register = cluster.folder.resolve("issued-keys");
             Files.writeString(

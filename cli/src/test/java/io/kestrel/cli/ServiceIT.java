@@ -421,12 +421,35 @@ class ServiceIT {
     }
 
     @Test
+    void copyWhoseKeyMayNotWriteAnOutputsTopicStopsAndSaysSo() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path key = cluster.addKey(
+                    "service", "--role=publish-subscribe", "--client=" + SERVICE, "--read=all", "--write=own");
+            cluster.publish(1, "a\n");
+
+            try (ServiceRunner runner =
+                    builder(cluster).outputsTo(cluster.file, key).start(() -> new Summing(1))) {
+                assertThatThrownBy(runner::join).hasMessageContaining("not topic 1; make one that may");
+            }
+        }
+    }
+
+    @Test
     void copyStartsWhileItsOutputsClusterHasOneNodeUp() {
         List<String> alerts = new CopyOnWriteArrayList<>();
         try (ProcessCluster inputs = ProcessCluster.started(3);
                 ProcessCluster outputs = ProcessCluster.started(3)) {
             Path key = outputs.folder.resolve("service.key");
-            outputs.run("key", "add", "--role=publish-subscribe", "--read=all", "--client", SERVICE, "--out", key)
+            outputs.run(
+                            "key",
+                            "add",
+                            "--role=publish-subscribe",
+                            "--read=all",
+                            "--write=all",
+                            "--client",
+                            SERVICE,
+                            "--out",
+                            key)
                     .succeeds();
             outputs.kill(outputs.ids());
             outputs.start(0);

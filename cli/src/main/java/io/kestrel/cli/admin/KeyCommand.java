@@ -21,6 +21,7 @@ import io.kestrel.soupbintcp.Users;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.ReadLimit;
+import io.kestrel.transport.WriteLimit;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -119,6 +120,13 @@ public final class KeyCommand {
                         "For the role publish-subscribe with --client and no --topic: whether it reads only those clients' messages, or everything, as a service must.")
         Reads reads;
 
+        @Option(
+                names = "--write",
+                paramLabel = "own|none|all|N[-N]",
+                description =
+                        "The topics on which it may publish; own means those with the numbers of its client IDs. A message without a topic is always allowed. Default: own, or all if there is no --client.")
+        String writes;
+
         @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the key.")
         Path out;
 
@@ -162,6 +170,9 @@ public final class KeyCommand {
                 boolean isAny = grant.firstClient() == 0 && grant.lastClient() == Integer.MAX_VALUE;
                 allowed.add("publish as "
                         + (isAny ? "any client" : Filter.NONE.orClients(grant.firstClient(), grant.lastClient())));
+                if (!grant.mayAdminister()) {
+                    allowed.add("write " + grant.writeLimit());
+                }
             }
             if (grant.maySubscribe()) {
                 allowed.add("read " + grant.readable());
@@ -176,7 +187,7 @@ public final class KeyCommand {
             }
             if (topics != null && role != Role.SUBSCRIBE && role != Role.PUBLISH_SUBSCRIBE) {
                 throw new UsageException(
-                        "--topic limits what a key may read; leave it out, or use the role subscribe or publish-subscribe.");
+                        "--topic limits what a key may read, and --write what it may write; leave it out, or use the role subscribe or publish-subscribe.");
             }
             boolean needsReads = role == Role.PUBLISH_SUBSCRIBE && clients != null && topics == null;
             if (needsReads != (reads != null)) {
@@ -189,12 +200,38 @@ public final class KeyCommand {
             boolean readsOwnClients =
                     clients != null && (role == Role.SUBSCRIBE || topics != null || reads == Reads.OWN);
             NumberRange readable = topics == null ? new NumberRange(0, -1) : NumberRange.ofTopics(topics);
+            WriteLimit writeLimit = writeLimit(ids);
             return keyId -> new Grant(
                     keyId,
                     Grant.Role.valueOf(role.name()),
                     (int) ids.first(),
                     (int) ids.last(),
-                    new ReadLimit(readable.first(), readable.last() + 1, readsOwnClients));
+                    new ReadLimit(readable.first(), readable.last() + 1, readsOwnClients),
+                    writeLimit);
+        }
+
+        /** An admin key, or one for any client ID, can pose as whoever owns a topic, so neither is limited by default. */
+        private WriteLimit writeLimit(NumberRange ids) {
+            if (role != Role.PUBLISH && role != Role.PUBLISH_SUBSCRIBE) {
+                if (writes != null) {
+                    throw new UsageException("--write is for the roles publish and publish-subscribe; leave it out.");
+                }
+                return WriteLimit.ANY_TOPIC;
+            }
+            if (writes == null && reads == Reads.ALL) {
+                throw new UsageException(
+                        "Say which topics this key may write; add `--write own` for those with the numbers of its client IDs, a range such as `--write 100-199`, or `--write all`, as a service that answers each client needs.");
+            }
+            String usual = clients == null ? "all" : "own";
+            return switch (writes == null ? usual : writes.toLowerCase(Locale.ROOT)) {
+                case "own" -> new WriteLimit(ids.first(), ids.last());
+                case "none" -> WriteLimit.NO_TOPIC;
+                case "all" -> WriteLimit.ANY_TOPIC;
+                default -> {
+                    NumberRange range = NumberRange.ofTopics(writes);
+                    yield new WriteLimit(range.first(), range.last());
+                }
+            };
         }
     }
 

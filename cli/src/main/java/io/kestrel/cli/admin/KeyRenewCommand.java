@@ -88,7 +88,7 @@ final class KeyRenewCommand implements Runnable {
             throw new KestrelException(
                     file + " has been revoked; leave it out, or make a new key with `kestrel key add`.");
         }
-        Grant fresh = new Grant(freshId, old.role(), old.firstClient(), old.lastClient(), old.readLimit());
+        Grant fresh = old.renewedAs(freshId);
         long cap = KeyCapCommand.capInForce(operator, state, old.keyId());
         // Release 0.2.0 needs the copy: its leader goes by each ID's own entry, and its `key rotate finish` removes the
         // old one.

@@ -54,6 +54,10 @@ public record KeyRegister(Path clusterFile) {
                 .put("role", grant.role().name().toLowerCase(Locale.ROOT).replace('_', '-'));
         if (grant.mayPublishAs(grant.firstClient())) {
             entry.put("first_client", grant.firstClient()).put("last_client", grant.lastClient());
+            if (grant.writeLimit().isLimited()) {
+                entry.put("first_write_topic", grant.writeLimit().firstTopic())
+                        .put("last_write_topic", grant.writeLimit().lastTopic());
+            }
         }
         if (grant.maySubscribe() && !grant.mayReadEverything()) {
             entry.put("reads_only", grant.readable().toString());

@@ -16,6 +16,7 @@ import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
+import io.kestrel.transport.WriteLimit;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +69,7 @@ public final class Connection implements AutoCloseable {
     private final Socket.Listener receiver = this::onDatagram;
     private final int maxPayloadBytes;
     private final Grant grant;
+    final WriteLimit writeLimit;
 
     /** The present sessions of {@link #members}, at hand for each poll. */
     private NodeSession[] lines = {};
@@ -89,6 +91,7 @@ public final class Connection implements AutoCloseable {
         Wire wire = new Wire(cluster.settings().datagramBytes());
         this.maxPayloadBytes = cluster.settings().geometry().maxPayloadBytes();
         this.grant = key.grant();
+        this.writeLimit = key.grant().writeLimit();
         this.requests = new RequestTracker(host, key.grant(), options, maxPayloadBytes);
         this.presence = new PresenceSender(wire, socket, requests.publishers, leader, clock.nanoTime());
         this.uplink = new UplinkLimit(options.timeoutNs());

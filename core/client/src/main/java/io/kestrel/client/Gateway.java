@@ -47,6 +47,7 @@ public final class Gateway {
     /**
      * A view of this gateway that gives each message that {@link Topic}, as in {@code results.withTopic(broker).publish(fill)}. All views
      * share one run of sequence numbers. The topic takes 8 of a message's 64 KiB, and a retry with another topic is refused as a conflict.
+     * A message on a topic that the key may not write is not sent, and takes no number.
      */
     public Gateway withTopic(long newTopic) {
         return new Gateway(gatewayWorker, gatewayState, Topic.requireValid(newTopic));

@@ -147,6 +147,12 @@ final class GatewayWorker implements Worker {
             String reason = "a message has 1 to " + maxBytes + " bytes, not " + bytes.length;
             return CompletableFuture.completedFuture(new Outcome.Refused(seq, reason));
         }
+        if (!connection.writeLimit.allows(topic)) {
+            // Under a number that the caller chose, a process with a wider key may have sent the same message.
+            String reason = connection.writeLimit.refusalOf(topic);
+            return CompletableFuture.completedFuture(
+                    seq == Outcome.NO_SEQ ? new Outcome.Refused(seq, reason) : new Outcome.Unknown(seq, reason));
+        }
         PendingMessage pendingMessage = post(gatewayState, seq, topic, bytes);
         if (pendingMessage.hold != null && !owners.contains(Thread.currentThread())) {
             pendingMessage.hold.join();

@@ -181,6 +181,9 @@ public final class Publisher {
         if (length < 1 || length > maxBytes) {
             throw new IllegalArgumentException("A message has 1 to " + maxBytes + " bytes, not " + length + ".");
         }
+        if (!connection.writeLimit.allows(topic)) {
+            throw new KestrelException("The message is refused, as " + connection.writeLimit.refusalOf(topic) + ".");
+        }
         buffer.boundsCheck(offset, length);
         if (state != State.OPEN) {
             return state == State.OPENING ? Offer.OPENING : Offer.ENDED;

@@ -105,7 +105,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
                 setup.outputs.cluster.settings().geometry().maxPayloadBytes());
         if (!setup.inputs.key.grant().mayReadEverything()) {
             throw new KestrelException(
-                    "A service's key must read the whole stream; make one with `kestrel key add --role publish-subscribe --client ID --read all`.");
+                    "A service's key must read the whole stream; make one with `kestrel key add --role publish-subscribe --client ID --read all --write all`.");
         }
         this.start = load();
         matcher.startAfter(start.outputs());

@@ -125,7 +125,8 @@ public final class Acceptor {
                         hello.role(),
                         hello.firstClient(),
                         hello.lastClient(),
-                        new ReadLimit(hello.firstTopic(), hello.endTopic(), hello.hasOwnClients() != 0))
+                        new ReadLimit(hello.firstTopic(), hello.endTopic(), hello.hasOwnClients() != 0),
+                        WriteLimit.decode(hello.isWriteLimited(), hello.firstWriteTopic(), hello.lastWriteTopic()))
                 : null;
         if (grant == null) {
             return false;

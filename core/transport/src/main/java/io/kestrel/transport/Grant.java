@@ -8,11 +8,16 @@ import io.kestrel.log.Filter;
  * @param keyId names the key when it is revoked
  * @param firstClient with {@code lastClient}, the inclusive range of client IDs that it may publish as
  */
-public record Grant(long keyId, Role role, int firstClient, int lastClient, ReadLimit readLimit) {
+public record Grant(
+        long keyId, Role role, int firstClient, int lastClient, ReadLimit readLimit, WriteLimit writeLimit) {
     public static final int MAX_NARROW_CLIENTS = 256;
 
     public Grant(long keyId, Role role, int firstClient, int lastClient) {
         this(keyId, role, firstClient, lastClient, ReadLimit.NONE);
+    }
+
+    public Grant(long keyId, Role role, int firstClient, int lastClient, ReadLimit readLimit) {
+        this(keyId, role, firstClient, lastClient, readLimit, WriteLimit.ANY_TOPIC);
     }
 
     /** The order is part of the wire format. */
@@ -28,11 +33,22 @@ public record Grant(long keyId, Role role, int firstClient, int lastClient, Read
     }
 
     /** From a datagram's fields; null if the role is unknown. */
-    public static Grant decode(long keyId, int role, int firstClient, int lastClient, ReadLimit readLimit) {
+    public static Grant decode(
+            long keyId, int role, int firstClient, int lastClient, ReadLimit readLimit, WriteLimit writeLimit) {
         Role[] roles = Role.values();
         return role < 0 || role >= roles.length
                 ? null
-                : new Grant(keyId, roles[role], firstClient, lastClient, readLimit);
+                : new Grant(keyId, roles[role], firstClient, lastClient, readLimit, writeLimit);
+    }
+
+    /** For a request that only keys without limits may make. */
+    public static Grant decode(long keyId, int role, int firstClient, int lastClient) {
+        return decode(keyId, role, firstClient, lastClient, ReadLimit.NONE, WriteLimit.ANY_TOPIC);
+    }
+
+    /** The same rights under another ID. */
+    public Grant renewedAs(long newKeyId) {
+        return new Grant(newKeyId, role, firstClient, lastClient, readLimit, writeLimit);
     }
 
     public boolean mayPublish() {

@@ -199,6 +199,9 @@ public final class Handshake {
                 .firstTopic(grant.readLimit().firstTopic())
                 .endTopic(grant.readLimit().endTopic())
                 .hasOwnClients(Wire.flag(grant.readLimit().hasOwnClients()))
+                .isWriteLimited(Wire.flag(grant.writeLimit().isLimited()))
+                .firstWriteTopic(grant.writeLimit().firstTopic())
+                .lastWriteTopic(grant.writeLimit().lastTopic())
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient())
                 .attempt(attempt)
@@ -223,6 +226,7 @@ public final class Handshake {
             Rejection claimed = Rejection.of(reject.reason());
             boolean counts = claimed == Rejection.REVOKED ? wire.bears(mac) : rejection != Rejection.REVOKED;
             rejection = counts && claimed != null ? claimed : rejection;
+            noteIfServerIsTooOld();
             if (claimed == Rejection.FULL && reject.attempt() == attempt && wire.bears(mac)) {
                 onFull(nowNs);
             }
@@ -247,6 +251,13 @@ public final class Handshake {
             }
         }
         return null;
+    }
+
+    /** Takes the open datagram, which turns a Hello away. Its version may show that the server cannot know this key. */
+    public void noteIfServerIsTooOld() {
+        if (rejection != Rejection.REVOKED && !key.grant().writeLimit().isKnownTo(wire.commonVersion())) {
+            rejection = Rejection.OLDER_RELEASE;
+        }
     }
 
     /** Just after {@link #onDatagram} has returned a session: whether the server took up the shared memory. */

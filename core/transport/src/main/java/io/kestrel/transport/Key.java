@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  */
 public record Key(long clusterId, Grant grant, Secret write, Roots roots) {
     private static final int TERMS_WITHOUT_LIMIT = 4;
+    private static final int TERMS_WITHOUT_WRITE_LIMIT = 7;
 
     /** The key that the nodes of a new cluster share. */
     public static Key found(long clusterId, RandomGenerator random) {
@@ -135,10 +136,16 @@ public record Key(long clusterId, Grant grant, Secret write, Roots roots) {
             grant.lastClient(),
             limit.firstTopic(),
             limit.endTopic(),
-            limit.hasOwnClients() ? 1 : 0
+            limit.hasOwnClients() ? 1 : 0,
+            grant.writeLimit().firstTopic(),
+            grant.writeLimit().lastTopic()
         };
+        if (grant.writeLimit().isLimited()) {
+            return parent.derive(purpose, terms);
+        }
         // A key without a limit keeps the secret that earlier releases gave it.
-        return parent.derive(purpose, limit.equals(ReadLimit.NONE) ? Arrays.copyOf(terms, TERMS_WITHOUT_LIMIT) : terms);
+        int count = limit.equals(ReadLimit.NONE) ? TERMS_WITHOUT_LIMIT : TERMS_WITHOUT_WRITE_LIMIT;
+        return parent.derive(purpose, Arrays.copyOf(terms, count));
     }
 
     private static Key issue(long clusterId, Roots roots, Grant grant) {

@@ -9,7 +9,10 @@ public enum Rejection {
     REVOKING("a revocation of this key is waiting for a majority; check `kestrel status`"),
     OUT_OF_TOUCH(
             "it is out of touch with a leader, and cannot tell whether this key has been revoked; check `kestrel status`, as until then only an admin key can read, and only from a node"),
-    RELAY_REVOKED("it is a relay whose own key has been revoked; ask the operator to give it a new one");
+    RELAY_REVOKED("it is a relay whose own key has been revoked; ask the operator to give it a new one"),
+    /** Never sent: a client infers it when a server from before {@link WriteLimit} turns such a key away. */
+    OLDER_RELEASE(
+            "its release cannot limit the topics that a key writes, so it accepts no such key; upgrade it, or until then use a key made with `--write all`");
 
     private final String advice;
 

@@ -39,13 +39,20 @@ final class Processes implements AutoCloseable {
         clusters.put(venue.results(), answer(results));
         for (Process adding : List.of(
                 addKey(venue.orders(), "gateways", "--role=publish", "--client=1-" + clients),
-                addKey(venue.orders(), "engine", "--role=publish-subscribe", "--client=" + Engine.CLIENT, "--read=all"),
+                addKey(
+                        venue.orders(),
+                        "engine",
+                        "--role=publish-subscribe",
+                        "--client=" + Engine.CLIENT,
+                        "--read=all",
+                        "--write=none"),
                 addKey(
                         venue.results(),
                         "engine",
                         "--role=publish-subscribe",
                         "--client=" + Engine.CLIENT,
-                        "--read=all"),
+                        "--read=all",
+                        "--write=all"),
                 addKey(
                         venue.orders(),
                         "fix",

@@ -81,6 +81,7 @@ final class RelayTicket {
             expiresNs = nowNs;
             return;
         }
+        handshake.noteIfServerIsTooOld();
         referredNs = nowNs;
         mac = mac == null ? new PacketMac(key.read()) : mac;
         ask(referral.relayKeyId(), referral.relayFirstClient(), referral.relayLastClient(), nowNs);
@@ -129,6 +130,9 @@ final class RelayTicket {
                 .firstTopic(grant.readLimit().firstTopic())
                 .endTopic(grant.readLimit().endTopic())
                 .hasOwnClients(Wire.flag(grant.readLimit().hasOwnClients()))
+                .isWriteLimited(Wire.flag(grant.writeLimit().isLimited()))
+                .firstWriteTopic(grant.writeLimit().firstTopic())
+                .lastWriteTopic(grant.writeLimit().lastTopic())
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient());
         wire.send(socket, address, mac);

@@ -7,6 +7,7 @@ import io.kestrel.transport.Key;
 import io.kestrel.transport.ReadLimit;
 import io.kestrel.transport.Roots;
 import io.kestrel.transport.Secret;
+import io.kestrel.transport.WriteLimit;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -33,6 +34,8 @@ public final class KeyFile {
                     "first_topic",
                     "last_topic",
                     "reads_own_clients",
+                    "first_write_topic",
+                    "last_write_topic",
                     "write",
                     "read",
                     "root",
@@ -43,7 +46,8 @@ public final class KeyFile {
                     role(table),
                     client(table, "first_client"),
                     client(table, "last_client"),
-                    readLimit(table));
+                    readLimit(table),
+                    writeLimit(table));
             // Older files have a secret named read, and a relay's the root of all those. Neither opens anything now.
             Secret write = secret(table, "write");
             Roots roots = grant.role() == Grant.Role.NODE ? roots(table) : null;
@@ -80,7 +84,10 @@ public final class KeyFile {
                 : line("root", roots.current())
                         + line("next_root", roots.next())
                         + line("previous_root", roots.previous());
-        Toml.write(file, text + format(grant.readLimit()) + rootLines, OperatorFile.Access.SECRET);
+        Toml.write(
+                file,
+                text + format(grant.readLimit()) + format(grant.writeLimit()) + rootLines,
+                OperatorFile.Access.SECRET);
     }
 
     private static String line(String name, Secret secret) {
@@ -114,6 +121,27 @@ public final class KeyFile {
             throw damaged(first < 0 ? "first_topic" : "last_topic");
         }
         return new ReadLimit(first, last + 1, hasOwnClients);
+    }
+
+    private static String format(WriteLimit limit) {
+        return limit.isLimited()
+                ? "first_write_topic = " + limit.firstTopic() + "\nlast_write_topic = " + limit.lastTopic() + "\n"
+                : "";
+    }
+
+    private static WriteLimit writeLimit(JsonNode table) {
+        return table.has("first_write_topic") || table.has("last_write_topic")
+                ? new WriteLimit(number(table, "first_write_topic"), number(table, "last_write_topic"))
+                : WriteLimit.ANY_TOPIC;
+    }
+
+    /** {@link Toml} gives an integer of 19 digits as text. */
+    private static long number(JsonNode table, String name) {
+        try {
+            return Long.parseLong(table.path(name).asText());
+        } catch (NumberFormatException _) {
+            throw damaged(name);
+        }
     }
 
     private static Grant.Role role(JsonNode table) {

@@ -90,6 +90,9 @@ public final class StatusClient implements AutoCloseable {
                     .firstTopic(grant.readLimit().firstTopic())
                     .endTopic(grant.readLimit().endTopic())
                     .hasOwnClients(Wire.flag(grant.readLimit().hasOwnClients()))
+                    .isWriteLimited(Wire.flag(grant.writeLimit().isLimited()))
+                    .firstWriteTopic(grant.writeLimit().firstTopic())
+                    .lastWriteTopic(grant.writeLimit().lastTopic())
                     .firstClient(grant.firstClient())
                     .lastClient(grant.lastClient());
             int answerBytes = StateDecoder.BLOCK_LENGTH + Counter.values().length * Long.BYTES + SPARE_BYTES;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
+import io.kestrel.transport.ReadLimit;
+import io.kestrel.transport.WriteLimit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +15,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class KeyFileTest {
@@ -29,6 +32,16 @@ class KeyFileTest {
         KeyFile.write(file, key);
         assertThat(KeyFile.read(file)).usingRecursiveComparison().isEqualTo(key);
         assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 12", "0, -1", "4294967296, 9223372036854775807"})
+    void theTopicsThatAKeyMayWriteAreReadBack(long first, long last) {
+        WriteLimit limit = new WriteLimit(first, last);
+        Key key = nodeKey.issue(new Grant(2, Grant.Role.PUBLISH, 12, 12, ReadLimit.NONE, limit));
+        Path file = folder.resolve("broker.key");
+        KeyFile.write(file, key);
+        assertThat(KeyFile.read(file)).usingRecursiveComparison().isEqualTo(key);
     }
 
     @Test

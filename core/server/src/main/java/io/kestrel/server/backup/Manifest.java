@@ -15,7 +15,6 @@ import io.kestrel.log.Memory;
 import io.kestrel.server.audit.Head;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.ReadLimit;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -77,7 +76,7 @@ public record Manifest(
         long start = in.nextLong();
         Hash hash = nextHash(in);
         long timeNs = in.nextLong();
-        Grant author = Grant.decode(in.nextLong(), in.nextInt(), in.nextInt(), in.nextInt(), ReadLimit.NONE);
+        Grant author = Grant.decode(in.nextLong(), in.nextInt(), in.nextInt(), in.nextInt());
         Hash mac = nextHash(in);
         long expiredEnd = in.hasNext() ? Math.min(start, in.nextLong()) : start;
         return new Manifest(

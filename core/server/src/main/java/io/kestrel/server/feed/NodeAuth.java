@@ -10,6 +10,7 @@ import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Wire;
+import io.kestrel.transport.WriteLimit;
 import io.kestrel.transport.wire.ReceiptDecoder;
 import io.kestrel.transport.wire.ReceiptEncoder;
 import io.kestrel.transport.wire.RejectEncoder;
@@ -144,7 +145,13 @@ final class NodeAuth implements ReaderAuth {
     /** See {@link RetiredKeys}. A node that is out of touch may have an old key itself, and so says nothing. */
     private boolean onTicketCheck(ReceiptDecoder in, Grant relay, long from, PacketMac mac, long nowNs) {
         ReadLimit limit = new ReadLimit(in.firstTopic(), in.endTopic(), in.hasOwnClients() != 0);
-        Grant reader = Grant.decode(in.keyId(), in.role(), in.firstClient(), in.lastClient(), limit);
+        Grant reader = Grant.decode(
+                in.keyId(),
+                in.role(),
+                in.firstClient(),
+                in.lastClient(),
+                limit,
+                WriteLimit.decode(in.isWriteLimited(), in.firstWriteTopic(), in.lastWriteTopic()));
         if (reader == null || !feed.revocationGuard.isInTouch()) {
             return reader != null;
         }
@@ -171,7 +178,9 @@ final class NodeAuth implements ReaderAuth {
                         request.role(),
                         request.firstClient(),
                         request.lastClient(),
-                        new ReadLimit(request.firstTopic(), request.endTopic(), request.hasOwnClients() != 0))
+                        new ReadLimit(request.firstTopic(), request.endTopic(), request.hasOwnClients() != 0),
+                        WriteLimit.decode(
+                                request.isWriteLimited(), request.firstWriteTopic(), request.lastWriteTopic()))
                 : null;
         if (reader == null || reader.role() == Grant.Role.NODE) {
             return false;

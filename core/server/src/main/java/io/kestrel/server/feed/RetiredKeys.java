@@ -211,7 +211,10 @@ final class RetiredKeys {
                 .lastClient(reader.lastClient())
                 .firstTopic(reader.readLimit().firstTopic())
                 .endTopic(reader.readLimit().endTopic())
-                .hasOwnClients(Wire.flag(reader.readLimit().hasOwnClients()));
+                .hasOwnClients(Wire.flag(reader.readLimit().hasOwnClients()))
+                .isWriteLimited(Wire.flag(reader.writeLimit().isLimited()))
+                .firstWriteTopic(reader.writeLimit().firstTopic())
+                .lastWriteTopic(reader.writeLimit().lastTopic());
         wire.send(socket, source, mac);
         socket.flush();
     }

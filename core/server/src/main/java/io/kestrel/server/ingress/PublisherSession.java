@@ -406,6 +406,7 @@ sealed class PublisherSession extends FlushQueue.Entry permits RelaySession, Rel
             case Request.TOPIC_MESSAGE ->
                 Request.payloadBytes(ring, at) > Topic.BYTES
                         && Request.topic(ring, at) >= 0
+                        && grant.writeLimit().allows(Request.topic(ring, at))
                         && Request.seq(ring, at) > 0
                         && grant.mayPublishAs(Request.client(ring, at));
             case Request.OPEN ->

@@ -25,6 +25,7 @@ import io.kestrel.transport.TextWords;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -304,8 +305,9 @@ final class PublisherSessions implements Acceptor.Sessions {
 
     void expel(PublisherSession publisherSession) {
         LOG.warn(
-                "Closing the session of {}: it sent a malformed, forbidden or unknown request, of type {}",
+                "Closing the session of {}, with key {}: it sent a malformed, forbidden or unknown request, of type {}",
                 Address.toString(publisherSession.session.address()),
+                HexFormat.of().toHexDigits(publisherSession.keyId()),
                 Request.type(publisherSession.pipe.in(), publisherSession.pipe.consumed()));
         node.counters().increment(Counter.SESSIONS_EXPELLED);
         close(publisherSession);

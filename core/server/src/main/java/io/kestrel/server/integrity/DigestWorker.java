@@ -22,7 +22,6 @@ import io.kestrel.server.tiering.UploadLease;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.PacketMac;
-import io.kestrel.transport.ReadLimit;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
@@ -278,9 +277,8 @@ public final class DigestWorker implements Worker {
         boolean wellFormed = type == QueryDecoder.TEMPLATE_ID
                 && wire.read(query)
                 && query.clusterId() == node.cluster().id();
-        Grant grant = wellFormed
-                ? Grant.decode(query.keyId(), query.role(), query.firstClient(), query.lastClient(), ReadLimit.NONE)
-                : null;
+        Grant grant =
+                wellFormed ? Grant.decode(query.keyId(), query.role(), query.firstClient(), query.lastClient()) : null;
         PacketMac mac = grant == null ? null : macOf(grant);
         if (mac == null || !wire.bears(mac)) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);

@@ -10,7 +10,6 @@ import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.SharedCaps;
 import io.kestrel.transport.Grant;
-import io.kestrel.transport.ReadLimit;
 import io.kestrel.transport.Roots;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.AdminRequestDecoder;
@@ -48,7 +47,7 @@ public final class AdminService {
                 && in.kind() < AdminChange.Kind.values().length
                 && in.amount() >= 0;
         Grant grant = isWhole && in.clusterId() == node.cluster().id()
-                ? Grant.decode(in.keyId(), in.role(), in.firstClient(), in.lastClient(), ReadLimit.NONE)
+                ? Grant.decode(in.keyId(), in.role(), in.firstClient(), in.lastClient())
                 : null;
         return grant != null
                 && grant.mayAdminister()

@@ -15,6 +15,7 @@ import io.kestrel.transport.ReadLimit;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
+import io.kestrel.transport.WriteLimit;
 import io.kestrel.transport.wire.ChangeMembersDecoder;
 import io.kestrel.transport.wire.InquiryDecoder;
 import io.kestrel.transport.wire.RejectEncoder;
@@ -90,7 +91,9 @@ public final class StatusService {
                         inquiry.role(),
                         inquiry.firstClient(),
                         inquiry.lastClient(),
-                        new ReadLimit(inquiry.firstTopic(), inquiry.endTopic(), inquiry.hasOwnClients() != 0))
+                        new ReadLimit(inquiry.firstTopic(), inquiry.endTopic(), inquiry.hasOwnClients() != 0),
+                        WriteLimit.decode(
+                                inquiry.isWriteLimited(), inquiry.firstWriteTopic(), inquiry.lastWriteTopic()))
                 : null;
         if (grant != null && replicatedState.isRevokedForGood(grant.keyId())) {
             return ifTagged(grant, nowNs, mac -> {
@@ -120,7 +123,7 @@ public final class StatusService {
                 && wire.restBytes() >= MemberList.MAX_BYTES
                 && in.kind() < MemberChange.Kind.values().length;
         Grant grant = isWhole && in.clusterId() == node.cluster().id()
-                ? Grant.decode(in.keyId(), in.role(), in.firstClient(), in.lastClient(), ReadLimit.NONE)
+                ? Grant.decode(in.keyId(), in.role(), in.firstClient(), in.lastClient())
                 : null;
         return grant != null
                 && grant.mayAdminister()
