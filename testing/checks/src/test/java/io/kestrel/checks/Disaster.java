@@ -169,6 +169,9 @@ final class Disaster {
         /** Whether a failed call of the disk may end its process. */
         boolean diskMayFail;
 
+        /** Whether its process may end on finding that its epoch has two leaders, as it may beside a fork. */
+        boolean mayMeetTwoLeaders;
+
         private Program program;
         private Node node;
 
@@ -201,7 +204,8 @@ final class Disaster {
                 } else {
                     lastWords = failure.getMessage();
                 }
-                return failure instanceof KestrelException || (diskMayFail && failure instanceof UncheckedIOException);
+                return failure instanceof KestrelException || (diskMayFail && failure instanceof UncheckedIOException)
+ || (mayMeetTwoLeaders && String.valueOf(failure.getMessage()).contains("has two leaders"));
             });
             program.execute(() -> {
                 var store = connect(file, mounted, program);

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old backups run beside disks that are current, and must cost those nothing. All times are virtual. */
-class OldCopiesTest extends LossScenario {
+class OldCopiesTest extends ForkScenario {
     private List<Folder> current;
 
     @Test
@@ -401,29 +401,6 @@ class OldCopiesTest extends LossScenario {
         cluster.await("it has expired", () -> site(0).state().oldest() == 6L * Disaster.SEGMENT_BYTES);
     }
 
-    private void startAllOn(List<Folder> folders) {
-        cluster.stopRelayThatWouldRevealARollback();
-        cluster.sites.forEach(site -> site.comeBackWith(folders.get(site.id)));
-        cluster.sites.forEach(Site::start);
-        cluster.awaitHealthy();
-        cluster.world.runFor(SECOND);
-    }
-
-    private static String textOf(Site site) {
-        Program reader = site.host.start("reader");
-        Disk disk = site.drive.mount(reader);
-        UnsafeBuffer bytes = reader.host().memory().allocate(Disaster.SEGMENT_BYTES);
-        StringBuilder text = new StringBuilder();
-        for (String name : disk.list()) {
-            if (name.endsWith(".aside") || name.endsWith(".segment")) {
-                try (Disk.File file = disk.open(name)) {
-                    text.append(bytes.getStringWithoutLengthAscii(0, file.read(0, bytes, 0, bytes.capacity())));
-                }
-            }
-        }
-        return text.toString();
-    }
-
     private void letOldCopiesElectWhileTheStoreIsOut() {
         begin(1, true);
         List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
@@ -439,18 +416,4 @@ class OldCopiesTest extends LossScenario {
         cluster.world.runFor(SECOND);
     }
 
-    private void acceptTheLossOn(int flagged) {
-        cluster.sites.forEach(Site::kill);
-        cluster.bucket.heal();
-        cluster.sites.stream().filter(site -> site.id != flagged).forEach(Site::start);
-        flag(flagged);
-    }
-
-    private void requireKept(Writer acknowledged) {
-        cluster.world.runFor(15 * SECOND);
-        assertThat(cluster.hasLeader()).as(describe()).isTrue();
-        long end = cluster.writer(9).publish(1).acknowledged.lastKey();
-        assertThat(cluster.reader(From.START).awaitOrError(end).delivered.values())
-                .containsAll(acknowledged.acknowledged.values());
-    }
 }

@@ -231,7 +231,7 @@ public final class DigestWorker implements Worker {
         parts.expiryRule.onPeersOrder(
                 new ExpiryOrder(order.streamId(), order.history(), Math.min(order.end(), sharedEnd)), heard.leads());
         try {
-            if (!mayBeOfAnotherStream(heard.imprint())) {
+            if (counts(heard)) {
                 parts.digestQuorum.onAccount(heard);
             }
         } catch (UncheckedIOException e) {
@@ -249,11 +249,18 @@ public final class DigestWorker implements Worker {
         return digester.sealedEnd() <= oldest ? Math.max(sameEnd, oldest) : sameEnd;
     }
 
-    /** Until this node's log has joined the others', peers with other seals may be old copies that have gone on by themselves. */
-    private boolean mayBeOfAnotherStream(SegmentDigest theirs) {
-        SegmentDigest ours = theirs == null || parts.storage.hasJoined() ? null : digester.get(theirs.segment());
-        return ours != null && !ours.equals(theirs);
+    /** A differing seal counts when it is said again after a majority has confirmed a leader. */
+    private boolean counts(ArchiveStatus heard) {
+        SegmentDigest theirs = heard.imprint();
+        SegmentDigest ours = theirs == null ? null : digester.get(theirs.segment());
+        if (ours == null || ours.equals(theirs)) {
+            return true;
+        }
+        long firstHeardNs = differingSinceNs.computeIfAbsent(java.util.List.of(heard.node(), theirs), _ -> node.nowNs());
+        return parts.storage.terms.confirmedNs() > firstHeardNs;
     }
+
+    private final java.util.Map<Object, Long> differingSinceNs = new java.util.HashMap<>();
 
     private void complain(UncheckedIOException e) {
         if (!failing) {
