@@ -475,6 +475,7 @@
     <field name="orderedHistory" id="10" type="int64"/>
     <field name="storeBefore" id="11" type="int64" description="From an admin key: the cold tier is to get all before this offset now. Otherwise 0"/>
     <field name="wantsOnlySeal" id="12" type="int8" description="From a peer: 1 if a node that is recovering is to answer too"/>
+    <field name="prefixEnd" id="20" type="int64" sinceVersion="9" description="From a peer that wants the two logs compared: where its own ends. Otherwise 0"/>
   </sbe:message>
   <sbe:message name="Account" id="51">
     <field name="nonce" id="1" type="int64"/>
@@ -506,13 +507,16 @@
     <field name="confirmedEnd" id="42" type="int64" description="How far every cold store had the stream when this node last checked for a storeBefore, or 0"/>
     <field name="confirmedAgeNs" id="43" type="int64" description="How long ago that check began"/>
     <field name="referredEnd" id="44" type="int64" description="From a standby: the end of a segment that it leaves to the voters to put into the cold tier, or 0"/>
+    <field name="prefixEnd" id="50" type="int64" sinceVersion="9" description="The lesser of the query's prefixEnd and the end of this node's log, or 0"/>
+    <field name="prefixChecksum" id="51" type="int32" sinceVersion="9" description="Of the batch that ends there"/>
   </sbe:message>
-  <sbe:message name="RangeQuery" id="52" blockLength="64" description="From a peer: the range lies within one stride">
+  <sbe:message name="RangeQuery" id="52" blockLength="80" description="From a peer: the range lies within one stride">
     <field name="nonce" id="1" type="int64"/>
     <field name="streamId" id="2" type="int64"/>
     <field name="history" id="3" type="int64"/>
     <field name="from" id="4" type="int64"/>
     <field name="end" id="5" type="int64"/>
+    <field name="prefixEnd" id="6" type="int64" sinceVersion="9" description="As in Query"/>
   </sbe:message>
   <sbe:message name="RangeDigest" id="53">
     <field name="nonce" id="1" type="int64"/>
@@ -524,6 +528,8 @@
     <field name="isCommitted" id="7" type="int8"/>
     <field name="isProven" id="8" type="int8" description="The copy matched a keyed hash, or was never read from the disk"/>
     <field name="isStartCommitted" id="9" type="int8"/>
+    <field name="prefixEnd" id="10" type="int64" sinceVersion="9" description="As in Account"/>
+    <field name="prefixChecksum" id="11" type="int32" sinceVersion="9"/>
   </sbe:message>
 
     <!-- The list of members. -->

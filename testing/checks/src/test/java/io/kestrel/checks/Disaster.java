@@ -204,8 +204,10 @@ final class Disaster {
                 } else {
                     lastWords = failure.getMessage();
                 }
-                return failure instanceof KestrelException || (diskMayFail && failure instanceof UncheckedIOException)
- || (mayMeetTwoLeaders && String.valueOf(failure.getMessage()).contains("has two leaders"));
+                return failure instanceof KestrelException
+                        || (diskMayFail && failure instanceof UncheckedIOException)
+                        || (mayMeetTwoLeaders
+                                && String.valueOf(failure.getMessage()).contains("has two leaders"));
             });
             program.execute(() -> {
                 var store = connect(file, mounted, program);

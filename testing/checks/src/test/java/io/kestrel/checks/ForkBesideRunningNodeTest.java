@@ -26,7 +26,10 @@ class ForkBesideRunningNodeTest extends ForkScenario {
     private List<Site> others;
     private List<Folder> forked;
 
-    /** The fork's messages have the true ones' epoch or another, and its last epoch is before, at or after the survivor's. */
+    /**
+     * The fork's messages have the true ones' epoch or another, and its last epoch is before, at or after the
+     * survivor's.
+     */
     static List<Arguments> forks() {
         List<Arguments> forks = new ArrayList<>();
         for (boolean survivorLeads : List.of(false, true)) {
@@ -86,7 +89,8 @@ class ForkBesideRunningNodeTest extends ForkScenario {
     private void requireTheSurvivorToRestoreTheStream() {
         survivor.kill();
         String text = textOf(survivor);
-        assertThat(cluster.trace).noneMatch(line -> line.contains("node " + survivor.id) && line.contains("taking theirs"));
+        assertThat(cluster.trace)
+                .noneMatch(line -> line.contains("node " + survivor.id) && line.contains("taking theirs"));
         assertThat(writer.acknowledged.values().stream().filter(text::contains)).hasSize(TRUE_MESSAGES);
         others.forEach(Site::wipe);
         acceptTheLossOn(survivor.id);

@@ -12,7 +12,9 @@ import io.kestrel.sim.world.Program;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** The common steps of tests in which old copies of the folders go on by themselves, which makes a fork of the stream. */
+/**
+ * The common steps of tests in which old copies of the folders go on by themselves, which makes a fork of the stream.
+ */
 abstract class ForkScenario extends LossScenario {
     void startAllOn(List<Folder> folders) {
         cluster.stopRelayThatWouldRevealARollback();

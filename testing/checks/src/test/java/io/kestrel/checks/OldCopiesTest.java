@@ -3,7 +3,6 @@ package io.kestrel.checks;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.archive.Disk;
 import io.kestrel.archive.cold.StoreIdentity;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.checks.Disaster.Writer;
@@ -18,7 +17,6 @@ import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import java.util.List;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,7 +155,6 @@ class OldCopiesTest extends ForkScenario {
     }
 
     @Test
-    @KnownIssue("loss-854")
     void runningNodeTakesNoOrderFromPeersThatReturnOnOldCopies() {
         meetOldCopiesWhileRunning(true);
     }
@@ -415,5 +412,4 @@ class OldCopiesTest extends ForkScenario {
         cluster.awaitHealthy();
         cluster.world.runFor(SECOND);
     }
-
 }

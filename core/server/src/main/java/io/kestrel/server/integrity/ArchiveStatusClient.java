@@ -9,6 +9,7 @@ import io.kestrel.log.StreamId;
 import io.kestrel.server.peer.PeerChallenges;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.ExpiryOrder;
+import io.kestrel.server.retention.LogPrefix;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -43,6 +44,7 @@ public final class ArchiveStatusClient {
 
     private boolean asksStandbys;
     private boolean wantsOnlySeals;
+    private long prefixEnd;
     private long nonce;
     /** Queries up to this one expire at that time. */
     private long expiringNonce;
@@ -111,6 +113,7 @@ public final class ArchiveStatusClient {
                 .orderedEnd(order.end())
                 .storeBefore(storeBefore)
                 .wantsOnlySeal(Wire.flag(wantsOnlySeals))
+                .prefixEnd(prefixEnd)
                 .role(grant.role().ordinal())
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient());
@@ -135,6 +138,11 @@ public final class ArchiveStatusClient {
     /** Peers that are recovering answer too, although their seals are all that they can speak for. */
     void askOnlyForSeals() {
         wantsOnlySeals = true;
+    }
+
+    /** Later queries ask for the peer's {@link LogPrefix} up to that position, or for none if it is 0. */
+    void askForPrefix(long end) {
+        prefixEnd = end;
     }
 
     private List<Integer> askedIds() {
@@ -201,6 +209,7 @@ public final class ArchiveStatusClient {
                 account.retentionNs(),
                 account.tailEnd(),
                 new ArchiveStatus.Confirmation(account.confirmedEnd(), account.confirmedAgeNs()),
-                account.referredEnd()));
+                account.referredEnd(),
+                new LogPrefix(Math.max(0, account.prefixEnd()), account.prefixChecksum())));
     }
 }

@@ -4,17 +4,21 @@ import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.SegmentDigester;
 import io.kestrel.consensus.Membership;
 import io.kestrel.server.retention.ArchiveStatus;
+import io.kestrel.server.retention.LogPrefix;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds this node's imprints against its peers'. A missing one is taken from any peer, and one that a majority
- * contradicts gives way, after which the scrub holds the segment itself to the new one.
+ * Holds this node's seals against its peers'. A missing one is taken from any peer, and one that a majority contradicts
+ * gives way, after which the scrub holds the segment itself to the new one. So a seal can cost this node its bytes, and
+ * it counts only from a peer that passes the {@link PrefixCheck} in the same account. The one exception is the seal
+ * before this log's start, which judges no byte on this disk, and which an empty log has nothing to check against.
  */
 public final class DigestQuorum {
     private static final Logger LOG = LoggerFactory.getLogger(DigestQuorum.class);
@@ -32,6 +36,7 @@ public final class DigestQuorum {
     private final Map<Long, Integer> denials = new HashMap<>();
 
     private volatile long agreedEnd;
+    private boolean needsPrefixes;
 
     public DigestQuorum(
             SegmentDigester digester, int id, Membership members, BooleanSupplier leads, LongSupplier durable) {
@@ -55,7 +60,15 @@ public final class DigestQuorum {
         disputes.clear();
     }
 
-    void onAccount(ArchiveStatus status) {
+    /** Whether a peer's seal has needed that peer's prefix since the last call. */
+    boolean takeNeedForPrefixes() {
+        boolean needed = needsPrefixes;
+        needsPrefixes = false;
+        return needed;
+    }
+
+    /** @param isSharedThrough as {@link PrefixCheck#isSharedThrough} */
+    void onAccount(ArchiveStatus status, BiPredicate<Long, LogPrefix> isSharedThrough) {
         SegmentDigest theirs = status.imprint();
         if (theirs == null || theirs.segment() != status.asked()) {
             onDenied(status.slot(), status.asked());
@@ -65,18 +78,24 @@ public final class DigestQuorum {
         }
         SegmentDigest ours = digester.read(theirs.segment());
         boolean anchors = !digester.isAnchored() && joins(status);
-        if (ours == null) {
-            if (anchors || (theirs.segment() == status.asked() && theirs.end() <= digester.sealedEnd())) {
-                digester.record(theirs);
-            }
-        } else if (ours.equals(theirs)) {
+        boolean isAsked = theirs.segment() == status.asked() && theirs.end() <= digester.sealedEnd();
+        if (theirs.equals(ours)) {
             if (anchors) {
                 // A failed sync or read can leave in the catalog an imprint that the chain has not been joined to.
                 digester.record(theirs);
             }
             onAgreed(status.slot(), theirs.end());
-        } else {
-            onDisputed(status.slot(), ours, theirs);
+        } else if (ours == null && anchors && theirs.segment() == digester.frontier()) {
+            digester.record(theirs);
+        } else if (ours != null || anchors || isAsked) {
+            needsPrefixes = true;
+            if (!isSharedThrough.test(theirs.end(), status.prefix())) {
+                digester.doubt(theirs.segment());
+            } else if (ours == null) {
+                digester.record(theirs);
+            } else {
+                onDisputed(status.slot(), ours, theirs);
+            }
         }
     }
 

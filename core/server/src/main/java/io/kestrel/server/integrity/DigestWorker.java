@@ -10,6 +10,7 @@ import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.ClusterExpiryRule;
 import io.kestrel.server.retention.ExpiryOrder;
+import io.kestrel.server.retention.LogPrefix;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.retention.UnconfirmedOrders;
 import io.kestrel.server.runtime.Identity;
@@ -77,6 +78,7 @@ public final class DigestWorker implements Worker {
     private final Wire wire;
     private final PacketMac peerMac;
     private final ArchiveStatusClient statusClient;
+    private final PrefixCheck prefixes;
     private final RangeResponder ranges;
     private final UnconfirmedOrders orders;
     private final RangeQueryDecoder rangeQuery = new RangeQueryDecoder();
@@ -105,7 +107,9 @@ public final class DigestWorker implements Worker {
         this.statusClient =
                 new ArchiveStatusClient(node.host(), network, node.directory(), node.key(), this::onAccount);
         statusClient.includeStandbys();
-        this.ranges = new RangeResponder(node, network, parts.storage, parts.writer::durable);
+        RangeHasher hasher = new RangeHasher(node, network, parts.storage, parts.writer::durable);
+        this.prefixes = new PrefixCheck(hasher);
+        this.ranges = new RangeResponder(node, parts.storage, hasher, prefixes);
         parts.storage.inheritedOrder.follow(parts.expiryRule::order);
         this.orders = new UnconfirmedOrders(
                 parts.storage.terms, parts.storage.replicatedState::isRevoked, parts.expiryRule::take);
@@ -191,6 +195,8 @@ public final class DigestWorker implements Worker {
                         TICKS_BETWEEN_QUERIES * node.settings().backgroundTickNs());
         askedFrontier = digester.frontier();
         askedOldest = parts.storage.segments.oldest();
+        // A prefix costs each peer a read, so it is asked for only while some seal needs one.
+        statusClient.askForPrefix(parts.digestQuorum.takeNeedForPrefixes() ? parts.writer.durable() : 0);
         statusClient.ask(askedFrontier, node.id(), parts.storage.replicatedState.streamId());
         try {
             digester.review(nowNs);
@@ -231,9 +237,7 @@ public final class DigestWorker implements Worker {
         parts.expiryRule.onPeersOrder(
                 new ExpiryOrder(order.streamId(), order.history(), Math.min(order.end(), sharedEnd)), heard.leads());
         try {
-            if (counts(heard)) {
-                parts.digestQuorum.onAccount(heard);
-            }
+            parts.digestQuorum.onAccount(heard, prefixes::isSharedThrough);
         } catch (UncheckedIOException e) {
             complain(e);
         }
@@ -248,19 +252,6 @@ public final class DigestWorker implements Worker {
         long oldest = parts.storage.segments.oldest();
         return digester.sealedEnd() <= oldest ? Math.max(sameEnd, oldest) : sameEnd;
     }
-
-    /** A differing seal counts when it is said again after a majority has confirmed a leader. */
-    private boolean counts(ArchiveStatus heard) {
-        SegmentDigest theirs = heard.imprint();
-        SegmentDigest ours = theirs == null ? null : digester.get(theirs.segment());
-        if (ours == null || ours.equals(theirs)) {
-            return true;
-        }
-        long firstHeardNs = differingSinceNs.computeIfAbsent(java.util.List.of(heard.node(), theirs), _ -> node.nowNs());
-        return parts.storage.terms.confirmedNs() > firstHeardNs;
-    }
-
-    private final java.util.Map<Object, Long> differingSinceNs = new java.util.HashMap<>();
 
     private void complain(UncheckedIOException e) {
         if (!failing) {
@@ -347,7 +338,10 @@ public final class DigestWorker implements Worker {
         imprint = imprint != null && isRecovering() && imprint.end() > parts.writer.durable() ? null : imprint;
         ExpiryOrder order = parts.expiryRule.order();
         ArchiveStatus.Confirmation confirmation = parts.tail.confirmation();
+        LogPrefix prefix = prefixes.upTo(mac == peerMac ? query.prefixEnd() : 0);
         wire.begin(account)
+                .prefixEnd(prefix.end())
+                .prefixChecksum(prefix.checksum())
                 .nonce(query.nonce())
                 .asked(query.segment())
                 .oldest(mac == peerMac ? firstHeld() : parts.storage.segments.oldest())

@@ -36,6 +36,11 @@ final class RangeHasher {
         this.bytes = node.host().memory().allocate(node.geometry().strideBytes());
     }
 
+    /** How far it can read. */
+    long end() {
+        return memoryReader.commit();
+    }
+
     /**
      * Hashes as much of the range as this node has. Returns null if it can read none. The range must lie within one stride.
      *

@@ -2,13 +2,12 @@ package io.kestrel.server.integrity;
 
 import io.kestrel.log.StreamId;
 import io.kestrel.server.replica.NodeStorage;
+import io.kestrel.server.retention.LogPrefix;
 import io.kestrel.server.runtime.NodeContext;
-import io.kestrel.transport.Network;
 import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.RangeDigestEncoder;
 import io.kestrel.transport.wire.RangeQueryDecoder;
-import java.util.function.LongSupplier;
 
 /**
  * Answers the questions of the peers' {@link RangeVote}s. It also answers for bytes that this node withholds, so that nodes which all
@@ -26,13 +25,15 @@ final class RangeResponder {
     private final NodeContext node;
     private final NodeStorage storage;
     private final RangeHasher hasher;
+    private final PrefixCheck prefixes;
     private final TokenBucket budget;
     private final RangeDigestEncoder answer = new RangeDigestEncoder();
 
-    RangeResponder(NodeContext node, Network network, NodeStorage storage, LongSupplier durable) {
+    RangeResponder(NodeContext node, NodeStorage storage, RangeHasher hasher, PrefixCheck prefixes) {
         this.node = node;
         this.storage = storage;
-        this.hasher = new RangeHasher(node, network, storage, durable);
+        this.hasher = hasher;
+        this.prefixes = prefixes;
         this.budget = new TokenBucket(BYTES_PER_SECOND, BURST_BYTES, node.nowNs());
     }
 
@@ -62,7 +63,10 @@ final class RangeResponder {
         RangeHasher.Digest digest = hasher.digest(from, end, end > commit);
         wire.begin(answer).nonce(query.nonce()).node(node.id());
         if (digest != null) {
+            LogPrefix prefix = prefixes.upTo(query.prefixEnd());
             answer.end(digest.end())
+                    .prefixEnd(prefix.end())
+                    .prefixChecksum(prefix.checksum())
                     .checksum(digest.checksum())
                     .epoch(digest.epoch())
                     .isCommitted(Wire.flag(digest.end() <= commit))

@@ -4,6 +4,7 @@ import io.kestrel.archive.Hash;
 import io.kestrel.consensus.Membership;
 import io.kestrel.log.MemberList;
 import io.kestrel.server.replica.NodeStorage;
+import io.kestrel.server.retention.LogPrefix;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.StoredRanges;
 import io.kestrel.transport.Network;
@@ -85,6 +86,9 @@ final class RangeVote {
 
         /** Whether the {@link SilenceRule} has been met. A later change of leader takes no verdict back. */
         private boolean hasHeardEnough;
+
+        /** Whether a peer has had other bytes. From then on the peers are asked for their prefixes too. */
+        private boolean hasDiffered;
 
         private StoredRanges.Lookup stored;
 
@@ -221,6 +225,7 @@ final class RangeVote {
         private void onAnswer() {
             int peer = MemberList.slotOf(answer.node());
             Finding finding = judgeAnswer();
+            hasDiffered |= finding == Finding.DIFFERENT;
             rivals.remove(peer);
             if (finding == Finding.DIFFERENT && answer.epoch() == own.epoch()) {
                 rivals.put(peer, answer.isProven() != 0);
@@ -253,8 +258,8 @@ final class RangeVote {
                 return answer.end() == end ? Finding.SAME : Finding.LACKING;
             }
             boolean isCommitted = answer.isCommitted() != 0;
-            if (answer.checksum() == shared.checksum()
-                    || (isCommitted && answer.end() <= storage.knownCommit() && storage.hasJoined())) {
+            LogPrefix prefix = new LogPrefix(answer.prefixEnd(), answer.prefixChecksum());
+            if (answer.checksum() == shared.checksum() || prefixes.isSharedThrough(answer.end(), prefix)) {
                 boolean isProof = answer.isProven() != 0 && answer.checksum() == shared.checksum();
                 return isProof ? Finding.DISPROVES : Finding.CONTRADICTS;
             }
@@ -271,6 +276,7 @@ final class RangeVote {
     private final SilenceRule silence;
     private final StoredRanges storedRanges;
     private final RangeHasher hasher;
+    private final PrefixCheck prefixes;
     private final Wire wire;
     private final PacketMac mac;
     private final Socket.Listener receiver = this::onDatagram;
@@ -293,6 +299,7 @@ final class RangeVote {
         this.network = network;
         this.storage = storage;
         this.hasher = new RangeHasher(node, network, storage, storage::loadedEnd);
+        this.prefixes = new PrefixCheck(hasher);
         this.wire = new Wire(node.settings().datagramBytes());
         this.mac = ArchiveStatusClient.mac(node.key(), node.cluster());
     }
@@ -357,7 +364,8 @@ final class RangeVote {
                 .streamId(storage.replicatedState.streamId())
                 .history(storage.history().id())
                 .from(tally.from)
-                .end(tally.end);
+                .end(tally.end)
+                .prefixEnd(tally.hasDiffered ? storage.knownCommit() : 0);
         for (int peer = 0; peer < Membership.SLOTS; peer++) {
             if (isAsked(peer) && tally.findings.get(peer) != Finding.SAME) {
                 wire.send(socket, node.cluster().notaryAddress(peer), mac);

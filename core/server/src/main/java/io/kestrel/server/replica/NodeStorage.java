@@ -67,7 +67,6 @@ public final class NodeStorage implements AutoCloseable {
     private final ColdRestore.Findings cold;
 
     private volatile long sealsErasedFrom;
-    private volatile boolean hasJoined;
     private volatile long lowestTruncation = Long.MAX_VALUE;
     private volatile History history = History.ORIGINAL;
 
@@ -183,20 +182,6 @@ public final class NodeStorage implements AutoCloseable {
 
     void setKnownCommit(long commit) {
         knownCommit.setRelease(commit);
-    }
-
-    /**
-     * For any thread: since the start, a peer's batch has joined this log's chain of checksums, or a majority has taken one of its own.
-     * Epochs and lengths alone do not show that the logs are of one stream, as old copies use both again.
-     */
-    public boolean hasJoined() {
-        return hasJoined;
-    }
-
-    void onJoined() {
-        if (!hasJoined) {
-            hasJoined = true;
-        }
     }
 
     /** For any thread: whether the commit has passed bytes that must not leave the node before the tail check is done with them. */

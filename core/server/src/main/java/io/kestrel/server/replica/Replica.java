@@ -298,16 +298,10 @@ public final class Replica {
             replicatedState.apply(chain.batch());
         }
         if (end() > before) {
-            onJoined();
             dater.onReceived();
             onAppended();
         }
         return link;
-    }
-
-    /** As {@link NodeStorage#hasJoined}. */
-    public boolean hasJoined() {
-        return storage.hasJoined();
     }
 
     /** As {@link TailClearance#isOutweighedIn}. */
@@ -317,10 +311,6 @@ public final class Replica {
 
     public boolean mayServe() {
         return standing && !storage.isWithheld();
-    }
-
-    public void onJoined() {
-        storage.onJoined();
     }
 
     public void onAppended() {

@@ -2,7 +2,6 @@ package io.kestrel.server.replication;
 
 import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.Election;
-import io.kestrel.consensus.LogEnd;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Ring;
@@ -174,10 +173,6 @@ final class Follower {
         reportOwed = true;
         wantOwed = true;
         matcher.onHeartbeat();
-        // On a quiet stream no batch comes to join. Old copies would have had to end on this very byte, in this epoch.
-        if (stage == Stage.LIVE && replica.logEnd().equals(new LogEnd(epoch, heartbeat.end()))) {
-            replica.onJoined();
-        }
     }
 
     /** The bytes are next in the wire. */

@@ -392,7 +392,6 @@ final class Leader implements StatusService.ReadIndex {
         sequencer.onCommit(previous, commit, nowNs);
         replica.commitTo(commit);
         if (previous < 0) {
-            replica.onJoined();
             election.onEstablished();
             seekConfirmation();
         }

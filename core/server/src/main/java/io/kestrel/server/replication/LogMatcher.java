@@ -36,7 +36,10 @@ final class LogMatcher {
     private long assumedEnd = -1;
 
     private long refutedEnd = -1;
-    private long unjoinedSinceNs = Long.MAX_VALUE;
+    /** Where the log ended when a batch last failed to join it, and since when batches have failed there. */
+    private long unjoinedEnd = -1;
+
+    private long unjoinedSinceNs;
     private boolean hasWarned;
     private boolean hasRefused;
 
@@ -139,11 +142,11 @@ final class LogMatcher {
         boolean isRefuted = replica.end() == assumedEnd && !replica.logEnd().equals(LogEnd.EMPTY);
         refutedEnd = isRefuted ? assumedEnd : refutedEnd;
         probeOwed |= isRefuted;
-        if (!isRefuted && !replica.hasJoined() && replica.provenCommit() > 0) {
-            unjoinedSinceNs = Math.min(unjoinedSinceNs, node.nowNs());
-            if (node.nowNs() - unjoinedSinceNs >= UNJOINED_NS) {
-                refuse(replica.end());
-            }
+        if (replica.end() != unjoinedEnd) {
+            unjoinedEnd = replica.end();
+            unjoinedSinceNs = node.nowNs();
+        } else if (!isRefuted && replica.provenCommit() > 0 && node.nowNs() - unjoinedSinceNs >= UNJOINED_NS) {
+            refuse(replica.end());
         }
         return isRefuted;
     }

@@ -26,6 +26,7 @@ import java.util.List;
  * @param retentionNs the one that it has in force
  * @param tailEnd how far it has seen the cold tier to have a segment that was unfinished then; or 0
  * @param referredEnd if positive, the end of a segment that a standby leaves to the voters to put into the cold tier
+ * @param prefix of its log, if the query asked for one
  */
 public record ArchiveStatus(
         int node,
@@ -52,7 +53,8 @@ public record ArchiveStatus(
         long retentionNs,
         long tailEnd,
         Confirmation confirmation,
-        long referredEnd) {
+        long referredEnd,
+        LogPrefix prefix) {
     /** How far it knows the cold tier to have the stream. */
     public long coldEnd() {
         return Math.max(storedEnd, tailEnd);

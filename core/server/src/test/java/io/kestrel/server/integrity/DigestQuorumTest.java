@@ -14,6 +14,7 @@ import io.kestrel.log.Geometry;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.ExpiryOrder;
+import io.kestrel.server.retention.LogPrefix;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +32,7 @@ class DigestQuorumTest {
     private Segments segments;
     private SegmentDigester digester;
     private DigestQuorum digestQuorum;
+    private boolean hasThisLog = true;
     private long durable = 10L * SEGMENT;
 
     @BeforeEach
@@ -77,37 +79,51 @@ class DigestQuorumTest {
         assertThat(digester.get(9L * SEGMENT)).isNull();
     }
 
+    @Test
+    void peerThatHasNotShownThisLogSuppliesOnlyTheImprintBeforeItsStart() {
+        hasThisLog = false;
+
+        hear(true, imprint(9));
+        assertThat(digester.get(9L * SEGMENT)).isNull();
+
+        hear(false, imprint(4));
+        assertThat(digester.last()).isEqualTo(imprint(4));
+    }
+
     private SegmentDigester newDigester() {
         return new SegmentDigester(segments, null, new HostMemory(folder), new Counters(), () -> {});
     }
 
     private void hear(boolean leads, SegmentDigest theirs) {
-        digestQuorum.onAccount(new ArchiveStatus(
-                1,
-                leads,
-                false,
-                false,
-                0,
-                0,
-                0,
-                0,
-                0,
-                0,
-                ExpiryOrder.NONE,
-                0,
-                List.of(),
-                0,
-                0,
-                0,
-                digester.frontier(),
-                theirs,
-                0,
-                ArchiveStatus.Span.NONE,
-                0,
-                0,
-                0,
-                ArchiveStatus.Confirmation.NONE,
-                0));
+        digestQuorum.onAccount(
+                new ArchiveStatus(
+                        1,
+                        leads,
+                        false,
+                        false,
+                        0,
+                        0,
+                        0,
+                        0,
+                        0,
+                        0,
+                        ExpiryOrder.NONE,
+                        0,
+                        List.of(),
+                        0,
+                        0,
+                        0,
+                        digester.frontier(),
+                        theirs,
+                        0,
+                        ArchiveStatus.Span.NONE,
+                        0,
+                        0,
+                        0,
+                        ArchiveStatus.Confirmation.NONE,
+                        0,
+                        LogPrefix.NONE),
+                (_, _) -> hasThisLog);
     }
 
     private static SegmentDigest imprint(long index) {

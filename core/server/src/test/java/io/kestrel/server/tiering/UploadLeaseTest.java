@@ -7,6 +7,7 @@ import io.kestrel.client.Settings;
 import io.kestrel.log.Counters;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.ExpiryOrder;
+import io.kestrel.server.retention.LogPrefix;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Host;
@@ -83,7 +84,8 @@ class UploadLeaseTest {
                     0,
                     0,
                     ArchiveStatus.Confirmation.NONE,
-                    0);
+                    0,
+                    LogPrefix.NONE);
         }
     }
 
