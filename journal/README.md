@@ -87,6 +87,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [One elapsed-time clock in the log](log-clock.md)
 - [An independent check of the clock, of expiry and of the keyed hashes](check-of-the-clock.md)
 - [Timestamps within a second of the majority's clocks](majority-clock.md)
+- [Timestamps when every wall clock steps](stepped-clocks.md)
 - [Remembering what has expired](remembering-expiry.md)
 - [Verifying a stream that expires](verifying-what-expires.md)
 

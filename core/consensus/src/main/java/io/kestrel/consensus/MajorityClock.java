@@ -13,6 +13,8 @@ import org.agrona.concurrent.NanoClock;
  * <p>Such a clock does not stop them, though. While a known clock is later, they go on from the log's last stamp, and from
  * when this node first saw that, at the pace of the monotonic clock, which takes them to no time that a majority's clocks would not have reached.
  *
+ * <p>If the majority's clocks themselves step, a {@link StampPace} keeps the timestamps going.
+ *
  * <p>Votes carry the voters' clocks, so a majority's are known before the first batch. Reports keep them fresh.
  */
 public final class MajorityClock implements EpochNanoClock {
@@ -24,13 +26,16 @@ public final class MajorityClock implements EpochNanoClock {
     private final Membership members;
     private final EpochNanoClock own;
     private final NanoClock monotonic;
+    private final NanoClock boot;
+    private final StampPace pace = new StampPace();
     /** Each node's wall clock, less this node's monotonic clock. */
     private final long[] offsets;
 
     /** Scratch space for {@link #latestMajorityOffset}. */
     private final long[] assumed;
 
-    private long majorityOffset;
+    /** Of the latest stamp. */
+    private long latestStampOffset;
 
     /** Of the earliest stamp. The tolerance is not taken off the log's pace again, or each slow leader would trail further. */
     private long earliestOffset;
@@ -40,8 +45,9 @@ public final class MajorityClock implements EpochNanoClock {
     private long seenStampNs = UNKNOWN;
     private long seenAtNs;
 
-    public MajorityClock(int id, Membership members, EpochNanoClock own, NanoClock monotonic) {
+    public MajorityClock(int id, Membership members, EpochNanoClock own, NanoClock monotonic, NanoClock boot) {
         this.monotonic = monotonic;
+        this.boot = boot;
         this.id = id;
         this.members = members;
         this.own = own;
@@ -54,6 +60,7 @@ public final class MajorityClock implements EpochNanoClock {
     public void forget() {
         Arrays.fill(offsets, UNKNOWN);
         stampedOffset = UNKNOWN;
+        pace.forget();
     }
 
     /**
@@ -71,13 +78,22 @@ public final class MajorityClock implements EpochNanoClock {
         if (lastStampNs != seenStampNs) {
             seenStampNs = lastStampNs;
             seenAtNs = monotonic.nanoTime();
+            pace.onStamp(lastStampNs, seenAtNs);
         }
     }
 
-    /** For a new leader, which may have been restarted since it saw the last stamp: what {@link LoggedTime#stampAtNs} says of the present. */
-    public void onLoggedPace(long stampNs) {
+    /**
+     * For a new leader, which may have been restarted since it saw the last stamp.
+     *
+     * @param stampNs what {@link LoggedTime#stampAtNs} says of the present
+     * @param maxGapNs how much time the log's clock may have missed since
+     */
+    public void onLoggedPace(long stampNs, long maxGapNs) {
         if (stampNs != LogClock.UNKNOWN) {
             stampedOffset = Math.max(stampedOffset, stampNs - TOLERANCE_NS - monotonic.nanoTime());
+            if (maxGapNs <= TOLERANCE_NS) {
+                pace.believe(stampNs, boot.nanoTime());
+            }
         }
     }
 
@@ -90,9 +106,17 @@ public final class MajorityClock implements EpochNanoClock {
         long latestOffset = latestMajorityOffset();
         onStamp(lastStampNs);
         stampedOffset = Math.max(stampedOffset, lastStampNs - TOLERANCE_NS - seenAtNs);
-        majorityOffset = Math.max(median, Math.min(stampedOffset, latestOffset));
+        long majorityOffset = Math.max(median, Math.min(stampedOffset, latestOffset));
         earliestOffset =
                 Math.max(median - TOLERANCE_NS, Math.min(stampedOffset + TOLERANCE_NS, latestOffset - TOLERANCE_NS));
+        latestStampOffset = majorityOffset + TOLERANCE_NS;
+        long bootNs = boot.nanoTime();
+        if (pace.holds(nowNs + majorityOffset, bootNs)) {
+            earliestOffset = pace.believedNs(bootNs) - nowNs;
+            latestStampOffset = earliestOffset;
+        } else if (isBorneOut(lastStampNs)) {
+            pace.believe(nowNs + majorityOffset, bootNs);
+        }
         return offsets[id] - median;
     }
 
@@ -125,6 +149,7 @@ public final class MajorityClock implements EpochNanoClock {
     public long nanoTime() {
         long ownNs = own.nanoTime();
         long nowNs = monotonic.nanoTime();
-        return Math.max(nowNs + earliestOffset, Math.min(nowNs + majorityOffset + TOLERANCE_NS, ownNs));
+        long earliestNs = Math.max(nowNs + earliestOffset, pace.earliestNs(nowNs));
+        return Math.max(earliestNs, Math.min(nowNs + latestStampOffset, ownNs));
     }
 }

@@ -52,7 +52,7 @@ class MembershipTest {
     void twoClocksOfFourThatAreAheadDoNotMoveTheStamps() {
         long trueNs = TimeUnit.DAYS.toNanos(1);
         long aheadNs = TimeUnit.DAYS.toNanos(2);
-        MajorityClock clock = new MajorityClock(0, new Membership(4), () -> aheadNs, () -> 0);
+        MajorityClock clock = new MajorityClock(0, new Membership(4), () -> aheadNs, () -> 0, () -> 0);
         clock.onPeerTime(1, aheadNs, 0);
         clock.onPeerTime(2, trueNs, 0);
         clock.onPeerTime(3, trueNs, 0);

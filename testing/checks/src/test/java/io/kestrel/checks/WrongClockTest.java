@@ -128,8 +128,9 @@ class WrongClockTest {
     }
 
     @Test
-    void timestampsThatStandStillAfterEveryClockWasAheadAreMarkedAsUncertain() {
+    void timestampsThatStayAheadAfterEveryClockWasAheadForMinutesAreMarkedAsUncertain() {
         rig.hosts.forEach(host -> host.jumpWallClock(HOUR_NS));
+        rig.world.runFor(121 * SECOND);
         errorOfNextStampNs();
 
         rig.hosts.forEach(host -> host.jumpWallClock(-HOUR_NS));

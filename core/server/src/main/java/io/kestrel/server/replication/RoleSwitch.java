@@ -91,7 +91,8 @@ final class RoleSwitch implements Election.Member {
                 node.slot(),
                 node.members(),
                 node.host().wallClock(),
-                node.host().clock());
+                node.host().clock(),
+                node.host().bootClock());
         this.voterClocks = new VoterClocks(node.slot(), node.members(), replica.logClock, timeoutNs);
         this.lossAcceptance = new LossAcceptance(
                 node,
@@ -297,7 +298,7 @@ final class RoleSwitch implements Election.Member {
                     replica.replicatedState.epochs().last(),
                     replica.replicatedState.time(),
                     node.host().random()::nextLong);
-            clock.onLoggedPace(replica.replicatedState.time().stampAtNs(logClock.upperBoundNs()));
+            clock.onLoggedPace(replica.replicatedState.time().stampAtNs(logClock.upperBoundNs()), logClock.owedGapNs());
             leader = new Leader(node, parts, peers, election, everyone, clock, logClock, nowNs);
             if (hasUnconfirmedVoter || election.voter().vouching() != Vouching.NONE) {
                 leader.onWonOnTrust();
