@@ -105,6 +105,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [A gateway that was told more than the cluster has](a-gateway-that-was-told-more.md)
 - [Events in the stream: gateways that go, and time](events-in-the-stream.md)
 - [The service library](the-service-library.md)
+- [A service after a restore](restoring-a-service.md)
 - [The FIX gateway](fix-gateway.md)
 - [One thread for a FIX session](one-thread-for-a-fix-session.md)
 

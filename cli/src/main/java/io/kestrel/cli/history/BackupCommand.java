@@ -13,6 +13,7 @@ import io.kestrel.server.audit.Finding;
 import io.kestrel.server.backup.Backup;
 import io.kestrel.server.backup.BackupStore;
 import io.kestrel.server.backup.Manifest;
+import io.kestrel.service.SnapshotBackup;
 import io.kestrel.transport.Host;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -39,8 +41,11 @@ import picocli.CommandLine.Option;
             "A backup holds no keys: keep the cluster file, node.key, operator.key,",
             "issued-keys, revoked-keys and last-loss too.",
             "",
+            "If a service's outputs go to a second cluster, back that one up first, with",
+            "--snapshots, and then its inputs' cluster.",
+            "",
             "Example:",
-            "  kestrel backup --to /mnt/backups/orders"
+            "  kestrel backup --to /mnt/backups/orders --snapshots /var/lib/engine/snapshots"
         })
 public final class BackupCommand implements Runnable {
     private static final int MAX_PARALLEL = 16;
@@ -63,6 +68,13 @@ public final class BackupCommand implements Runnable {
             description =
                     "Copy from that segment on, as when earlier ones are lost for good. The folder keeps what it has.")
     Long from;
+
+    @Option(
+            names = "--snapshots",
+            paramLabel = "DIR",
+            description = "A folder of services' snapshots. The newest are first copied to the backup's folder"
+                    + " `snapshots`, from which a service restarts after a restore. May be repeated.")
+    List<Path> snapshots = List.of();
 
     @Option(
             names = "--timeout",
@@ -108,6 +120,7 @@ public final class BackupCommand implements Runnable {
                 Store target = ColdStores.openFolder(cluster, to);
                 Store coldTier = ColdStores.open(cluster, -1);
                 ProgressLine line = ProgressLine.alsoInLogs()) {
+            snapshots.forEach(folder -> SnapshotBackup.copyNewest(folder, to.resolve("snapshots")));
             Backup backup = new Backup(
                     () -> Hosts.of(cluster),
                     client.key(),

@@ -126,6 +126,11 @@ final class InputDispatcher implements Subscriber.Handler, Context {
         pollStartNs = clock.nanoTime();
     }
 
+    /** How long the present poll has taken. */
+    long pollNs() {
+        return clock.nanoTime() - pollStartNs;
+    }
+
     boolean wantsInputs() {
         return !hasFailed() && !outputs.isFull();
     }
@@ -172,7 +177,7 @@ final class InputDispatcher implements Subscriber.Handler, Context {
 
     private void endInput() {
         markOutputs();
-        if (!wantsInputs() || clock.nanoTime() - pollStartNs >= POLL_NS) {
+        if (!wantsInputs() || pollNs() >= POLL_NS) {
             throw pause;
         }
     }

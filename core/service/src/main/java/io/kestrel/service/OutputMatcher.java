@@ -17,6 +17,9 @@ final class OutputMatcher implements Subscriber.Handler {
     /** Seen in the stream, and not yet worked out by this copy. */
     final OutputQueue observed = new OutputQueue();
 
+    /** As {@link ServiceCopy#keepOutputsOfLostInputs}; 0 for no loss. */
+    long acceptedHistoryStart;
+
     private final int client;
     private long matched;
     private long lastObserved;
@@ -62,21 +65,39 @@ final class OutputMatcher implements Subscriber.Handler {
 
     /**
      * @param handledEnd every input before this position has been handled
+     * @param historyStart where the inputs go on after their latest loss, or 0
      * @throws DivergenceException if the two differ
+     * @throws KestrelException if the stream has an output of an input that was lost, unless that loss was accepted
      */
-    void match(long handledEnd) {
-        while (!computed.isEmpty() && !observed.isEmpty() && computed.startsLike(observed)) {
-            computed.removeFirst();
+    void match(long handledEnd, long historyStart) {
+        for (; !observed.isEmpty(); matched++) {
+            if (!computed.isEmpty() && computed.startsLike(observed)) {
+                computed.removeFirst();
+            } else {
+                long input = Output.inputPositionIn(observed.trailer(observed.head()));
+                if (computed.isEmpty() && input >= handledEnd) {
+                    return;
+                }
+                requireAcceptedLoss(
+                        input, computed.isEmpty() ? handledEnd : computed.position(computed.head()), historyStart);
+            }
             observed.removeFirst();
-            matched++;
         }
-        if (observed.isEmpty()) {
-            return;
+    }
+
+    /** The stream's next output answers that input, and this copy's next answers none before {@code ownInput}. */
+    private void requireAcceptedLoss(long input, long ownInput, long historyStart) {
+        if (input >= historyStart || ownInput < historyStart) {
+            throw new DivergenceException(
+                    client, matched + 1, Math.min(input, ownInput), observed.position(observed.head()));
         }
-        long input = Output.inputPositionIn(observed.trailer(observed.head()));
-        if (!computed.isEmpty() || input < handledEnd) {
-            long first = computed.isEmpty() ? input : Math.min(input, computed.position(computed.head()));
-            throw new DivergenceException(client, matched + 1, first, observed.position(observed.head()));
+        if (historyStart != acceptedHistoryStart) {
+            throw new KestrelException(
+                    "Service " + client + " cannot go on, as its outputs from number " + (matched + 1)
+                            + " answer inputs that were lost, from position " + input
+                            + "; restore the outputs from a backup that"
+                            + " began before the inputs' did, or reconcile them and give every copy keepOutputsOfLostInputs("
+                            + historyStart + "L).");
         }
     }
 

@@ -31,6 +31,12 @@ import org.agrona.IoUtil;
 public final class ServiceCopy implements Worker, AutoCloseable {
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /**
+     * After a handler of this long, no input is taken until its outputs are in the stream, or for this long again. The
+     * twin may have lost its session meanwhile, and making another takes several polls.
+     */
+    private static final long SLOW_HANDLER_NS = TimeUnit.SECONDS.toNanos(1);
+
     /** A cluster, and the means to reach it. */
     public record Access(Host host, Cluster cluster, Key key) {
         Subscriber subscribe(Network network, From from, Filter filter) {
@@ -78,6 +84,9 @@ public final class ServiceCopy implements Worker, AutoCloseable {
 
     /** Null until promoted. */
     private CopyPublisher publisher;
+
+    /** While the outputs of a slow handler are awaited: until when. Otherwise {@link Long#MIN_VALUE}. */
+    private long restUntilNs = Long.MIN_VALUE;
 
     private long snapshotGapNs = Long.MAX_VALUE;
     private long snapshotNs;
@@ -137,6 +146,11 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         snapshotNs = setup.inputs.host.clock().nanoTime();
     }
 
+    /** Before the first poll: as {@link ServiceRunner.Builder#keepOutputsOfLostInputs}. */
+    public void keepOutputsOfLostInputs(long historyStart) {
+        matcher.acceptedHistoryStart = historyStart;
+    }
+
     /** Any thread: every input before this position has been handled. */
     public long position() {
         return position.get();
@@ -170,11 +184,15 @@ public final class ServiceCopy implements Worker, AutoCloseable {
      */
     @Override
     public int doWork() {
+        if (restUntilNs != Long.MIN_VALUE
+                && (matcher.computed.isEmpty() || setup.inputs.host.clock().nanoTime() >= restUntilNs)) {
+            restUntilNs = Long.MIN_VALUE;
+        }
         inputSockets.onCycle(wantsInputs());
         // Offering comes before reading the outputs, which would only delay a new one.
         int work = wantsInputs() ? pollInputs() : 0;
         long handledEnd = handledEnd();
-        matcher.match(handledEnd);
+        matcher.match(handledEnd, inputs.historyStart());
         boolean precedesLoss = inputLosses.hasSeenLoss(inputs) || outputLosses.hasSeenLoss(outputs);
         work += isPromoted ? publish(precedesLoss) : 0;
         outputSockets.onCycle(wantsOutputs());
@@ -184,7 +202,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         if (cannotRead.needsAlert(reader.lacksSource())) {
             alerts.accept("Service " + setup.client + " cannot read. " + reader.whyNoSource());
         }
-        matcher.match(handledEnd);
+        matcher.match(handledEnd, inputs.historyStart());
         if (startTimeNs == 0 && dispatcher.timeNs() != 0) {
             startTimeNs = dispatcher.timeNs();
         }
@@ -229,7 +247,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     }
 
     private boolean wantsInputs() {
-        return draft == null && dispatcher.wantsInputs();
+        return draft == null && restUntilNs == Long.MIN_VALUE && dispatcher.wantsInputs();
     }
 
     private boolean wantsOutputs() {
@@ -241,6 +259,9 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         try {
             return poll(inputs, dispatcher);
         } catch (InputDispatcher.Pause _) {
+            if (isPromoted && dispatcher.pollNs() >= SLOW_HANDLER_NS) {
+                restUntilNs = setup.inputs.host.clock().nanoTime() + SLOW_HANDLER_NS;
+            }
             if (dispatcher.hasFailed() && isPromoted) {
                 alerts.accept(
                         "Service " + setup.client() + " has thrown on the input at position " + dispatcher.position()

@@ -1,24 +1,20 @@
 package io.kestrel.service;
 
 import io.kestrel.client.Cluster;
-import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.TurnedAwayException;
-import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.client.os.ClusterFile;
 import io.kestrel.client.os.Hosts;
 import io.kestrel.client.os.KeyFile;
-import io.kestrel.client.subscribe.ExpiredException;
-import io.kestrel.log.Filter;
+import io.kestrel.client.subscribe.LostException;
+import io.kestrel.log.StreamId;
 import io.kestrel.transport.Host;
-import io.kestrel.transport.Rejection;
 import io.kestrel.transport.os.WorkerThread;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -42,9 +38,6 @@ import org.agrona.CloseHelper;
 public final class ServiceRunner implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(ServiceRunner.class.getName());
     private static final Duration FETCH_PATIENCE = Duration.ofSeconds(10);
-    /** Any other rejection may pass with the outage that caused it. */
-    private static final Set<Rejection> LASTING_REJECTIONS =
-            Set.of(Rejection.OTHER_CLUSTER, Rejection.BAD_KEY, Rejection.REVOKED);
 
     /** The choices for a {@link ServiceRunner}. */
     public static final class Builder {
@@ -53,6 +46,7 @@ public final class ServiceRunner implements AutoCloseable {
         private ServiceCopy.Access inputs;
         private ServiceCopy.Access outputs;
         private long firstPosition;
+        private long acceptedHistoryStart;
         private boolean onlyCompares;
         private SnapshotStore store;
         private Duration snapshotGap = Duration.ofMinutes(1);
@@ -89,6 +83,18 @@ public final class ServiceRunner implements AutoCloseable {
             return this;
         }
 
+        /**
+         * Goes on after a loss of inputs whose outputs have survived. Those outputs stay in the stream, and the state
+         * is what the surviving inputs give. It is off because later outputs may then contradict them, as by filling
+         * an order again. Turn it on for every copy once you have reconciled them. See journal/restoring-a-service.md.
+         *
+         * @param historyStart names that one loss, as the error of a copy without this does
+         */
+        public Builder keepOutputsOfLostInputs(long historyStart) {
+            acceptedHistoryStart = historyStart;
+            return this;
+        }
+
         /** The default is a minute. With zero, this runner takes no snapshots and has no second instance, so another must take them. */
         public Builder snapshotEvery(Duration gap) {
             snapshotGap = gap;
@@ -112,7 +118,7 @@ public final class ServiceRunner implements AutoCloseable {
         }
 
         /**
-         * Loads the newest snapshot, and starts.
+         * Loads the newest snapshot, and starts. After a restore, that is the newest that the restored streams reach.
          *
          * @param services must return a new instance each time, which shares no state with another
          * @throws KestrelException if the inputs' cluster does not answer within 5 s, or either cluster no longer has what follows the snapshot, or rejects its key
@@ -135,7 +141,7 @@ public final class ServiceRunner implements AutoCloseable {
     private final Supplier<? extends Service> services;
     private final AlertQueue alerts;
     private final Duration snapshotGap;
-    private final Service service;
+    private final long acceptedHistoryStart;
     private final SnapshotAge snapshotAge;
     private final Optional<SnapshotMirror> mirror;
     private final ServiceCopy copy;
@@ -145,24 +151,26 @@ public final class ServiceRunner implements AutoCloseable {
 
     private final CompletableFuture<Void> end = new CompletableFuture<>();
     private volatile boolean isPromoted;
+    /** The instance that {@link #copy} runs. It is replaced only during the start. */
+    private Service service;
 
     private ServiceRunner(Builder builder, Supplier<? extends Service> services, AlertQueue alerts) {
         this.setup = builder.setup();
         this.services = services;
         this.alerts = alerts;
         this.snapshotGap = builder.snapshotGap;
+        this.acceptedHistoryStart = builder.acceptedHistoryStart;
         this.service = services.get();
         int version = service.version();
         SnapshotFolder folder = new SnapshotFolder(setup.snapshots(), setup.client());
         this.snapshotAge = new SnapshotAge(setup, folder, version, alerts);
+        StartCheck check = new StartCheck(setup, alerts);
         this.mirror = Optional.ofNullable(builder.store)
-                .map(store -> new SnapshotMirror(folder, store, setup.client(), version, alerts));
-        fetchSnapshot();
-        this.copy = new ServiceCopy(setup, service, alerts);
+                .map(store -> new SnapshotMirror(folder, store, setup.client(), version, check::isLost, alerts));
+        this.copy = openCopy(folder, check);
         this.startPosition = copy.position();
         opened.push(copy);
         try {
-            probeClusters();
             if (!builder.onlyCompares) {
                 // Before its first input, on which a handler may throw.
                 copy.promote();
@@ -195,6 +203,41 @@ public final class ServiceRunner implements AutoCloseable {
             fetchSnapshot();
         }
         lookAfterSnapshots();
+    }
+
+    /** Goes back a snapshot at a time, until it has one that no loss has cut off. */
+    private ServiceCopy openCopy(SnapshotFolder folder, StartCheck check) {
+        for (; ; service = services.get()) {
+            fetchSnapshot();
+            ServiceCopy loaded = newCopy(service);
+            try {
+                check.require(loaded.start());
+                return loaded;
+            } catch (RuntimeException e) {
+                loaded.close();
+                if (!(e instanceof LostException) || loaded.start().input().streamId() == StreamId.UNKNOWN) {
+                    throw e;
+                }
+                setAside(folder, loaded.start());
+            }
+        }
+    }
+
+    private ServiceCopy newCopy(Service instance) {
+        ServiceCopy made = new ServiceCopy(setup, instance, alerts);
+        made.keepOutputsOfLostInputs(acceptedHistoryStart);
+        return made;
+    }
+
+    private void setAside(SnapshotFolder folder, SnapshotFolder.Mark lost) {
+        String snapshot = "The snapshot of position " + lost.input().position() + " in " + folder
+                + " is from a part of the stream that was lost";
+        try {
+            folder.setAside(lost);
+        } catch (IOException e) {
+            throw new KestrelException(snapshot + ", and cannot be renamed (" + e + "); move it away.", e);
+        }
+        alerts.accept(snapshot + ", so its name now ends in .lost, and an earlier one is used.");
     }
 
     /** The copy's thread may be the last that keeps the program alive. */
@@ -281,7 +324,7 @@ public final class ServiceRunner implements AutoCloseable {
         if (second == service) {
             throw new IllegalArgumentException("The supplier must return a new service each time.");
         }
-        ServiceCopy saver = new ServiceCopy(setup, second, alerts);
+        ServiceCopy saver = newCopy(second);
         saver.snapshotEvery(snapshotGap);
         opened.push(new SnapshotThread(
                 saver,
@@ -306,29 +349,6 @@ public final class ServiceRunner implements AutoCloseable {
             task.run();
         } catch (Throwable failure) {
             LOG.log(System.Logger.Level.WARNING, warning, failure);
-        }
-    }
-
-    private void probeClusters() {
-        probe(setup.inputs(), copy.start().input());
-        try {
-            probe(setup.outputs(), copy.start().output());
-        } catch (KestrelException e) {
-            if (e instanceof ExpiredException
-                    || (e instanceof TurnedAwayException away && LASTING_REJECTIONS.contains(away.rejection()))) {
-                throw e;
-            }
-            alerts.accept("Service " + setup.client() + " publishes nothing until its outputs' cluster answers. "
-                    + e.getMessage());
-        }
-    }
-
-    /** Asks only for the place where the copy starts, as an earlier one may be in a cold store that is away. */
-    private static void probe(ServiceCopy.Access access, SnapshotFolder.Place place) {
-        Cluster latest =
-                MemberDirectory.ofProgram(access.host(), access.cluster()).cluster();
-        try (Kestrel client = Kestrel.connect(latest, access.key(), Kestrel.Options.DEFAULTS)) {
-            client.subscribe(place.from(), place.streamId(), Filter.NONE).close();
         }
     }
 

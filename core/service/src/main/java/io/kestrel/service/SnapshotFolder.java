@@ -9,6 +9,7 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.StreamCorruptedException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,13 +18,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -38,6 +39,7 @@ final class SnapshotFolder {
     static final int KEPT_OF_EACH_VERSION = 3;
     private static final int MAX_LISTINGS = 5;
     private static final int BUFFER_BYTES = 64 << 10;
+    private static final int SET_GROUP_ID = 02000;
     /** A draft that has not been written to for this long was left by a copy that died. */
     private static final Duration ABANDONED = Duration.ofHours(1);
 
@@ -74,9 +76,16 @@ final class SnapshotFolder {
         this.prefix = "service-" + client + "-";
     }
 
-    /** An empty file that no copy will load. The umask sets its mode, as copies under other accounts may share the folder. */
+    /**
+     * An empty file that no copy will load, and that only its owner may read. The folder's group may too if the folder
+     * has the set-group-ID bit, which no umask gives it.
+     */
     Path newDraft() throws IOException {
-        return Files.createFile(Files.createDirectories(folder).resolve(prefix + UUID.randomUUID() + ".draft"));
+        Path draft = Files.createTempFile(Files.createDirectories(folder), prefix, ".draft");
+        if (((Integer) Files.getAttribute(folder, "unix:mode") & SET_GROUP_ID) != 0) {
+            Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString("rw-r-----"));
+        }
+        return draft;
     }
 
     /** Writes the state to a file that no copy will load, and returns that. */
@@ -102,35 +111,64 @@ final class SnapshotFolder {
             Files.write(draft, bytes.putLong(mark.outputs).putLong(mark.timeNs).array(), StandardOpenOption.APPEND);
             try (FileChannel file = FileChannel.open(draft, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
                 file.write(ByteBuffer.allocate(Integer.BYTES).putInt(0, checksum(file, file.size())), file.size());
-                file.force(true);
             }
             install(draft, mark);
+            prune(mark.version);
         } finally {
             Files.deleteIfExists(draft);
         }
     }
 
-    /** Takes in a draft that is a copy of another folder's snapshot. Returns false, and leaves it, if it is damaged. */
-    boolean adopt(Path draft) throws IOException {
-        try (FileChannel file = FileChannel.open(draft)) {
-            Mark mark = verifiedMark(file);
-            if (mark != null) {
-                file.force(true);
-                install(draft, mark);
-            }
-            return mark != null;
+    /** Empty if the file is damaged. */
+    Optional<Mark> verify(Path path) throws IOException {
+        try (FileChannel file = FileChannel.open(path)) {
+            return Optional.ofNullable(verifiedMark(file));
         }
     }
 
-    private void install(Path draft, Mark mark) throws IOException {
-        String suffix = "-v" + mark.version + ".snapshot";
-        String position = String.format(Locale.ROOT, "%019d", mark.input.position);
-        Files.move(draft, folder.resolve(prefix + position + suffix), StandardCopyOption.ATOMIC_MOVE);
+    /** Syncs a whole draft, and gives it a snapshot's name. */
+    void install(Path draft, Mark mark) throws IOException {
+        sync(draft);
+        Files.move(draft, fileOf(mark), StandardCopyOption.ATOMIC_MOVE);
         // The new name must be on disk before any older snapshot goes.
-        try (FileChannel names = FileChannel.open(folder)) {
-            names.force(true);
+        sync(folder);
+    }
+
+    /**
+     * Copies the snapshot that this version would load, and returns the copy. A sound one of the same inputs is kept
+     * instead, as its place in the outputs' stream is the earlier.
+     */
+    Optional<Path> copyNewestTo(SnapshotFolder other, int version) throws IOException {
+        Optional<Opened> newest = openNewest(version, true, _ -> {});
+        if (newest.isEmpty()) {
+            return Optional.empty();
         }
-        prune(suffix);
+        Mark mark = newest.get().snapshot.mark;
+        Path copy = other.fileOf(mark);
+        try (FileChannel file = newest.get().file) {
+            if (Files.notExists(copy) || other.verify(copy).isEmpty()) {
+                Path draft = other.newDraft();
+                try (OutputStream out = Files.newOutputStream(draft)) {
+                    new FilePrefixStream(file, file.size()).transferTo(out);
+                    other.install(draft, mark);
+                } finally {
+                    Files.deleteIfExists(draft);
+                }
+            }
+        }
+        return Optional.of(copy);
+    }
+
+    /** Renames the newest snapshot so that no copy loads or prunes it, unless another copy has just done so. */
+    void setAside(Mark mark) throws IOException {
+        Optional<Snapshot> newest = newestSound(mark.version).filter(snapshot -> snapshot.mark.equals(mark));
+        if (newest.isPresent()) {
+            try {
+                Files.move(newest.get().file, Path.of(newest.get().file + ".lost"), StandardCopyOption.ATOMIC_MOVE);
+            } catch (NoSuchFileException _) {
+                // The other copy was quicker.
+            }
+        }
     }
 
     /** Loads the newest sound snapshot that this version can read, if there is one. Each damaged or unreadable one that is passed over is reported. */
@@ -213,8 +251,23 @@ final class SnapshotFolder {
         return folder.toString();
     }
 
-    private void prune(String suffix) throws IOException {
-        for (Path old : newestFirst(suffix).stream().skip(KEPT_OF_EACH_VERSION).toList()) {
+    private Path fileOf(Mark mark) {
+        return folder.resolve(prefix + String.format(Locale.ROOT, "%019d", mark.input.position) + suffix(mark.version));
+    }
+
+    private static String suffix(int version) {
+        return "-v" + version + ".snapshot";
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel file = FileChannel.open(path)) {
+            file.force(true);
+        }
+    }
+
+    private void prune(int version) throws IOException {
+        for (Path old :
+                newestFirst(suffix(version)).stream().skip(KEPT_OF_EACH_VERSION).toList()) {
             Files.deleteIfExists(old);
         }
         for (Path draft : newestFirst(".draft")) {

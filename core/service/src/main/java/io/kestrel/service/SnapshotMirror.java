@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -40,9 +41,18 @@ final class SnapshotMirror {
     private final int version;
     private final Consumer<String> alerts;
     private final Pattern names;
+    private final Predicate<SnapshotFolder.Mark> isLost;
     private volatile SnapshotFolder.Mark uploaded;
 
-    SnapshotMirror(SnapshotFolder folder, SnapshotStore store, int client, int version, Consumer<String> alerts) {
+    /** @param isLost whether a snapshot is from a part of a stream that a restore has given up */
+    SnapshotMirror(
+            SnapshotFolder folder,
+            SnapshotStore store,
+            int client,
+            int version,
+            Predicate<SnapshotFolder.Mark> isLost,
+            Consumer<String> alerts) {
+        this.isLost = isLost;
         this.folder = folder;
         this.store = store;
         this.client = client;
@@ -150,7 +160,15 @@ final class SnapshotMirror {
         Path draft = folder.newDraft();
         try {
             store.download(upload.name, draft);
-            return folder.adopt(draft) ? Optional.empty() : Optional.of("is damaged, and was passed over; delete it.");
+            Optional<SnapshotFolder.Mark> mark = folder.verify(draft);
+            if (mark.isEmpty()) {
+                return Optional.of("is damaged, and was passed over; delete it.");
+            }
+            if (isLost.test(mark.get())) {
+                return Optional.of("is from a part of the stream that was lost, and was passed over.");
+            }
+            folder.install(draft, mark.get());
+            return Optional.empty();
         } catch (IOException | RuntimeException e) {
             return Optional.of("cannot be fetched (" + e + "), and was passed over; check that store.");
         } finally {

@@ -88,7 +88,7 @@ final class Twin implements Publisher.Listener, AutoCloseable {
 
     static KestrelException cannotPublish(int client, Failure why) {
         String reason = why == Failure.LOST || why == Failure.INTERRUPTED
-                ? "the cluster has lost part of the stream; reconcile the outputs that survive, and start the service under a new client ID, with a firstPosition"
+                ? "the cluster has lost part of the stream; start the service again, which then goes on from before the loss or says what it lacks, or start it afresh under a new client ID"
                 : why.reason();
         return cannotPublish(client, reason);
     }

@@ -26,6 +26,7 @@ class SnapshotMirrorTest {
     private final List<String> alerts = new ArrayList<>();
     private final BusyStore store = new BusyStore();
     private long position;
+    private long lastSurvivingPosition = Long.MAX_VALUE;
 
     /** A store in which another copy replaces every snapshot while a download is under way. */
     private final class BusyStore implements SnapshotStore {
@@ -91,6 +92,18 @@ class SnapshotMirrorTest {
     }
 
     @Test
+    void fetchPassesOverSnapshotsThatARestoreHasCutOff() throws IOException {
+        replaceEverySnapshot();
+        lastSurvivingPosition = position - 2;
+
+        mirror("fresh").fetch();
+
+        assertThat(folder("fresh").newestMark(VERSION).map(mark -> mark.input().position()))
+                .contains(lastSurvivingPosition);
+        assertThat(alerts).hasSize(2).allMatch(alert -> alert.contains("was lost"));
+    }
+
+    @Test
     void fetchThatIsAlwaysOvertakenEndsAndSaysWhy() throws IOException {
         replaceEverySnapshot();
         store.overtakenDownloads = Integer.MAX_VALUE;
@@ -130,6 +143,12 @@ class SnapshotMirrorTest {
     }
 
     private SnapshotMirror mirror(String host) {
-        return new SnapshotMirror(folder(host), store, CLIENT, VERSION, alerts::add);
+        return new SnapshotMirror(
+                folder(host),
+                store,
+                CLIENT,
+                VERSION,
+                mark -> mark.input().position() > lastSurvivingPosition,
+                alerts::add);
     }
 }

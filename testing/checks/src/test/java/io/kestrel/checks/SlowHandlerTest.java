@@ -32,7 +32,6 @@ class SlowHandlerTest {
         assertPublishesDuringItsBacklog(6 * SECOND);
     }
 
-    @KnownIssue("hang-847")
     @Test
     void serviceWhoseHandlersTakeElevenSecondsPublishesDuringItsBacklog() {
         assertPublishesDuringItsBacklog(11 * SECOND);

@@ -101,7 +101,7 @@ public final class StartLocator implements AutoCloseable {
 
     public static KestrelException lost(String what, From place, History history) {
         History.Jump next = history.jumpAfter(place);
-        return new KestrelException(
+        return new LostException(
                 what + " is in a part of the stream that was lost; rebuild from before the loss, or go on from"
                         + " position " + next.position() + " (message " + next.firstNumber()
                         + "), where the cluster's new history starts.");

@@ -1,0 +1,62 @@
+package io.kestrel.service;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Kestrel;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.TurnedAwayException;
+import io.kestrel.client.members.MemberDirectory;
+import io.kestrel.client.subscribe.ExpiredException;
+import io.kestrel.client.subscribe.LostException;
+import io.kestrel.log.Filter;
+import io.kestrel.transport.Rejection;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Asks a service's clusters whether a copy can go on from a snapshot's places. Each question waits for its answer. */
+record StartCheck(ServiceCopy.Setup setup, Consumer<String> alerts) {
+    /** Any other rejection may pass with the outage that caused it. */
+    private static final Set<Rejection> LASTING_REJECTIONS =
+            Set.of(Rejection.OTHER_CLUSTER, Rejection.BAD_KEY, Rejection.REVOKED);
+
+    /** Throws if a copy cannot start there. An outage of the outputs' cluster is only an alert. */
+    void require(SnapshotFolder.Mark start) {
+        try {
+            probe(setup.inputs(), start.input());
+        } catch (ExpiredException e) {
+            alerts.accept("Service " + setup.client() + " needs inputs that have expired; put a later snapshot in "
+                    + setup.snapshots() + ", which after a restore is one from the backup.");
+            throw e;
+        }
+        try {
+            probe(setup.outputs(), start.output());
+        } catch (KestrelException e) {
+            if (e instanceof ExpiredException
+                    || e instanceof LostException
+                    || (e instanceof TurnedAwayException away && LASTING_REJECTIONS.contains(away.rejection()))) {
+                throw e;
+            }
+            alerts.accept("Service " + setup.client() + " publishes nothing until its outputs' cluster answers. "
+                    + e.getMessage());
+        }
+    }
+
+    /** Whether a cluster says that it has lost its place. Any other trouble is left to {@link #require}. */
+    boolean isLost(SnapshotFolder.Mark mark) {
+        try {
+            probe(setup.inputs(), mark.input());
+            probe(setup.outputs(), mark.output());
+            return false;
+        } catch (KestrelException e) {
+            return e instanceof LostException;
+        }
+    }
+
+    /** Asks only for the place where the copy starts, as an earlier one may be in a cold store that is away. */
+    private static void probe(ServiceCopy.Access access, SnapshotFolder.Place place) {
+        Cluster latest =
+                MemberDirectory.ofProgram(access.host(), access.cluster()).cluster();
+        try (Kestrel client = Kestrel.connect(latest, access.key(), Kestrel.Options.DEFAULTS)) {
+            client.subscribe(place.from(), place.streamId(), Filter.NONE).close();
+        }
+    }
+}
