@@ -107,6 +107,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [The service library](the-service-library.md)
 - [A service after a restore](restoring-a-service.md)
 - [The FIX gateway](fix-gateway.md)
+- [What ends a FIX session's orders, and what a reset may discard](what-ends-a-fix-order.md)
 - [One thread for a FIX session](one-thread-for-a-fix-session.md)
 
 ## Overload and fairness

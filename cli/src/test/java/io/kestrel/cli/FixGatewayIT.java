@@ -131,7 +131,7 @@ class FixGatewayIT extends FixVenue {
             socket.setSoTimeout((int) Run.PATIENCE.toMillis());
             socket.getOutputStream().write(logon.toString().getBytes(StandardCharsets.US_ASCII));
             assertThat(socket.getInputStream().readAllBytes()).isEmpty();
-            assertThat(gateway.stderr()).contains("password is wrong");
+            Run.until("the log says why", () -> gateway.stderr().contains("password is wrong"));
         }
 
         alice.trader.session().logon();

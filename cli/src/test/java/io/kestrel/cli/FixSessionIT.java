@@ -44,6 +44,7 @@ class FixSessionIT extends FixVenue {
     @Test
     void passwordIsNotLoggedWhenALogonIsAheadOrMalformed() {
         connect().send(logon(9), logon(10) + " 5x=1", logout(11)).awaitEnd();
+        gateway.endInput().succeeds();
 
         assertThat(gateway.stderr()).contains("MsgSeqNum too high").doesNotContain("alice-example");
     }

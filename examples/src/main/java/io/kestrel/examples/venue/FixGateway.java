@@ -32,6 +32,10 @@ public final class FixGateway {
     static final String SYMBOL = "KES";
     static final String CURRENCY = "USD";
 
+    private static final int SET_GROUP_ID = 02000;
+    private static final int GROUP_RIGHTS = 070;
+    private static final int OTHERS_RIGHTS = 07;
+
     /** The work of a thread, whose failure stops the gateway. */
     private interface Task {
         void run() throws IOException, InterruptedException;
@@ -52,21 +56,33 @@ public final class FixGateway {
 
     /** The arguments are the venue's folder and a QuickFIX/J settings file. It runs until its stdin ends. */
     public static void main(String[] args) {
+        QueuedStderr.install();
         // The decoder's errors quote its input, which may hold a password.
         System.setProperty("org.slf4j.simpleLogger.log." + FIXMessageDecoder.class.getName(), "off");
         Venue venue = new Venue(Path.of(args[0]));
         Path store = venue.folder().resolve("fix-store");
         try (FileChannel lock = FileChannel.open(
-                Files.createDirectories(store).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                makePrivate(store).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             if (lock.tryLock() == null) {
                 throw new KestrelException("Another gateway is using " + store + "; stop that one first.");
             }
             SessionSettings settings = new SessionSettings(args[1]);
             new FixGateway(venue, store).run(settings);
+            System.err.close();
             System.exit(0);
         } catch (IOException | InterruptedException | ConfigError | RuntimeError | KestrelException e) {
             stop(e);
         }
+    }
+
+    /**
+     * QuickFIX/J gives its files the umask's mode, so the folder keeps other users out. Its group keeps its rights only
+     * if the folder has the set-group-ID bit, which no umask gives it.
+     */
+    private static Path makePrivate(Path folder) throws IOException {
+        int mode = (Integer) Files.getAttribute(Files.createDirectories(folder), "unix:mode");
+        int forbidden = (mode & SET_GROUP_ID) != 0 ? OTHERS_RIGHTS : OTHERS_RIGHTS | GROUP_RIGHTS;
+        return (mode & forbidden) == 0 ? folder : Files.setAttribute(folder, "unix:mode", mode & ~forbidden);
     }
 
     private void run(SessionSettings settings) throws ConfigError, InterruptedException {
@@ -179,6 +195,7 @@ public final class FixGateway {
             failure = failure.getCause();
         }
         System.err.println("The FIX gateway stops: " + failure.getMessage());
+        System.err.close();
         Runtime.getRuntime().halt(1);
     }
 }

@@ -30,8 +30,9 @@ import quickfix.fix44.TestRequest;
  * <p>QuickFIX/J stores a message before it sends it, and resends from that store. Each report carries its position, so the newest in the store says
  * where to go on. A reset empties the store, so the position is first copied to a {@link ReportMark}.
  *
- * <p>A session that resets itself, as at the end of each day, cannot leave a report to the store. There a report waits here until the counterparty is logged
- * on, and is kept until the answer to a later TestRequest confirms it. What is unconfirmed at a reset is sent again, with PossResend.
+ * <p>Any logon may ask for a reset, so no report is left to the store alone. Each is kept until the answer to a later
+ * TestRequest confirms it, and what is unconfirmed at a reset is sent again, with PossResend. In a session that resets
+ * itself, as at the end of each day, a report is not even stored until the counterparty is logged on.
  *
  * <p>Once the session's thread runs, only {@link #add} and {@link #onHeartbeat} are for other threads.
  */
@@ -44,7 +45,7 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
 
     private final GroupCommitStore store;
     private final Path markFile;
-    private final boolean needsConfirmations;
+    private final boolean waitsForLogon;
     private final Deque<Report> waiting = new ConcurrentLinkedDeque<>();
     private final Deque<Report> unconfirmed = new ArrayDeque<>();
     private final AtomicLong confirmedPosition = new AtomicLong(ReportMark.NONE);
@@ -56,15 +57,14 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
     private boolean mustAsk;
 
     /** Before the session is made, as that may reset the store. The mark is of the stream that was last reported on. */
-    FixOutbox(GroupCommitStore store, Path markFile, ReportMark saved, boolean needsConfirmations) throws IOException {
+    FixOutbox(GroupCommitStore store, Path markFile, ReportMark saved, boolean waitsForLogon) throws IOException {
         this.store = store;
         this.markFile = markFile;
-        this.needsConfirmations = needsConfirmations;
+        this.waitsForLogon = waitsForLogon;
         // A crash may have come between a reset and its mark.
         int firstNumber = Math.clamp(saved.firstNumber(), 1, store.getNextSenderMsgSeqNum());
         storedPosition = newestStoredFrom(firstNumber);
-        mark = saved.withFirstNumber(firstNumber)
-                .withPositions(needsConfirmations ? ReportMark.NONE : storedPosition, ReportMark.NONE);
+        mark = saved.withFirstNumber(firstNumber);
         store.listenForResets(this);
     }
 
@@ -127,7 +127,7 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
     /** Stores a group of reports, which leave at the store's next commit. Returns whether more are ready. */
     boolean handOver(Session session, boolean isCounterpartyThere) throws IOException {
         settleConfirmed();
-        if (needsConfirmations && !isCounterpartyThere) {
+        if (waitsForLogon && !isCounterpartyThere) {
             return false;
         }
         for (int i = 0; i < MAX_GROUP_REPORTS && !waiting.isEmpty(); i++) {
@@ -136,12 +136,10 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
                 session.send(messageOf(report));
                 storedPosition = report.position;
             }
-            if (needsConfirmations) {
-                unconfirmed.add(report);
-                mustAsk = true;
-            }
+            unconfirmed.add(report);
+            mustAsk = true;
         }
-        if (mustAsk && !unconfirmed.isEmpty()) {
+        if (mustAsk && isCounterpartyThere && !unconfirmed.isEmpty()) {
             session.send(new TestRequest(new TestReqID(QUESTION + unconfirmed.getLast().position)));
         }
         mustAsk = false;
@@ -151,7 +149,7 @@ final class FixOutbox implements GroupCommitStore.ResetListener {
     @Override
     public void beforeReset() throws IOException {
         settleConfirmed();
-        save(mark.withPositions(needsConfirmations ? ReportMark.NONE : storedPosition, storedPosition), true);
+        save(mark.withPositions(ReportMark.NONE, storedPosition), true);
         while (!unconfirmed.isEmpty()) {
             waiting.addFirst(unconfirmed.removeLast());
         }

@@ -49,14 +49,13 @@ final class FixSession extends ApplicationAdapter implements Responder {
     private final FixOutbox outbox;
     private final UnconfirmedRejects rejects;
     private final Session session;
+    private final FixHeartbeats heartbeats;
     private final Queue<FixConnection> newConnections = new ConcurrentLinkedQueue<>();
     private final Semaphore wakeUps = new Semaphore(0);
     private volatile boolean isStopping;
 
     /** Null while the counterparty is away. */
     private FixConnection connection;
-
-    private Duration heartbeat = Duration.ZERO;
 
     /** Whether QuickFIX/J has handed over any message while it was given the present one. */
     private boolean mayHaveActed;
@@ -74,6 +73,7 @@ final class FixSession extends ApplicationAdapter implements Responder {
         this.outbox = outbox;
         this.rejects = rejects;
         session = settings.newSession(this, store);
+        heartbeats = new FixHeartbeats(session, settings.timeoutMultiplier);
     }
 
     /** Any thread: whether that is a sound Logon for this very session, with its password. */
@@ -127,6 +127,7 @@ final class FixSession extends ApplicationAdapter implements Responder {
             wakeUps.drainPermits();
             takeMessages(MAX_CYCLE_MESSAGES);
             session.next();
+            heartbeats.poll();
             dropConnectionIfOver();
             takeNewConnection();
             if (mayReport()) {
@@ -146,11 +147,10 @@ final class FixSession extends ApplicationAdapter implements Responder {
         mayHaveActed = true;
         if (typeOf(message).equals(MsgType.LOGON)) {
             int seconds = message.getInt(HeartBtInt.FIELD);
-            if (seconds == 0) {
+            if (seconds < 1) {
                 throw new RejectLogon("HeartBtInt must be at least 1, so that a dead connection is noticed");
             }
-            session.setHeartBeatInterval(seconds);
-            heartbeat = Duration.ofSeconds(seconds);
+            heartbeats.onLogon(Duration.ofSeconds(seconds));
         } else if (typeOf(message).equals(MsgType.HEARTBEAT)) {
             message.getOptionalString(TestReqID.FIELD).ifPresent(rejects::onHeartbeat);
         }
@@ -181,6 +181,7 @@ final class FixSession extends ApplicationAdapter implements Responder {
     @Override
     public boolean send(String text) {
         IoSession socket = connection.socket;
+        heartbeats.onSent();
         whenCommitted(() -> socket.write(text));
         return true;
     }
@@ -268,10 +269,9 @@ final class FixSession extends ApplicationAdapter implements Responder {
         if (header.isSetField(MsgSeqNum.FIELD)
                 && settings.id.getBeginString().equals(MessageUtils.getStringField(text, BeginString.FIELD))) {
             store.noteArrival(header.getInt(MsgSeqNum.FIELD));
-            if (settings.resetsItself) {
-                rejects.onArrival(header.getInt(MsgSeqNum.FIELD), text);
-            }
+            rejects.onArrival(header.getInt(MsgSeqNum.FIELD), text);
         }
+        heartbeats.onReceived();
         session.next(message);
         if (typeOf(message).equals(MsgType.LOGON) || typeOf(message).equals(MsgType.RESEND_REQUEST)) {
             outbox.askAgain();
@@ -285,7 +285,8 @@ final class FixSession extends ApplicationAdapter implements Responder {
             int maxWrites = session.getMaxScheduledWriteRequests();
             if (connection.socket.isClosing()) {
                 endConnection("The connection has closed", false);
-            } else if (session.isLoggedOn() && store.longestWait().dividedBy(heartbeat) >= HEARTBEATS_UNTIL_LATE) {
+            } else if (session.isLoggedOn()
+                    && store.longestWait().dividedBy(heartbeats.interval()) >= HEARTBEATS_UNTIL_LATE) {
                 endConnection("An order has waited too long for the cluster", true);
             } else if (maxWrites > 0 && connection.socket.getScheduledWriteMessages() >= maxWrites) {
                 endConnection("The counterparty reads too slowly", true);

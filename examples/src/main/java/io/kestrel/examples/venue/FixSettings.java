@@ -38,6 +38,8 @@ final class FixSettings {
     final int client;
     /** Whether QuickFIX/J empties the store without being asked by the counterparty, as at the end of a day. */
     final boolean resetsItself;
+    /** A silent connection ends after one heartbeat interval, and this many more. */
+    final double timeoutMultiplier;
 
     private final SessionSettings all;
     private final String password;
@@ -64,6 +66,9 @@ final class FixSettings {
             resets |= isOn(reset);
         }
         resetsItself = resets;
+        timeoutMultiplier = all.isSetting(id, Session.SETTING_HEARTBEAT_TIMEOUT_MULTIPLIER)
+                ? all.getDouble(id, Session.SETTING_HEARTBEAT_TIMEOUT_MULTIPLIER)
+                : Session.DEFAULT_HEARTBEAT_TIMEOUT_MULTIPLIER;
     }
 
     Session newSession(Application application, MessageStore store) throws ConfigError {

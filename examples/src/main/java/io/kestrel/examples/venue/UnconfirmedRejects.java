@@ -20,7 +20,7 @@ import quickfix.field.TestReqID;
 import quickfix.fix44.TestRequest;
 
 /**
- * Sees that a malformed order or cancel is answered in a session that resets itself, where a reset may discard a Reject that never arrived.
+ * Sees that a malformed order or cancel is answered, although a reset may discard a Reject that never arrived.
  *
  * <p>Such a request is kept, in a file too, until the counterparty answers a later TestRequest. Before a reset, that answer confirms the Reject. After one, the
  * request is {@linkplain FixOrderEntry#rejectInStream rejected in the stream}, and so gets a report like any other. Waiting for the answer lets a counterparty that did
