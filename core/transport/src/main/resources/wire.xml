@@ -194,6 +194,7 @@
     <field name="leastRoundTripUs" id="72" type="int32" description="From a standby or a relay, which is paced if that is long; otherwise 0"/>
     <field name="provenCommit" id="12" type="int64" description="The commit in the last offer that had a proof; otherwise 0"/>
     <field name="commitProof" id="13" type="int64"/>
+    <field name="awaitsLevel" id="14" type="int8" sinceVersion="9" description="1 if the reader is not live, and wants offers while it is silent"/>
   </sbe:message>
   <sbe:message name="Offer" id="23" description="What a feed holds, and how far it has sent. Followed by its path, if it is a relay, and its history">
     <field name="session" id="1" type="int64"/>
@@ -214,6 +215,7 @@
     <field name="bootTimeNs" id="20" type="int64" description="As timeNs, by the clock that counts sleep, which committedNs goes by"/>
     <field name="streamId" id="15" type="int64"/>
     <field name="commitProof" id="16" type="int64" description="From a current node, the nodes' keyed code for the commit; otherwise 0"/>
+    <field name="echoAgeMs" id="17" type="int16" sinceVersion="9" description="In an offer that was not asked for, how long before bootTimeNs the echoed demand came; otherwise 0"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>

@@ -128,7 +128,7 @@ final class BatchReader {
     /** The end of memory is the stream's end only if its writer is current. A closed subscriber must not touch that memory. */
     private void noteProgressIn(TermBuffers terms, Handler handler, long commit, long nowNs) {
         if (!cursor.isLive() && !cursor.isClosed()) {
-            cursor.noteProgress(handler, commit, terms.isCurrent(nowNs) ? nowNs : Long.MIN_VALUE);
+            cursor.noteProgress(handler, commit, terms.isCurrent(nowNs) ? Long.MAX_VALUE : Long.MIN_VALUE, 0);
         }
     }
 
@@ -140,6 +140,7 @@ final class BatchReader {
         Ring ring = sources.ring;
         long start = chain.position();
         upstream.setReadPosition(start);
+        upstream.setAwaitsLevel(!cursor.isLive());
         int work = upstream.poll(start + ring.capacity(), nowNs);
         ExtractReceiver extracts = upstream.extracts();
         while (chain.position() < (extracts == null ? upstream.received() : extracts.wholeEnd())
@@ -176,7 +177,7 @@ final class BatchReader {
             work++;
         }
         if (!cursor.isClosed() && upstream.isCurrent() && !upstream.cameFromArchive(chain.position() - 1)) {
-            cursor.noteProgress(handler, upstream.commit(), upstream.endAskedNs());
+            cursor.noteProgress(handler, upstream.commit(), upstream.endProvenNs(), upstream.leastRoundTripNs());
         }
         if (!cursor.isClosed()
                 && work == 0

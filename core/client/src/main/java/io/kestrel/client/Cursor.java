@@ -12,7 +12,6 @@ import io.kestrel.log.History;
 import io.kestrel.log.MemberList;
 import io.kestrel.log.UnknownFormatException;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.NanoClock;
 
 /**
  * How far a {@link Subscriber}'s handler has got, wherever the bytes come from. Every call of the handler is made here,
@@ -28,7 +27,6 @@ final class Cursor {
     private final boolean isFiltered;
     private final Message message = new Message(frames);
     private final StalenessTracker backlog;
-    private final NanoClock clock;
 
     /** Everything before this has been handled or was not wanted. */
     private long position;
@@ -55,8 +53,7 @@ final class Cursor {
     /** Why reading cannot go on. Every later poll throws it again. */
     private KestrelException failure;
 
-    Cursor(From from, Filter filter, StalenessTracker backlog, NanoClock clock) {
-        this.clock = clock;
+    Cursor(From from, Filter filter, StalenessTracker backlog) {
         this.backlog = backlog;
 
         this.from = from;
@@ -275,12 +272,12 @@ final class Cursor {
      * It is live once it has read, from memory, all that was committed when it came back to memory, and is
      * {@linkplain StalenessTracker#isLevel level}.
      */
-    void noteProgress(Handler handler, long commit, long endAskedNs) {
+    void noteProgress(Handler handler, long commit, long endProvenNs, long roundTripNs) {
         if (live || closed) {
             return;
         }
         liveAt = Math.min(liveAt, commit);
-        if (position >= liveAt && backlog.isLevel(position, endAskedNs, clock.nanoTime())) {
+        if (position >= liveAt && backlog.isLevel(position, endProvenNs, roundTripNs)) {
             live = true;
             if (behind) {
                 behind = false;

@@ -124,7 +124,7 @@ public final class Subscriber implements AutoCloseable {
         this.chain = new Chain(cluster.settings().geometry());
         this.backlog =
                 new StalenessTracker(host.bootClock(), tick, cluster.settings().behindAfterNs());
-        this.cursor = new Cursor(from, options.filter(), backlog, clock);
+        this.cursor = new Cursor(from, options.filter(), backlog);
         this.sources = new SubscriberSources(host, network, cluster, key, options, chain, cursor, backlog);
         this.local = sources.local;
         Supplier<StatusClient> statusClients = () -> new StatusClient(host, network, sources.directory.cluster(), key);
@@ -266,8 +266,9 @@ public final class Subscriber implements AutoCloseable {
 
     /**
      * For how long the bytes at {@link #position} have been committed, or 0 if nothing is known to be waiting. The answer
-     * is never too high, except that what a new leader inherits counts from its append, and what has no known age counts as stale. It may be low by an eighth for each hop, and a node knows only
-     * of the last eight minutes. For the thread that polls, which may ask from its
+     * may be too high by the delay of a question to the source, and by that one's drift since. What a new leader
+     * inherits counts from its append, and what has no known age counts as stale. It may be low by an eighth for each
+     * hop, and a node knows only of the last eight minutes. For the thread that polls, which may ask from its
      * handler; it takes up to a microsecond.
      */
     public long lagNs() {

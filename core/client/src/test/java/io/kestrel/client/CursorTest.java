@@ -29,7 +29,7 @@ class CursorTest {
         appender.flush();
         List<Long> delivered = new ArrayList<>();
         Subscriber.Handler handler = message -> delivered.add(message.seq());
-        Cursor cursor = new Cursor(From.START, Filter.ALL, null, () -> 0);
+        Cursor cursor = new Cursor(From.START, Filter.ALL, null);
 
         assertThatThrownBy(() -> cursor.beginBatches(
                         chain.batch().buffer(),

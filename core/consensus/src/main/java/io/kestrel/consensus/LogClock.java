@@ -76,6 +76,9 @@ public final class LogClock {
     private volatile long maxOffsetNs;
     private volatile long confirmedNs;
 
+    /** The upper bound of the offset in the last heartbeat, or {@link #UNKNOWN}. */
+    private long lastAllowedNs = UNKNOWN;
+
     /** The epoch whose leader gave {@link #confirmedNs}, or 0 if it comes from an earlier process. It is written last. */
     private volatile int confirmedEpoch;
 
@@ -112,11 +115,12 @@ public final class LogClock {
     }
 
     /**
-     * A lower bound of the present leader's reading at that time, or {@link #UNKNOWN}. {@link #readingAt} is not one, because it keeps the
-     * time that a change of leader has lost. That loss is within the tolerance, which bounds the reading if the first heartbeats are late.
+     * An upper bound of the present leader's reading at that time, or {@link #UNKNOWN}. It is too high by the delay of
+     * the last report that the leader has answered, and is only {@link #readingAt} until there has been one. It dates
+     * commits for readers, and must not be used for expiry.
      */
-    public long minReadingAt(long bootNs) {
-        return plus(atLeast(plus(offsetNs, -TOLERANCE_NS), minOffsetNs), bootNs);
+    public long maxReadingAt(long bootNs) {
+        return plus(atLeast(offsetNs, lastAllowedNs), bootNs);
     }
 
     /** As {@link LoggedTime#gapNs} of the latest leader's log, which this node's may not have reached; 0 until it has had a leader. */
@@ -168,6 +172,7 @@ public final class LogClock {
             // Nor may a vote bring back what a change of leader has lost.
             minOffsetNs = UNKNOWN;
         }
+        lastAllowedNs = allowedNs;
         offsetNs = Math.max(atMost(offsetNs, allowedNs), heardNs);
         minOffsetNs = Math.max(atMost(minOffsetNs, allowedNs), heardNs);
         maxOffsetNs = atLeast(maxOffsetNs == UNKNOWN ? allowedNs : atMost(maxOffsetNs, allowedNs), offsetNs);
@@ -206,6 +211,7 @@ public final class LogClock {
     /** For the leader, which knows its offset exactly. */
     void set(int newEpoch, long newTimeline, long newGapNs, long newConfirmedNs, long newOffsetNs) {
         version.incrementAndGet();
+        lastAllowedNs = newOffsetNs;
         offsetNs = newOffsetNs;
         ownOffsetNs = newOffsetNs;
         minOffsetNs = newOffsetNs;

@@ -6,8 +6,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * When the stream was committed, by this host's boot clock unless the owner says otherwise. Each sample says "all before this position was
- * committed by this time", so an age that is read from here may be too low, but is never too high. The exceptions are
- * what a new leader inherits, which counts from its append, and what has no known age, which counts as stale.
+ * committed by this time", so an age that is read from here may be too low. It is too high only by the delay and drift
+ * with which each hop has read its source's clock, for what a new leader inherits, which counts from its append, and for
+ * what has no known age, which counts as stale.
  *
  * <p>The samples are kept as in a round-robin database: in rings of 32 slots, where a slot of the first ring covers 17 ms
  * and one of each later ring four times as long. An age of up to eight minutes is thus low by at most 17 ms or about an eighth.

@@ -2,8 +2,8 @@ package io.kestrel.transport;
 
 /**
  * Turns a reading of a source's monotonic clock into one of this host's that is known to have come before it. A question is
- * sent before it is answered, so whatever the source did after an answer, it did after that question. Unlike
- * {@link RemoteClock}, this assumes nothing about the rates of the two clocks.
+ * sent before it is answered, so whatever the source did after an answer, it did after that question.
+ * This assumes nothing about the rates of the two clocks.
  */
 public final class CausalClock {
     private static final int EXCHANGES = 64;

@@ -1,5 +1,7 @@
 package io.kestrel.checks;
 
+import io.kestrel.sim.world.Datagram;
+import io.kestrel.transport.Address;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -142,13 +144,33 @@ class BehindByAgeTest implements Subscriber.Handler {
         assertToldOnceAndInTime();
     }
 
-    @KnownIssue("other-846")
     @ParameterizedTest
     @EnumSource(names = {"NODE_UDP", "RELAY_UDP"})
     void aUdpSubscriberThatPollsOnceALongTickIsToldThatItHasCaughtUp(Route route) {
         fallBehindAndPollOnceEvery(600 * MS, route);
 
         assertToldOnceAndInTime();
+    }
+
+    /** Far more offers come between two of these polls than one call takes from a socket. A slower poller loses a relay's ticket. */
+    @ParameterizedTest
+    @EnumSource(names = {"NODE_UDP", "RELAY_UDP"})
+    void aUdpSubscriberThatPollsOnceInSevenSecondsIsToldThatItHasCaughtUp(Route route) {
+        fallBehindAndPollOnceEvery(7 * SECOND, route);
+
+        assertToldOnceAndInTime();
+    }
+
+    @Test
+    void aLiveSubscriberThatIsSilentIsSentNoOffers() {
+        subscribe(Route.NODE_UDP, From.LIVE);
+        rig.world.runFor(10 * MS);
+        List<Datagram> sent = new ArrayList<>();
+        rig.tap(sent::add);
+
+        rig.world.runFor(5 * SECOND);
+
+        assertThat(sent).isNotEmpty().noneMatch(datagram -> Address.ip(datagram.to()) == Address.ip(readerHost.address(0)));
     }
 
     @ParameterizedTest

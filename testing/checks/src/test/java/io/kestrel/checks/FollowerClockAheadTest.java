@@ -27,13 +27,13 @@ class FollowerClockAheadTest {
             new CommitDater(clock, new ReplicatedState(1, geometry), terms, at -> at, 200 * MS);
 
     @Test
-    void commitThatTheNewLeaderHasJustMadeHasNoAge() {
-        assertThat(ageAfterFirstHeartbeatNs(0)).isZero();
+    void commitThatTheNewLeaderHasJustMadeIsAsOldAsTheReportWasSlow() {
+        assertThat(ageAfterFirstHeartbeatNs(0)).isEqualTo(MS);
     }
 
     @Test
-    void lateFirstHeartbeatHidesNoMoreOfAnAgeThanTheTolerance() {
-        assertThat(ageAfterFirstHeartbeatNs(900 * MS)).isBetween(900 * MS - LogClock.TOLERANCE_NS, 900 * MS);
+    void lateFirstHeartbeatHidesNothingOfAnAge() {
+        assertThat(ageAfterFirstHeartbeatNs(900 * MS)).isEqualTo(901 * MS);
     }
 
     private long ageAfterFirstHeartbeatNs(long delayNs) {

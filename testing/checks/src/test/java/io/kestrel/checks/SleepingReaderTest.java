@@ -29,4 +29,22 @@ class SleepingReaderTest {
 
         assertThat(reader.awaitMessage()).containsExactly("behind", "message");
     }
+
+    /** The reader asks again after each sleep, before the answer to a question from before the first has come. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 10, 15})
+    void messageThatWasSentBeforeTwoSleepsIsStaleAfterThem(int delayMs) {
+        Machine host = rig.fabric.addMachine();
+        rig.moveAway(host, 160 * MS);
+        Notices reader = new Notices(rig, host, rig.cluster.feedAddress(rig.leader()));
+        rig.world.runFor(delayMs * MS);
+        sender.offer();
+        rig.world.runFor(5 * MS);
+
+        rig.fabric.machines().forEach(machine -> machine.sleep(3600 * SECOND));
+        rig.world.runFor(25 * MS);
+        rig.fabric.machines().forEach(machine -> machine.sleep(100 * MS));
+
+        assertThat(reader.awaitMessage()).containsExactly("behind", "message");
+    }
 }

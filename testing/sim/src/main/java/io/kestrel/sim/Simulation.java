@@ -124,7 +124,11 @@ public final class Simulation {
     private static void driftInSomeRuns(Venue venue) {
         RandomStream random = venue.world.stream("drift");
         if (random.chance(0.25)) {
-            venue.members.forEach(member -> member.machine.slowBootClock(random.oneOf(BOOT_CLOCK_LAGS)));
+            venue.members.forEach(member -> {
+                double lag = random.oneOf(BOOT_CLOCK_LAGS);
+                member.machine.slowBootClock(lag);
+                venue.commits.questions.onSlowClock(lag);
+            });
         }
     }
 }

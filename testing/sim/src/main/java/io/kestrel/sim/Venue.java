@@ -137,7 +137,11 @@ final class Venue {
         this.wiretap = new Wiretap(this);
         TraceLogging.sendTo(world);
         world.note("%s", plan);
-        fabric.tap(wiretap::onDatagram);
+        fabric.tap(datagram -> {
+            commits.questions.onSent(datagram);
+            wiretap.onDatagram(datagram);
+        });
+        fabric.tapReads(commits.questions::onRead);
         members.forEach(Member::format);
         members.forEach(Member::start);
         startRelays();

@@ -6,7 +6,6 @@ import io.kestrel.transport.ExpiredEnd;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.RemoteClock;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
@@ -45,8 +44,7 @@ final class FeedSource {
     final long address;
     final Handshake handshake;
     final RelayTicket ticket;
-    final RemoteClock clock = new RemoteClock();
-    final SleepLog sleeps = new SleepLog();
+    final SourceClock clock = new SourceClock();
     final int[] relays = new int[Feeds.MAX_HOPS];
 
     Session session;
@@ -70,8 +68,10 @@ final class FeedSource {
     int flags;
     boolean isUnconfirmed;
 
-    /** When its last offer was sent, by this host's clock. */
+    /** The earliest that its last offer can have been sent, by this host's monotonic clock and by its boot clock. */
     long offeredNs;
+
+    long offeredBootNs = Long.MIN_VALUE;
 
     /** What was left of its lease then. */
     long currentForNs;
@@ -170,6 +170,7 @@ final class FeedSource {
         segmentBytes = itsSegmentBytes;
         serial = 0;
         exchanges.forget();
+        clock.forget();
         onAnswer();
         askSoon(nowNs);
     }
@@ -215,25 +216,24 @@ final class FeedSource {
 
     void onOffer(OfferDecoder offer, long socketEmptyNs, long nowNs, long bootNs) {
         serial = offer.serial();
-        heardNs = nowNs;
-        onAnswer();
-        handshake.abandon();
+        long echoAgeNs = TimeUnit.MILLISECONDS.toNanos(Math.max(0, offer.echoAgeMs()));
+        // An offer that was not asked for does not show that the source still hears this reader.
+        if (echoAgeNs == 0) {
+            heardNs = nowNs;
+            onAnswer();
+            handshake.abandon();
+        }
         oldest = offer.oldest();
         commit = offer.commit();
         expiredEnd = ExpiredEnd.certain(offer.expiredSegments()) * segmentBytes;
         knowsWhatIsMissing = offer.expiredSegments() >= 0;
         flags = offer.flags();
         offerAskedNs = offer.echoNs();
-        roundTripNs = Math.clamp(socketEmptyNs - offerAskedNs, 0, MAX_ROUND_TRIP_NS);
+        roundTripNs = Math.clamp(socketEmptyNs - offerAskedNs - echoAgeNs, 0, MAX_ROUND_TRIP_NS);
         leastRoundTripNs = Math.clamp(nowNs - offerAskedNs, 0, leastRoundTripNs);
-        // The two boot clocks keep their offset when either host sleeps.
-        long sleptNs = bootNs - nowNs;
-        clock.onAnswer(
-                offerAskedNs + Math.min(sleptNs, sleeps.sleptNsAt(offerAskedNs)),
-                offer.bootTimeNs(),
-                bootNs,
-                nowNs - Math.max(socketEmptyNs, offerAskedNs));
-        offeredNs = clock.toLocalNs(offer.bootTimeNs()) - sleptNs;
+        clock.onAnswer(offerAskedNs, offer.bootTimeNs() - echoAgeNs);
+        offeredBootNs = Math.min(bootNs, clock.toLocalNs(offer.bootTimeNs()));
+        offeredNs = nowNs - (bootNs - offeredBootNs);
         currentForNs = TimeUnit.MILLISECONDS.toNanos(offer.currentForMs());
         exchanges.onAnswer(offer.echoNs(), offer.timeNs());
         confirmedNs = offer.confirmedAgoMs() < 0

@@ -120,7 +120,7 @@ final class FlowReceiver {
         ExtractDecoder extract = extracts.extract;
         if (isOn() && wire.read(extract) && extract.flow() == id && extracts.accept(wire, window, ring, limit, nowNs)) {
             long end = extract.position() + extract.length();
-            recordCommit(source, end, extract.committedNs());
+            recordCommit(end, source.clock.toLocalNs(extract.committedNs()));
             onSupplied(source, extract.fromArchive() != 0 ? end : 0, nowNs);
         }
     }
@@ -130,7 +130,7 @@ final class FlowReceiver {
         if (isOn() && replayReader != null && wire.read(loan) && loan.flow() == id) {
             long sound = window.received();
             if (replayReader.take(loan, window, ring, limit, nowNs)) {
-                recordCommit(source, loan.position() + loan.length(), loan.committedNs());
+                recordCommit(loan.position() + loan.length(), source.clock.toLocalNs(loan.committedNs()));
                 onSupplied(source, loan.position() + loan.length(), nowNs);
             } else {
                 window.restartAt(sound);
@@ -146,9 +146,9 @@ final class FlowReceiver {
         unrecordedEnd = 0;
     }
 
-    void recordCommit(FeedSource source, long end, long remoteNs) {
+    void recordCommit(long end, long bootNs) {
         recordSupplies();
-        commitTimes.record(end, source.clock.toLocalNs(remoteNs));
+        commitTimes.record(end, bootNs);
     }
 
     private void onSupplied(FeedSource source, long archivedEnd, long nowNs) {

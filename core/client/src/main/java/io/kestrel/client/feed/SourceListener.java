@@ -27,6 +27,9 @@ import org.agrona.concurrent.NanoClock;
 
 /** The listening half of an {@link Upstream}: it authenticates each datagram, and hands it to the part that it is for. */
 final class SourceListener implements Socket.Listener {
+    /** More than the unasked offers that a feed sends before it forgets a silent reader. */
+    private static final int MAX_DATAGRAMS_PER_POLL = 256;
+
     private final RandomGenerator random;
     private final int segmentBytes;
     private final SourceMonitor monitor;
@@ -45,6 +48,7 @@ final class SourceListener implements Socket.Listener {
 
     private long nowNs;
     private long socketEmptyNs;
+    private boolean hasReadUnaskedOffer;
 
     /** The stream of the source that found the last place. */
     long streamOfPlace = StreamId.UNKNOWN;
@@ -77,7 +81,13 @@ final class SourceListener implements Socket.Listener {
     /** Takes what has arrived, and returns how many datagrams that was. */
     int receive(long atNs) {
         nowNs = atNs;
-        int datagrams = socket.receive(this) + multicast.poll(atNs);
+        int datagrams = 0;
+        // Unasked offers pile up between rare polls, and only the last is a fresh proof.
+        do {
+            hasReadUnaskedOffer = false;
+            datagrams += socket.receive(this);
+        } while (hasReadUnaskedOffer && datagrams < MAX_DATAGRAMS_PER_POLL);
+        datagrams += multicast.poll(atNs);
         flow.recordSupplies();
         socketEmptyNs = datagrams == 0 ? atNs : socketEmptyNs;
         return datagrams;
@@ -183,9 +193,13 @@ final class SourceListener implements Socket.Listener {
         History history = wire.restBytes() < pathBytes
                 ? null
                 : History.read(wire.in(), wire.restOffset() + pathBytes, wire.restBytes() - pathBytes);
-        if (history == null) {
+        // This thread may have been paused since its poll began.
+        long bootNs = bootClock.nanoTime();
+        long readNs = clock.nanoTime();
+        if (history == null || !source.clock.canDate(offer.echoNs(), bootNs - readNs)) {
             return;
         }
+        hasReadUnaskedOffer |= offer.echoAgeMs() > 0;
         for (int at = 0; at < pathBytes; at += Integer.BYTES) {
             source.relays[at / Integer.BYTES] = wire.in().getInt(wire.restOffset() + at);
         }
@@ -193,12 +207,12 @@ final class SourceListener implements Socket.Listener {
         if (!source.hasOffered() || source != sourceSelector.active() || offer.flags() != source.flags) {
             monitor.reviewAtOnce();
         }
-        // This thread may have been paused since its poll began, and the source's clock would then seem to be ahead.
-        source.onOffer(offer, socketEmptyNs, clock.nanoTime(), bootClock.nanoTime());
+        source.onOffer(offer, socketEmptyNs, readNs, bootNs);
         source.isDownstream = ownRelay != 0 && source.comesThrough(ownRelay);
 
         if (!source.isOfOtherHistory) {
-            flow.recordCommit(source, offer.knownCommit(), offer.bootTimeNs());
+            // Bytes come with their own dates, so a spare source that was slow to answer need not make them look old.
+            flow.recordCommit(offer.knownCommit(), source == sourceSelector.active() ? source.offeredBootNs : bootNs);
             statusSender.keepProofOf(offer);
         }
         if (source == sourceSelector.active() && offer.flow() == flow.id() && flow.isOn()) {

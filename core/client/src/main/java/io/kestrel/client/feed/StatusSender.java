@@ -34,6 +34,7 @@ final class StatusSender {
     Filter readerFilter;
 
     boolean isInGroup;
+    boolean awaitsLevel;
     /** A source that knows a later list of members sends it. */
     long membersVersion = Long.MAX_VALUE;
 
@@ -138,7 +139,7 @@ final class StatusSender {
     }
 
     private DemandEncoder begin(FeedSource source, int flow, boolean wantsOffer, long nowNs) {
-        source.sleeps.onAsked(nowNs, host.bootClock().nanoTime() - host.clock().nanoTime());
+        source.clock.onAsked(nowNs, host.bootClock().nanoTime() - host.clock().nanoTime());
         // An acknowledgment also waits for a datagram that was overtaken. That is no queue, as a queue keeps the order.
         boolean mayHaveWaited = wasAway || receiveWindow.reorderNs(nowNs) >= AWAY_NS;
         return wire.begin(demand)
@@ -153,6 +154,7 @@ final class StatusSender {
                 .isStandby(Wire.flag(isStandby))
                 .leastRoundTripUs((int) TimeUnit.NANOSECONDS.toMicros(leastRoundTripNs))
                 .wantsOffer(Wire.flag(wantsOffer))
+                .awaitsLevel(Wire.flag(awaitsLevel))
                 .wasAway(Wire.flag(mayHaveWaited))
                 .timeNs(nowNs);
     }

@@ -291,6 +291,21 @@ public final class Upstream implements AutoCloseable {
         return sourceSelector.active().offerAskedNs;
     }
 
+    /** The earliest time, by this host's boot clock, at which the source can have said where the stream ends. */
+    public long endProvenNs() {
+        return sourceSelector.active().offeredBootNs;
+    }
+
+    /** No proof from the present source is younger than this when it arrives. */
+    public long leastRoundTripNs() {
+        return sourceSelector.active().leastRoundTripNs;
+    }
+
+    /** While this is set, a source that has sent all it has keeps saying so, even if the owner does not poll. */
+    public void setAwaitsLevel(boolean awaits) {
+        statusSender.awaitsLevel = awaits;
+    }
+
     /** Whether the source is answering and in touch with a leader. */
     public boolean isCurrent() {
         return isServed() && sourceSelector.active().has(Feeds.CURRENT);

@@ -27,10 +27,6 @@ public final class StalenessTracker {
     private long checkedTick = Long.MIN_VALUE;
     private boolean maySamplesHaveChanged;
 
-    private long lastPosition = -1;
-    private long lookedNs;
-    private long movedNs;
-
     /** @param tick as {@link io.kestrel.transport.Host#ticks} */
     public StalenessTracker(NanoClock bootClock, NanoClock tick, long limitNs) {
         this(bootClock, tick, limitNs, new CommitTimes());
@@ -123,18 +119,19 @@ public final class StalenessTracker {
     }
 
     /**
-     * Whether a reader that has got that far is level: what it read last was recent, or there is nothing more. A source
-     * can show the second only if it was asked, at {@code endAskedNs}, not long before the reader's last progress or its return from a pause, in which the answer
-     * may have waited in a buffer. Both times are by the host's monotonic clock.
+     * Whether a reader that has got that far is level: what it read last was recent, or it holds a recent proof that
+     * there is nothing more. A proof is recent for half of the limit after it can first have arrived, and never beyond
+     * the limit.
+     *
+     * @param endProvenNs when the source knew of nothing more, by this host's boot clock
+     * @param roundTripNs the least age at which a proof can arrive
      */
-    public boolean isLevel(long position, long endAskedNs, long nowNs) {
-        movedNs = position != lastPosition || isPause(nowNs - lookedNs) ? nowNs : movedNs;
-        lookedNs = nowNs;
-        lastPosition = position;
-        return (position >= times.end() && endAskedNs > movedNs - limitNs / 2) || isRecent(position - 1);
+    public boolean isLevel(long position, long endProvenNs, long roundTripNs) {
+        long oldestProofNs = bootClock.nanoTime() - Math.min(limitNs, limitNs / 2 + roundTripNs);
+        return (position >= times.end() && endProvenNs > oldestProofNs) || isRecent(position - 1);
     }
 
-    /** Whether a reader that has been away for so long needs a new answer from its source to be level. */
+    /** Whether a reader that has been away for so long may need a new answer from its source to be level. */
     public boolean isPause(long gapNs) {
         return gapNs > limitNs / 2;
     }

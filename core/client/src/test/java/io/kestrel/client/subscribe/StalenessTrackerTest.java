@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.kestrel.log.CommitTimes;
-import io.kestrel.transport.RemoteClock;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +34,7 @@ class StalenessTrackerTest {
 
         moving.readFrom(firstOffer);
 
-        assertThat(moving.isLevel(500, 10 * secondNs, 10 * secondNs)).isFalse();
+        assertThat(moving.isLevel(500, 10 * secondNs, 0)).isFalse();
         assertThat(moving.isStale(500)).isTrue();
         assertThat(moving.downstream().isStale(500)).isTrue();
     }
@@ -97,17 +96,17 @@ class StalenessTrackerTest {
     }
 
     @Test
-    void aRemoteClockIsNotMisledByASlowAnswerAndFollowsDriftAndAReboot() {
-        RemoteClock clock = new RemoteClock();
-        clock.onAnswer(0, 7000 * MS, 2 * MS);
-        clock.onAnswer(100 * MS, 7100 * MS, 9000 * MS);
-        assertThat(clock.toLocalNs(8000 * MS)).isEqualTo(1002 * MS);
+    void proofOfTheEndCountsForHalfTheLimitAfterItCanHaveArrivedAndNeverBeyondTheLimit() {
+        CommitTimes quiet = new CommitTimes();
+        quiet.record(1000, 0);
+        staleness.readFrom(quiet);
 
-        clock.onAnswer(10_000 * MS, 16_995 * MS, 10_002 * MS);
-        assertThat(clock.toLocalNs(16_995 * MS)).isEqualTo(10_000 * MS);
-
-        clock.onAnswer(20_000 * MS, 5 * MS, 20_002 * MS);
-        assertThat(clock.toLocalNs(5 * MS)).isEqualTo(20_002 * MS);
+        assertThat(staleness.isLevel(1000, nowNs - 499 * MS, 0)).isTrue();
+        assertThat(staleness.isLevel(1000, nowNs - 500 * MS, 0)).isFalse();
+        assertThat(staleness.isLevel(1000, nowNs - 799 * MS, 300 * MS)).isTrue();
+        assertThat(staleness.isLevel(1000, nowNs - 800 * MS, 300 * MS)).isFalse();
+        assertThat(staleness.isLevel(1000, nowNs - LIMIT_NS, LIMIT_NS)).isFalse();
+        assertThat(staleness.isLevel(999, nowNs, 0)).isFalse();
     }
 
     private int handleFast(int messages) {

@@ -345,11 +345,16 @@ public final class Feed implements Worker {
         if (type == DemandDecoder.TEMPLATE_ID && wire.read(demand)) {
             subscriberSession.onDemand(demand, nowNs);
             subscriberSessions.onDemand(subscriberSession);
+            if (demand.timeNs() > subscriberSession.askedNs) {
+                subscriberSession.askedNs = demand.timeNs();
+                subscriberSession.awaitsLevel = demand.awaitsLevel() == 1;
+                subscriberSession.askedBootNs = subscriberSession.awaitsLevel ? bootClock.nanoTime() : 0;
+            }
             if (proofs != null) {
                 proofs.onDemand(demand);
             }
             if (demand.wantsOffer() != 0) {
-                sendOffer(subscriberSession, demand.timeNs());
+                sendOffer(subscriberSession, demand.timeNs(), 0);
                 if (subscriberSession.member != null) {
                     multicast.invite(subscriberSession.member, demand.timeNs());
                 }
@@ -407,7 +412,20 @@ public final class Feed implements Worker {
         }
     }
 
-    private void sendOffer(SubscriberSession subscriberSession, long echoNs) {
+    /**
+     * A reader that polls seldom would never find a recent answer to its own question. So one that is silent and not
+     * live, though it has been sent everything, is told at each sweep where the stream ends.
+     */
+    void offerUnasked(SubscriberSession subscriberSession) {
+        if (subscriberSession.awaitsLevel && subscriberSession.isFlowing() && subscriberSession.sent() >= terms.commit()) {
+            long silentNs = bootClock.nanoTime() - subscriberSession.askedBootNs;
+            if (silentNs > Math.min(SWEEP_NS, behindAfterNs / 4) && silentNs < Feeds.SESSION_TIMEOUT_NS) {
+                sendOffer(subscriberSession, subscriberSession.askedNs, silentNs);
+            }
+        }
+    }
+
+    private void sendOffer(SubscriberSession subscriberSession, long echoNs, long echoAgeNs) {
         History history = terms.history();
         if (history == null) {
             return;
@@ -447,6 +465,7 @@ public final class Feed implements Worker {
                 .currentForMs((short) Math.min(Short.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(currentForNs)))
                 .confirmedAgoMs((short) (isConfirmed ? Math.ceilDiv(timeNs - confirmedNs, MILLISECOND_NS) : -1))
                 .echoNs(echoNs)
+                .echoAgeMs((short) (echoAgeNs / MILLISECOND_NS))
                 .expiredSegments(ExpiredEnd.inSegments(
                         archive.expiredEnd(), reader.geometry().segmentBytes()));
         for (int relay : relays) {

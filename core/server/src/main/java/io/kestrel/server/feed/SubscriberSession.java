@@ -43,6 +43,14 @@ final class SubscriberSession {
     int index;
 
     long heardNs;
+    /** The time in its latest demand, and whether that said that it is not live. */
+    long askedNs = Long.MIN_VALUE;
+
+    boolean awaitsLevel;
+
+    /** If it {@link #awaitsLevel}: when that demand came, by this host's boot clock. */
+    long askedBootNs;
+
     /** It has asked where the stream ends, and has had no answer yet. */
     boolean awaitsEnd;
 

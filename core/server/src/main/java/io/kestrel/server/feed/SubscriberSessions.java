@@ -206,8 +206,11 @@ final class SubscriberSessions implements Acceptor.Sessions {
             if (isDisplaced || isSilent || screen(subscriberSession.session.grant()) != null) {
                 close(subscriberSession);
                 displaced = feed.feedGroup.keyToDisplace();
+            } else {
+                feed.offerUnasked(subscriberSession);
             }
         }
+        feed.socket.flush();
         feed.counters.add(Counter.SUBSCRIBERS, flowing + reporting - readers - readersOfMemory);
         feed.counters.add(Counter.SUBSCRIBERS_BEHIND, behind - readersBehind);
         readers = flowing;

@@ -101,7 +101,8 @@ public final class CommitDater {
         if (datedEnd < commit) {
             readMarkers(nowNs);
             if (leads || isRecent(nowNs)) {
-                record(commit, nowNs, true);
+                // A follower hears of a commit a link's delay after it, and takes all of the round trip for that.
+                record(commit, Math.max(nowNs - maxAgeNs(clock.readingAt(nowNs), nowNs), lastDateNs), true);
             } else if (!mayHaveMessages(datedEnd, commit)) {
                 // No marker ever dates the last marker, and only messages can be stale.
                 record(commit, nowNs, false);
@@ -177,7 +178,7 @@ public final class CommitDater {
         heartbeatReadingNs = isEstablished ? Math.min(readingNs, followed.readingNs() + RECENT_NS) : NEVER;
         if (commit > times.end() && readingNs != LogClock.UNKNOWN) {
             long nowNs = clock.bootNs();
-            times.record(commit, nowNs - minAgeNs(readingNs, nowNs));
+            times.record(commit, nowNs - maxAgeNs(readingNs, nowNs));
         }
     }
 
@@ -255,7 +256,7 @@ public final class CommitDater {
     }
 
     private void recordReading(long end, long readingNs, long maxUncountedNs, long nowNs) {
-        long ageNs = minAgeNs(readingNs, nowNs);
+        long ageNs = maxAgeNs(readingNs, nowNs);
         long aheadNs = isGapAhead(nowNs) ? Math.min(maxGapAheadNs, staleAgeNs) : 0;
         long addedNs = aheadNs + Math.min(maxUncountedNs, staleAgeNs - aheadNs);
         if (addedNs > 0) {
@@ -286,9 +287,9 @@ public final class CommitDater {
         return betweenNs(readingNs, clock.readingAt(nowNs));
     }
 
-    /** Dates come from this age, because a subscriber must never be told too early that it is behind. */
-    private long minAgeNs(long readingNs, long nowNs) {
-        return betweenNs(readingNs, clock.minReadingAt(nowNs));
+    /** Dates come from this age, because a subscriber must never be told too late that it is behind. */
+    private long maxAgeNs(long readingNs, long nowNs) {
+        return betweenNs(readingNs, clock.maxReadingAt(nowNs));
     }
 
     /** 0 if the reading is unknown, or the log's clock is not running here. */

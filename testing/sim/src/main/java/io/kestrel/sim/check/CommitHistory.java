@@ -1,5 +1,8 @@
 package io.kestrel.sim.check;
 
+import java.util.Set;
+import java.util.HashSet;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.log.Counter;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.Node;
@@ -15,7 +18,10 @@ import java.util.function.IntSupplier;
 
 /** When each position was truly committed, by the world's own clock, and what has left any memory. */
 public final class CommitHistory {
+    public final QuestionDelays questions;
+
     private final World world;
+    private final Set<Machine> relayHosts = new HashSet<>();
     private final Chronicle chronicle;
     private final IntSupplier nodes;
     /** From a commit position to the time at which any node first knew of it. */
@@ -36,6 +42,7 @@ public final class CommitHistory {
         this.nodes = nodes;
         this.chronicle = chronicle;
         this.world = world;
+        this.questions = new QuestionDelays(world);
     }
 
     /** Once its workers have been started. */
@@ -69,6 +76,7 @@ public final class CommitHistory {
 
     /** Once its workers have been started. */
     public void watchRelay(Program relay) {
+        relayHosts.add(relay.machine());
         TermBuffers terms = termsOf(relay);
         watch(relay, () -> highestFloor = Math.max(highestFloor, terms.floor()));
     }
@@ -125,6 +133,14 @@ public final class CommitHistory {
         Map.Entry<Long, Long> before = first.floorEntry(position);
         boolean precedesAnElection = world.nowNs() - ageNs(appended, position, 0) < lastElectionNs;
         return precedesAnElection && before != null && before.getValue() < lastStartNs;
+    }
+
+    /** By how much a reader on that host may overstate that position's age: a follower's share, the relays' and its own. */
+    long greatestExcessNs(long position, Machine reader) {
+        long sinceNs = world.nowNs() - ageNs(appended, position, 0);
+        return questions.greatestAtFollowersNs(sinceNs)
+                + relayHosts.stream().mapToLong(host -> questions.greatestAtNs(host, sinceNs)).sum()
+                + questions.greatestAtNs(reader, sinceNs);
     }
 
     boolean hasLeftSomeMemory(long position) {

@@ -1,5 +1,6 @@
 package io.kestrel.sim.check;
 
+import io.kestrel.sim.world.Machine;
 import io.kestrel.client.Event;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
@@ -7,17 +8,19 @@ import io.kestrel.log.From;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
 
-/** Checks that one subscriber is told that it is behind when it is, and only then. It passes all on to another check. */
+/** Checks that one subscriber is told that it is behind when it is, and no earlier than the {@link QuestionDelays} allow. It passes all on to another check. */
 public final class Timeliness implements Subscriber.Handler {
     private final CommitHistory commits;
+    private final Machine host;
     private final long behindAfterNs;
     private final Subscriber.Handler next;
 
     /** A replay is owed nothing until it is seen to be live, which it is once it has been told that it caught up. */
     private boolean live;
 
-    public Timeliness(CommitHistory commits, long behindAfterNs, From from, Subscriber.Handler next) {
+    public Timeliness(CommitHistory commits, Machine host, long behindAfterNs, From from, Subscriber.Handler next) {
         this.commits = commits;
+        this.host = host;
         this.behindAfterNs = behindAfterNs;
         this.next = next;
         this.live = from.kind() == From.Kind.LIVE;
@@ -25,7 +28,7 @@ public final class Timeliness implements Subscriber.Handler {
 
     @Override
     public void onMessage(Message message) {
-        // Each hop may round the age down by an eighth, and does not see the least delay of its own link.
+        // Each hop may round the age down by an eighth, and a follower may date a commit as it hears of it.
         long owedAfterNs = behindAfterNs + behindAfterNs / 2 + 50 * World.MS;
         long position = message.position();
         if (live && commits.ageNs(position) > owedAfterNs) {
@@ -43,10 +46,11 @@ public final class Timeliness implements Subscriber.Handler {
 
     @Override
     public void onFellBehind(long position) {
-        if (commits.greatestAgeNs(position) < behindAfterNs && !commits.hasLeftSomeMemory(position)) {
+        long excessNs = commits.greatestExcessNs(position, host);
+        if (commits.greatestAgeNs(position) < behindAfterNs - excessNs && !commits.hasLeftSomeMemory(position)) {
             throw new Violation(
-                    "%s was told that it fell behind at %d, which is in memory and %d ms old",
-                    next, position, commits.ageNs(position) / World.MS);
+                    "%s was told that it fell behind at %d, which is in memory and %d ms old; delay and drift explain %d ms",
+                    next, position, commits.ageNs(position) / World.MS, excessNs / World.MS);
         }
         live = false;
         next.onFellBehind(position);

@@ -35,6 +35,7 @@ public final class Fabric {
     private final Long2ObjectHashMap<List<SimSocket>> sockets = new Long2ObjectHashMap<>();
     private Weather weather = Weather.CALM;
     private Consumer<Datagram> tap = datagram -> {};
+    Consumer<Datagram> readTap = datagram -> {};
 
     public Fabric(World world, long latencyNs) {
         this.world = world;
@@ -53,6 +54,11 @@ public final class Fabric {
     /** Shows every datagram as it is sent. */
     public void tap(Consumer<Datagram> listener) {
         tap = listener;
+    }
+
+    /** Shows every datagram as a program takes it from its socket. */
+    public void tapReads(Consumer<Datagram> listener) {
+        readTap = listener;
     }
 
     public void setWeather(Weather newWeather) {

@@ -47,7 +47,7 @@ public final class Machine {
         boot();
     }
 
-    static int indexOf(long address) {
+    public static int indexOf(long address) {
         return Address.ip(address) - FIRST_IP;
     }
 

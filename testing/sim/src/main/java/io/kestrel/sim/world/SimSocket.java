@@ -34,6 +34,7 @@ final class SimSocket implements Socket {
         int count = 0;
         for (; count < BATCH_DATAGRAMS && hasInput() && (ready || !network.selects); count++) {
             Datagram datagram = inbox.remove();
+            fabric.readTap.accept(datagram);
             view.wrap(datagram.bytes());
             listener.onDatagram(datagram.from(), view, 0, view.capacity());
         }

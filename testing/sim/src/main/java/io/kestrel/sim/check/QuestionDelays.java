@@ -1,0 +1,143 @@
+package io.kestrel.sim.check;
+
+import io.kestrel.sim.world.Datagram;
+import io.kestrel.sim.world.Machine;
+import io.kestrel.sim.world.World;
+import io.kestrel.transport.wire.DemandDecoder;
+import io.kestrel.transport.wire.HeartbeatDecoder;
+import io.kestrel.transport.wire.MessageHeaderDecoder;
+import io.kestrel.transport.wire.OfferDecoder;
+import io.kestrel.transport.wire.ReportDecoder;
+import io.kestrel.transport.wire.VoteDecoder;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.WeakHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * By how much each hop may overstate an age: the delay of the question that its source last answered, plus what that
+ * source's clock has lost since. It goes by when the network's datagrams were sent and read, not by what they say.
+ */
+public final class QuestionDelays {
+    /** Stands for every follower, as a reader may get its dates through any. */
+    private static final int FOLLOWERS = -1;
+
+    /** A reader's socket or a follower's host, and the host that it asks. */
+    private record Path(long asker, int source) {}
+
+    private record Question(long sentNs, long delayNs) {}
+
+    private record Sent(long atNs, Question answered) {}
+
+    private static final class Exchanges {
+        long newestSentNs = Long.MIN_VALUE;
+        Question unanswered;
+        Question answered;
+        Question inForce;
+    }
+
+    private final World world;
+    private final UnsafeBuffer view = new UnsafeBuffer(new byte[0]);
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final Map<byte[], Sent> sent = new WeakHashMap<>();
+    private final Map<Path, Exchanges> paths = new HashMap<>();
+
+    /** By asking host: from a time to the greatest excess since then. */
+    private final Map<Integer, NavigableMap<Long, Long>> excesses = new HashMap<>();
+
+    private double greatestLag;
+
+    public QuestionDelays(World world) {
+        this.world = world;
+    }
+
+    /** Some host's boot clock misses that share of the time. */
+    public void onSlowClock(double lag) {
+        greatestLag = Math.max(greatestLag, lag);
+    }
+
+    public void onSent(Datagram datagram) {
+        int type = typeOf(datagram);
+        if (isQuestion(type)) {
+            sent.putIfAbsent(datagram.bytes(), new Sent(world.nowNs(), null));
+        } else if (isAnswer(type) && paths.get(pathOf(type, datagram.to(), datagram.from())) instanceof Exchanges path) {
+            path.answered = path.unanswered == null ? path.answered : path.unanswered;
+            path.unanswered = null;
+            sent.putIfAbsent(datagram.bytes(), new Sent(world.nowNs(), path.answered));
+        }
+    }
+
+    public void onRead(Datagram datagram) {
+        Sent origin = sent.get(datagram.bytes());
+        int type = typeOf(datagram);
+        if (origin != null && isQuestion(type)) {
+            onQuestion(paths.computeIfAbsent(pathOf(type, datagram.from(), datagram.to()), _ -> new Exchanges()), origin);
+        } else if (paths.get(pathOf(type, datagram.to(), datagram.from())) instanceof Exchanges path) {
+            Question answered = origin == null ? null : origin.answered;
+            if (answered != null && (path.inForce == null || answered.sentNs > path.inForce.sentNs)) {
+                path.inForce = answered;
+            }
+            if (path.inForce != null) {
+                long driftNs = (long) Math.ceil(greatestLag * (world.nowNs() - path.inForce.sentNs));
+                record(isBetweenNodes(type) ? FOLLOWERS : Machine.indexOf(datagram.to()), path.inForce.delayNs + driftNs);
+            }
+        }
+    }
+
+    long greatestAtFollowersNs(long sinceNs) {
+        return greatestNs(FOLLOWERS, sinceNs);
+    }
+
+    long greatestAtNs(Machine reader, long sinceNs) {
+        return greatestNs(Machine.indexOf(reader.address(0)), sinceNs);
+    }
+
+    /** Of the questions that one answer may be to, the slowest counts. One that was overtaken excuses nothing. */
+    private void onQuestion(Exchanges path, Sent origin) {
+        if (origin.atNs > path.newestSentNs) {
+            path.newestSentNs = origin.atNs;
+            long delayNs = world.nowNs() - origin.atNs;
+            path.unanswered = path.unanswered == null
+                    ? new Question(origin.atNs, delayNs)
+                    : new Question(path.unanswered.sentNs, Math.max(delayNs, path.unanswered.delayNs));
+        }
+    }
+
+    private void record(int host, long excessNs) {
+        NavigableMap<Long, Long> since = excesses.computeIfAbsent(host, _ -> new TreeMap<>());
+        while (!since.isEmpty() && since.lastEntry().getValue() <= excessNs) {
+            since.pollLastEntry();
+        }
+        since.putIfAbsent(world.nowNs(), excessNs);
+    }
+
+    private long greatestNs(int host, long sinceNs) {
+        Map.Entry<Long, Long> greatest = excesses.getOrDefault(host, new TreeMap<>()).ceilingEntry(sinceNs);
+        return greatest == null ? 0 : greatest.getValue();
+    }
+
+    private int typeOf(Datagram datagram) {
+        view.wrap(datagram.bytes());
+        return view.capacity() < MessageHeaderDecoder.ENCODED_LENGTH ? -1 : header.wrap(view, 0).templateId();
+    }
+
+    private static Path pathOf(int type, long asker, long source) {
+        return new Path(isBetweenNodes(type) ? Machine.indexOf(asker) : asker, Machine.indexOf(source));
+    }
+
+    private static boolean isQuestion(int type) {
+        return type == DemandDecoder.TEMPLATE_ID || type == ReportDecoder.TEMPLATE_ID || type == VoteDecoder.TEMPLATE_ID;
+    }
+
+    private static boolean isAnswer(int type) {
+        return type == OfferDecoder.TEMPLATE_ID || type == HeartbeatDecoder.TEMPLATE_ID;
+    }
+
+    private static boolean isBetweenNodes(int type) {
+        return type == ReportDecoder.TEMPLATE_ID
+                || type == VoteDecoder.TEMPLATE_ID
+                || type == HeartbeatDecoder.TEMPLATE_ID;
+    }
+}
