@@ -6,10 +6,16 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
+import io.kestrel.client.Message;
+import io.kestrel.client.Subscriber;
 import io.kestrel.client.Subscription;
 import io.kestrel.client.Via;
+import io.kestrel.client.os.Hosts;
 import io.kestrel.log.From;
+import io.kestrel.transport.Host;
+import io.kestrel.transport.Network;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -73,6 +79,45 @@ class BehindByAgeIT {
 
             Run.until("it has caught up", () -> slow.next(Duration.ofMillis(10)).isEmpty() && !slow.isBehind());
             assertThat(slow.lag()).isZero();
+        }
+    }
+
+    @Test
+    void aUdpSubscriberThatPollsOnceALongTickIsToldThatItHasCaughtUp() throws InterruptedException {
+        List<String> seen = new ArrayList<>();
+        Subscriber.Handler handler = new Subscriber.Handler() {
+            @Override
+            public void onMessage(Message message) {
+                seen.add("message");
+            }
+
+            @Override
+            public void onFellBehind(long position) {
+                seen.add("behind");
+            }
+
+            @Override
+            public void onCaughtUp(long position) {
+                seen.add("caught up");
+            }
+        };
+        Host host = Hosts.of(cluster.cluster);
+        Subscriber.Options options = new Subscriber.Options(Via.UDP, List.of());
+        try (Network network = host.networks().get();
+                Subscriber subscriber =
+                        new Subscriber(host, network, cluster.cluster, cluster.key(), From.LIVE, options);
+                Kestrel kestrel = cluster.connect(Via.SHM)) {
+            Gateway gateway = kestrel.gateway(32);
+            Run.until("it has its place", () -> subscriber.poll(handler) == 0 && subscriber.isLocated());
+            gateway.publish(new byte[1]);
+            Thread.sleep(STALE);
+
+            for (int tick = 0; tick < 30 && !seen.contains("caught up"); tick++) {
+                subscriber.poll(handler);
+                Thread.sleep(Duration.ofMillis(600));
+            }
+
+            assertThat(seen).containsExactly("behind", "message", "caught up");
         }
     }
 

@@ -1,7 +1,5 @@
 package io.kestrel.checks;
 
-import io.kestrel.sim.world.Datagram;
-import io.kestrel.transport.Address;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,8 +11,10 @@ import io.kestrel.client.Via;
 import io.kestrel.log.Filter;
 import io.kestrel.log.From;
 import io.kestrel.server.relay.Relay;
+import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import java.util.ArrayList;
@@ -152,11 +152,11 @@ class BehindByAgeTest implements Subscriber.Handler {
         assertToldOnceAndInTime();
     }
 
-    /** Far more offers come between two of these polls than one call takes from a socket. A slower poller loses a relay's ticket. */
+    /** Far more offers come between two of these polls than one call takes from a socket. Beyond five seconds, a relay's ticket can lapse. */
     @ParameterizedTest
     @EnumSource(names = {"NODE_UDP", "RELAY_UDP"})
-    void aUdpSubscriberThatPollsOnceInSevenSecondsIsToldThatItHasCaughtUp(Route route) {
-        fallBehindAndPollOnceEvery(7 * SECOND, route);
+    void aUdpSubscriberThatPollsOnceInFourSecondsIsToldThatItHasCaughtUp(Route route) {
+        fallBehindAndPollOnceEvery(4 * SECOND, route);
 
         assertToldOnceAndInTime();
     }
@@ -170,7 +170,9 @@ class BehindByAgeTest implements Subscriber.Handler {
 
         rig.world.runFor(5 * SECOND);
 
-        assertThat(sent).isNotEmpty().noneMatch(datagram -> Address.ip(datagram.to()) == Address.ip(readerHost.address(0)));
+        assertThat(sent)
+                .isNotEmpty()
+                .noneMatch(datagram -> Address.ip(datagram.to()) == Address.ip(readerHost.address(0)));
     }
 
     @ParameterizedTest

@@ -1,11 +1,11 @@
 package io.kestrel.checks;
 
-import io.kestrel.transport.Address;
 import static io.kestrel.sim.world.World.MS;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.sim.world.Machine;
+import io.kestrel.transport.Address;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -81,7 +81,8 @@ class DriftingAgeTest {
     @Test
     @Assumption("Quick questions")
     void distantSubscriberIsNotToldEarlyAtAll() {
-        assertThat(seenOfAMessage(distantSubscriber(), 0, BEHIND_AFTER_NS - MARGIN_NS)).containsExactly("message");
+        assertThat(seenOfAMessage(distantSubscriber(), 0, BEHIND_AFTER_NS - MARGIN_NS))
+                .containsExactly("message");
     }
 
     private Notices distantSubscriber() {

@@ -122,7 +122,8 @@ class CheckerTest {
 
     @Test
     void aFalseAlarmIsAViolation() {
-        Timeliness check = new Timeliness(venue.commits, venue.fabric.machines().getLast(), World.SECOND, From.LIVE, _ -> {});
+        Timeliness check =
+                new Timeliness(venue.commits, venue.fabric.machines().getLast(), World.SECOND, From.LIVE, _ -> {});
 
         assertThatThrownBy(() ->
                         check.onFellBehind(venue.chronicle.entries().getLast().position()))
@@ -142,8 +143,11 @@ class CheckerTest {
         venue.leader().orElseThrow().kill();
         stage.world.runFor(SECOND / 2);
 
-        new Timeliness(venue.commits, venue.fabric.machines().getLast(), 3 * SECOND / 2, From.LIVE, _ -> {}).onFellBehind(position);
-        assertThatThrownBy(() -> new Timeliness(venue.commits, venue.fabric.machines().getLast(), 2 * SECOND, From.LIVE, _ -> {}).onFellBehind(position))
+        new Timeliness(venue.commits, venue.fabric.machines().getLast(), 3 * SECOND / 2, From.LIVE, _ -> {})
+                .onFellBehind(position);
+        assertThatThrownBy(() -> new Timeliness(
+                                venue.commits, venue.fabric.machines().getLast(), 2 * SECOND, From.LIVE, _ -> {})
+                        .onFellBehind(position))
                 .hasMessageContaining("was told that it fell behind");
     }
 

@@ -29,7 +29,8 @@ final class Reader extends Actor {
         super(venue, machine, "reader");
         this.namedFeeds = options.feeds();
         this.check = new Reading(world, venue.chronicle, from, options.filter(), program.toString());
-        this.timeliness = new Timeliness(venue.commits, machine, venue.plan.settings().behindAfterNs(), from, check);
+        this.timeliness =
+                new Timeliness(venue.commits, machine, venue.plan.settings().behindAfterNs(), from, check);
         Key key = venue.key(Grant.Role.SUBSCRIBE, 0, 0);
         Filter filter = options.filter();
         if (!filter.passesEvents()

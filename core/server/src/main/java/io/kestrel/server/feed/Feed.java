@@ -417,7 +417,9 @@ public final class Feed implements Worker {
      * live, though it has been sent everything, is told at each sweep where the stream ends.
      */
     void offerUnasked(SubscriberSession subscriberSession) {
-        if (subscriberSession.awaitsLevel && subscriberSession.isFlowing() && subscriberSession.sent() >= terms.commit()) {
+        if (subscriberSession.awaitsLevel
+                && subscriberSession.isFlowing()
+                && subscriberSession.sent() >= terms.commit()) {
             long silentNs = bootClock.nanoTime() - subscriberSession.askedBootNs;
             if (silentNs > Math.min(SWEEP_NS, behindAfterNs / 4) && silentNs < Feeds.SESSION_TIMEOUT_NS) {
                 sendOffer(subscriberSession, subscriberSession.askedNs, silentNs);

@@ -1,18 +1,18 @@
 package io.kestrel.sim.check;
 
-import java.util.Set;
-import java.util.HashSet;
-import io.kestrel.sim.world.Machine;
 import io.kestrel.log.Counter;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.Node;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 
@@ -139,7 +139,9 @@ public final class CommitHistory {
     long greatestExcessNs(long position, Machine reader) {
         long sinceNs = world.nowNs() - ageNs(appended, position, 0);
         return questions.greatestAtFollowersNs(sinceNs)
-                + relayHosts.stream().mapToLong(host -> questions.greatestAtNs(host, sinceNs)).sum()
+                + relayHosts.stream()
+                        .mapToLong(host -> questions.greatestAtNs(host, sinceNs))
+                        .sum()
                 + questions.greatestAtNs(reader, sinceNs);
     }
 

@@ -62,7 +62,8 @@ public final class QuestionDelays {
         int type = typeOf(datagram);
         if (isQuestion(type)) {
             sent.putIfAbsent(datagram.bytes(), new Sent(world.nowNs(), null));
-        } else if (isAnswer(type) && paths.get(pathOf(type, datagram.to(), datagram.from())) instanceof Exchanges path) {
+        } else if (isAnswer(type)
+                && paths.get(pathOf(type, datagram.to(), datagram.from())) instanceof Exchanges path) {
             path.answered = path.unanswered == null ? path.answered : path.unanswered;
             path.unanswered = null;
             sent.putIfAbsent(datagram.bytes(), new Sent(world.nowNs(), path.answered));
@@ -73,7 +74,8 @@ public final class QuestionDelays {
         Sent origin = sent.get(datagram.bytes());
         int type = typeOf(datagram);
         if (origin != null && isQuestion(type)) {
-            onQuestion(paths.computeIfAbsent(pathOf(type, datagram.from(), datagram.to()), _ -> new Exchanges()), origin);
+            onQuestion(
+                    paths.computeIfAbsent(pathOf(type, datagram.from(), datagram.to()), _ -> new Exchanges()), origin);
         } else if (paths.get(pathOf(type, datagram.to(), datagram.from())) instanceof Exchanges path) {
             Question answered = origin == null ? null : origin.answered;
             if (answered != null && (path.inForce == null || answered.sentNs > path.inForce.sentNs)) {
@@ -81,7 +83,9 @@ public final class QuestionDelays {
             }
             if (path.inForce != null) {
                 long driftNs = (long) Math.ceil(greatestLag * (world.nowNs() - path.inForce.sentNs));
-                record(isBetweenNodes(type) ? FOLLOWERS : Machine.indexOf(datagram.to()), path.inForce.delayNs + driftNs);
+                record(
+                        isBetweenNodes(type) ? FOLLOWERS : Machine.indexOf(datagram.to()),
+                        path.inForce.delayNs + driftNs);
             }
         }
     }
@@ -114,13 +118,16 @@ public final class QuestionDelays {
     }
 
     private long greatestNs(int host, long sinceNs) {
-        Map.Entry<Long, Long> greatest = excesses.getOrDefault(host, new TreeMap<>()).ceilingEntry(sinceNs);
+        Map.Entry<Long, Long> greatest =
+                excesses.getOrDefault(host, new TreeMap<>()).ceilingEntry(sinceNs);
         return greatest == null ? 0 : greatest.getValue();
     }
 
     private int typeOf(Datagram datagram) {
         view.wrap(datagram.bytes());
-        return view.capacity() < MessageHeaderDecoder.ENCODED_LENGTH ? -1 : header.wrap(view, 0).templateId();
+        return view.capacity() < MessageHeaderDecoder.ENCODED_LENGTH
+                ? -1
+                : header.wrap(view, 0).templateId();
     }
 
     private static Path pathOf(int type, long asker, long source) {
@@ -128,7 +135,9 @@ public final class QuestionDelays {
     }
 
     private static boolean isQuestion(int type) {
-        return type == DemandDecoder.TEMPLATE_ID || type == ReportDecoder.TEMPLATE_ID || type == VoteDecoder.TEMPLATE_ID;
+        return type == DemandDecoder.TEMPLATE_ID
+                || type == ReportDecoder.TEMPLATE_ID
+                || type == VoteDecoder.TEMPLATE_ID;
     }
 
     private static boolean isAnswer(int type) {

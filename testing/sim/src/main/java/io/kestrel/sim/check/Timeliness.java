@@ -1,10 +1,10 @@
 package io.kestrel.sim.check;
 
-import io.kestrel.sim.world.Machine;
 import io.kestrel.client.Event;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import io.kestrel.log.From;
+import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.World;
 
