@@ -13,3 +13,5 @@ A single poll knows no more than its last answer, and trusting that answer was w
 The programmer's guide says to poll until 0 at every tick, and the promise is unchanged.
 
 **Test.** `BehindByAgeTest.aUdpSubscriberThatPollsOnceALongTickIsToldThatItHasCaughtUp` is expected to fail. `aSubscriberThatPollsOnceATickIsToldThatItHasCaughtUp` is its control, with a shorter tick or shared memory.
+
+**Fixed in 0.3.0.** A feed sends such a reader [a fresh proof unasked](../never-late.md#level). That test now passes, as does its twin on real nodes in `BehindByAgeIT`.

@@ -12,3 +12,5 @@ To a reader, a datagram that has waited is just like a later one from a clock th
 Forgetting the quickest round trip would do the same to a queue that stands in both directions.
 
 **Test.** The two tests of `DriftingAgeTest` that are marked with this bug.
+
+**Since 0.3.0** this is an assumption, "Quick questions". That is [a weaker limit and no fix](../never-late.md), and the tests above were replaced by ones that hold the new limit.
