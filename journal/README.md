@@ -226,3 +226,5 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Suspects: clients and readers](suspects-clients.md)
 - [Suspects: serving, and tests that were eased](suspects-serve.md)
 - [Eased tests, and what became of each](eased-tests.md)
+- [A saved position that can be checked](bookmarks.md)
+- [A notice of falling behind is never late, and may be early](never-late.md)

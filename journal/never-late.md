@@ -28,6 +28,11 @@ Two things would have made notices early for no gain, and were excluded by argum
 **That was not enough.** A follower 80 ms from its leader still gave a message of 210 ms untold, against 200, in two of three cases. It dates a recent commit as it hears of it, which is a link's delay late. It now takes the gap between its two bounds off that date.
 Whether a commit counts as recent is judged as before, so that readers wait for a marker no more often. So the limit of 100 ms for a commit whose news was delayed stands, as does the rounding of samples.
 
+**What the simulator then found.** Seed 1773, one of 3,300, told a reader at a message of 9 ms, with no slow question to explain it. The network had been repeating old datagrams, and the leader took any report for the follower's latest.
+The old rule kept the least bound, and so had not minded. The leader now uses only a newer report than the last.
+
+**The price.** A question that waits for a paused source, or through a sleep, is slow by all of that. Until the next exchange, some 20 ms later, what that source commits looks so much older. `ExpiryScenarioTest` showed that when every host slept for a day, and `CurrentSourceTest` with a pause of 300 ms.
+
 ## Level
 
 `isLevel` compared the answer's question with the reader's last progress or pause, and kept three fields for that. Now it asks only how old the proof is. Half of `behind_after` alone would never be met on a path with a longer round trip, and the whole of it would

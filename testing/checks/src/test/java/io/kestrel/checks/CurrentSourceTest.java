@@ -479,7 +479,7 @@ class CurrentSourceTest implements Subscriber.Handler {
     }
 
     @Test
-    void pauseInTheMiddleOfAPollMakesNothingLookOlder() {
+    void pauseInTheMiddleOfAPollMakesNothingLookOlderThanItsQuestionWasSlow() {
         sender.publish(1);
         Host host = rig.outside.start("reader").host();
         Upstream upstream = new Upstream(
@@ -509,7 +509,7 @@ class CurrentSourceTest implements Subscriber.Handler {
         }
 
         assertThat(upstream.received()).isGreaterThan(position);
-        assertThat(upstream.commitTimes().newestNs()).isGreaterThanOrEqualTo(publishedNs);
+        assertThat(upstream.commitTimes().newestNs()).isBetween(publishedNs - 301 * MS, publishedNs);
     }
 
     @Test

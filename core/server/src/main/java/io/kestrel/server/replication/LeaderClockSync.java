@@ -1,5 +1,6 @@
 package io.kestrel.server.replication;
 
+import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.log.Counter;
@@ -22,6 +23,11 @@ final class LeaderClockSync {
     private final LeaderClock logClock;
     private final long leadsSinceNs;
 
+    /** By follower: the incarnation and the boot clock of its newest report. */
+    private final long[] incarnations = new long[Membership.SLOTS];
+
+    private final long[] reportedBootNs = new long[Membership.SLOTS];
+
     private boolean clockIsWrong;
     private boolean areTimestampsUncertain;
     private boolean hasWarnedOfTimestamps;
@@ -38,10 +44,16 @@ final class LeaderClockSync {
         this.leadsSinceNs = leadsSinceNs;
     }
 
-    /** Only the follower's present incarnation has a boot clock that is worth knowing. */
+    /**
+     * Only the follower's present incarnation has a boot clock that is worth knowing. A report that was overtaken or
+     * repeated would make the follower's commits look older by all its delay.
+     */
     void onReport(ReportDecoder report, boolean isOfPresentIncarnation) {
         int sender = MemberList.slotOf(report.sender());
-        if (isOfPresentIncarnation) {
+        boolean isNewest = report.incarnation() != incarnations[sender] || report.bootNs() > reportedBootNs[sender];
+        if (isOfPresentIncarnation && isNewest) {
+            incarnations[sender] = report.incarnation();
+            reportedBootNs[sender] = report.bootNs();
             logClock.onReport(sender, report.bootNs(), report.clockCountNs(), report.bootEchoNs());
         }
         clock.onPeerTime(sender, report.wallTimeNs(), Math.max(leadsSinceNs, report.echoNs()));

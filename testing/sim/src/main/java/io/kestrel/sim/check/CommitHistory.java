@@ -86,6 +86,7 @@ public final class CommitHistory {
         first.replaceAll((_, timeNs) -> timeNs - durationNs);
         appended.replaceAll((_, timeNs) -> timeNs - durationNs);
         lives.forEach(life -> life.replaceAll((_, timeNs) -> timeNs - durationNs));
+        questions.onTimeSkipped(durationNs);
         lastStartNs -= durationNs;
         lastElectionNs -= durationNs;
     }

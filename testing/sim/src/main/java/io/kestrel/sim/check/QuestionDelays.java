@@ -29,7 +29,7 @@ public final class QuestionDelays {
 
     private record Question(long sentNs, long delayNs) {}
 
-    private record Sent(long atNs, Question answered) {}
+    private record Sent(long atNs, long skippedNs, Question answered) {}
 
     private static final class Exchanges {
         long newestSentNs = Long.MIN_VALUE;
@@ -48,6 +48,7 @@ public final class QuestionDelays {
     private final Map<Integer, NavigableMap<Long, Long>> excesses = new HashMap<>();
 
     private double greatestLag;
+    private long skippedNs;
 
     public QuestionDelays(World world) {
         this.world = world;
@@ -58,15 +59,20 @@ public final class QuestionDelays {
         greatestLag = Math.max(greatestLag, lag);
     }
 
+    /** Every host has slept that long, which delays the questions that are on their way. */
+    void onTimeSkipped(long durationNs) {
+        skippedNs += durationNs;
+    }
+
     public void onSent(Datagram datagram) {
         int type = typeOf(datagram);
         if (isQuestion(type)) {
-            sent.putIfAbsent(datagram.bytes(), new Sent(world.nowNs(), null));
+            sent.putIfAbsent(datagram.bytes(), new Sent(world.nowNs(), skippedNs, null));
         } else if (isAnswer(type)
                 && paths.get(pathOf(type, datagram.to(), datagram.from())) instanceof Exchanges path) {
             path.answered = path.unanswered == null ? path.answered : path.unanswered;
             path.unanswered = null;
-            sent.putIfAbsent(datagram.bytes(), new Sent(world.nowNs(), path.answered));
+            sent.putIfAbsent(datagram.bytes(), new Sent(world.nowNs(), skippedNs, path.answered));
         }
     }
 
@@ -102,7 +108,7 @@ public final class QuestionDelays {
     private void onQuestion(Exchanges path, Sent origin) {
         if (origin.atNs > path.newestSentNs) {
             path.newestSentNs = origin.atNs;
-            long delayNs = world.nowNs() - origin.atNs;
+            long delayNs = world.nowNs() - origin.atNs + skippedNs - origin.skippedNs;
             path.unanswered = path.unanswered == null
                     ? new Question(origin.atNs, delayNs)
                     : new Question(path.unanswered.sentNs, Math.max(delayNs, path.unanswered.delayNs));
