@@ -63,11 +63,4 @@ public record Bookmark(long position, long streamId, long batchPosition, long ch
     From from() {
         return From.position(batchPosition);
     }
-
-    KestrelException notInStream() {
-        return new KestrelException("The stream that the cluster serves does not contain what was read before position "
-                + position
-                + ": the cluster has been rolled back, or runs on old copies. Check `kestrel status`; if that"
-                + " is as intended, rebuild from an earlier place. A filter must still pass the last message read.");
-    }
 }

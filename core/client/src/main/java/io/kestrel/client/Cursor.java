@@ -108,7 +108,7 @@ final class Cursor {
     /** The source has vouched that nothing more before that offset passes the filter, and that the stream has so many messages before it. */
     void skipTo(long offset, long messages) {
         if (unchecked != null) {
-            throw fail(unchecked.notInStream());
+            throw fail(new UnmatchedBookmarkException(unchecked.position()));
         }
         position = Math.max(position, offset);
         countedNumber = messages + history.shiftAt(offset - 1);
@@ -182,7 +182,7 @@ final class Cursor {
         tooEarly = run.timeNs() < earliestNs;
         if (unchecked != null) {
             if (!lastEntry.resumeAt(unchecked, run, message.shift)) {
-                throw fail(unchecked.notInStream());
+                throw fail(new UnmatchedBookmarkException(unchecked.position()));
             }
             unchecked = null;
         }

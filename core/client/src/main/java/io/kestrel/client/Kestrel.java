@@ -194,7 +194,7 @@ public final class Kestrel implements AutoCloseable {
     /**
      * Resumes where {@link Subscription#bookmark} said.
      *
-     * @throws KestrelException also if the stream does not contain what was read before that
+     * @throws UnmatchedBookmarkException if the stream does not contain what was read before that
      */
     public Subscription subscribe(Bookmark bookmark) {
         return subscribe(bookmark, Filter.ALL);

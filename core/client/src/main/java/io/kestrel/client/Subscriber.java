@@ -146,7 +146,7 @@ public final class Subscriber implements AutoCloseable {
     void expect(Bookmark bookmark) {
         keepToStream(bookmark.streamId());
         cursor.expect(bookmark);
-        start.failIfAbsentWith(bookmark.notInStream());
+        start.failIfAbsentWith(new UnmatchedBookmarkException(bookmark.position()));
     }
 
     /**

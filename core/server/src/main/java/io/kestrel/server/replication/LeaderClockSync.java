@@ -1,8 +1,8 @@
 package io.kestrel.server.replication;
 
-import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.MajorityClock;
+import io.kestrel.consensus.Membership;
 import io.kestrel.log.Counter;
 import io.kestrel.log.MemberList;
 import io.kestrel.server.replica.Replica;
