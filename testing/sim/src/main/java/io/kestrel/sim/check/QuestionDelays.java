@@ -41,7 +41,7 @@ public final class QuestionDelays {
     private final World world;
     private final UnsafeBuffer view = new UnsafeBuffer(new byte[0]);
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    private final Map<byte[], Sent> sent = new WeakHashMap<>();
+    private final Map<Datagram, Sent> sent = new WeakHashMap<>();
     private final Map<Path, Exchanges> paths = new HashMap<>();
 
     /** By asking host: from a time to the greatest excess since then. */
@@ -66,33 +66,35 @@ public final class QuestionDelays {
 
     public void onSent(Datagram datagram) {
         int type = typeOf(datagram);
+        Exchanges path = isAnswer(type) ? paths.get(pathOf(type, datagram.to(), datagram.from())) : null;
         if (isQuestion(type)) {
-            sent.putIfAbsent(datagram.bytes(), new Sent(world.nowNs(), skippedNs, null));
-        } else if (isAnswer(type)
-                && paths.get(pathOf(type, datagram.to(), datagram.from())) instanceof Exchanges path) {
+            sent.putIfAbsent(datagram, new Sent(world.nowNs(), skippedNs, null));
+        } else if (path != null) {
             path.answered = path.unanswered == null ? path.answered : path.unanswered;
             path.unanswered = null;
-            sent.putIfAbsent(datagram.bytes(), new Sent(world.nowNs(), skippedNs, path.answered));
+            sent.putIfAbsent(datagram, new Sent(world.nowNs(), skippedNs, path.answered));
         }
     }
 
     public void onRead(Datagram datagram) {
-        Sent origin = sent.get(datagram.bytes());
+        Sent origin = sent.get(datagram);
         int type = typeOf(datagram);
         if (origin != null && isQuestion(type)) {
             onQuestion(
                     paths.computeIfAbsent(pathOf(type, datagram.from(), datagram.to()), _ -> new Exchanges()), origin);
-        } else if (paths.get(pathOf(type, datagram.to(), datagram.from())) instanceof Exchanges path) {
-            Question answered = origin == null ? null : origin.answered;
-            if (answered != null && (path.inForce == null || answered.sentNs > path.inForce.sentNs)) {
-                path.inForce = answered;
-            }
-            if (path.inForce != null) {
-                long driftNs = (long) Math.ceil(greatestLag * (world.nowNs() - path.inForce.sentNs));
-                record(
-                        isBetweenNodes(type) ? FOLLOWERS : Machine.indexOf(datagram.to()),
-                        path.inForce.delayNs + driftNs);
-            }
+            return;
+        }
+        Exchanges path = paths.get(pathOf(type, datagram.to(), datagram.from()));
+        if (path == null) {
+            return;
+        }
+        Question answered = origin == null ? null : origin.answered;
+        if (answered != null && (path.inForce == null || answered.sentNs > path.inForce.sentNs)) {
+            path.inForce = answered;
+        }
+        if (path.inForce != null) {
+            long driftNs = (long) Math.ceil(greatestLag * (world.nowNs() - path.inForce.sentNs));
+            record(isBetweenNodes(type) ? FOLLOWERS : Machine.indexOf(datagram.to()), path.inForce.delayNs + driftNs);
         }
     }
 
