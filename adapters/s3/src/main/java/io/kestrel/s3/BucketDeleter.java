@@ -1,10 +1,11 @@
 package io.kestrel.s3;
 
 import static software.amazon.awssdk.http.HttpStatusCode.FORBIDDEN;
-import static software.amazon.awssdk.http.HttpStatusCode.INTERNAL_SERVER_ERROR;
+import static software.amazon.awssdk.http.HttpStatusCode.METHOD_NOT_ALLOWED;
 import static software.amazon.awssdk.http.HttpStatusCode.NOT_FOUND;
 import static software.amazon.awssdk.utils.CompletableFutureUtils.joinLikeSync;
 
+import java.util.regex.Pattern;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import java.time.Instant;
@@ -15,7 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ObjectLockLegalHoldStatus;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -23,6 +24,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class BucketDeleter {
     /** Few, because a lock that is set after its check is not seen. */
     private static final int LOCK_CHECKS_AHEAD = 8;
+
+    private static final List<Integer> NO_LOCKS_STATUSES = List.of(NOT_FOUND, METHOD_NOT_ALLOWED, S3Store.NOT_IMPLEMENTED);
+    private static final Pattern NO_LOCKS_CODES = Pattern.compile("InvalidRequest|InvalidArgument|.*ObjectLock.*");
 
     private final S3Client client;
     private final String bucket;
@@ -84,24 +88,23 @@ final class BucketDeleter {
 
     /**
      * A versioned bucket accepts the deletion of a locked object, and hides the object behind a delete marker. So the lock has to be
-     * looked for first.
+     * looked for first, and a refusal to answer keeps the object.
      */
     private void requireUnlocked(String name) {
         if (HistoryStore.segmentOf(name) < 0) {
             return;
         }
-        GetObjectResponse object;
+        HeadObjectResponse object;
         try {
-            object = client.getObjectAsBytes(
-                            request -> request.bucket(bucket).key(prefix + name).range("bytes=0-0"))
-                    .response();
+            // Unlike GET, HEAD also answers for an object that is empty, or in an archival storage class.
+            object = client.headObject(request -> request.bucket(bucket).key(prefix + name));
         } catch (S3Exception e) {
-            // An object that is missing, empty or unreadable is of no use to the stream, and a locked version of it
-            // stays anyway.
-            if (List.of(NOT_FOUND, S3Store.RANGE_NOT_SATISFIABLE, FORBIDDEN).contains(e.statusCode())) {
+            if (e.statusCode() == NOT_FOUND) {
                 return;
             }
-            throw e;
+            throw e.statusCode() == FORBIDDEN
+                    ? SdkClientException.create("the store refuses to say whether it is locked (403); allow the nodes s3:GetObject, and check their credentials", e)
+                    : e;
         }
         if (object.objectLockLegalHoldStatus() == ObjectLockLegalHoldStatus.ON) {
             throw SdkClientException.create("it is under a legal hold");
@@ -128,16 +131,19 @@ final class BucketDeleter {
         return seesLocks;
     }
 
-    /** Any other refusal says that the object, the bucket or the server has no locks. */
+    /** Only a few answers say that the object, the bucket or the server has no locks. An expired token's 400 does not. */
     private static boolean isAllowed(Runnable request) {
         try {
             request.run();
             return true;
         } catch (S3Exception e) {
-            if (e.statusCode() >= INTERNAL_SERVER_ERROR && e.statusCode() != S3Store.NOT_IMPLEMENTED) {
-                throw e;
+            if (e.statusCode() == FORBIDDEN) {
+                return false;
             }
-            return e.statusCode() != FORBIDDEN;
+            if (NO_LOCKS_STATUSES.contains(e.statusCode()) || NO_LOCKS_CODES.matcher(String.valueOf(e.awsErrorDetails().errorCode())).matches()) {
+                return true;
+            }
+            throw e;
         }
     }
 }

@@ -65,6 +65,10 @@ class S3StoreTest {
     private volatile StartAfter startAfter = StartAfter.IGNORED;
     private volatile Duration latency = Duration.ZERO;
     private volatile String undeletable = "";
+    private volatile String unreadable = "";
+    /** Unless empty, the code of the error 400 with which every question about a lock is answered. */
+    private volatile String lockError = "";
+
     private HttpServer server;
     private Store store;
 
@@ -132,6 +136,36 @@ class S3StoreTest {
 
         assertThatThrownBy(() -> store.delete(INDEX)).hasMessageContaining("s3:GetObjectLegalHold");
         assertThat(objects).containsKey(INDEX);
+    }
+
+    @Test
+    void segmentStaysWhileTheStoreRefusesToDescribeIt() {
+        objects.put(INDEX, Map.of(HOLD, "ON"));
+        unreadable = INDEX;
+
+        assertThatThrownBy(() -> store.delete(INDEX)).hasMessageContaining("whether it is locked");
+        assertThatThrownBy(() -> store.deleteInOrder(List.of(INDEX))).hasMessageContaining("whether it is locked");
+        assertThat(objects).containsKey(INDEX);
+    }
+
+    @Test
+    void expiredTokenIsNoProofThatTheBucketHasNoLocks() {
+        objects.put(INDEX, Map.of(HOLD, "ON"));
+        showsLocks = false;
+        lockError = "ExpiredToken";
+
+        assertThatThrownBy(() -> store.delete(INDEX)).hasMessageContaining("400");
+        assertThat(objects).containsKey(INDEX);
+    }
+
+    @Test
+    void versionedBucketWithoutObjectLockLetsASegmentGo() {
+        objects.put(INDEX, Map.of());
+        lockError = "InvalidRequest";
+
+        store.delete(INDEX);
+
+        assertThat(objects).isEmpty();
     }
 
     @Test
@@ -298,7 +332,7 @@ class S3StoreTest {
         } else if (query.containsKey("list-type")) {
             reply(call, 200, page(query));
         } else if (query.containsKey("legal-hold") || query.containsKey("retention")) {
-            reply(call, showsLocks ? 404 : 403, "<Error/>");
+            reply(call, !lockError.isEmpty() ? 400 : showsLocks ? 404 : 403, "<Error><Code>" + lockError + "</Code></Error>");
         } else if (call.getRequestMethod().equals("PUT") && md5 == null) {
             reply(call, 400, "<Error><Code>InvalidRequest</Code><Message>Send Content-MD5</Message></Error>");
         } else if (call.getRequestMethod().equals("PUT")) {
@@ -307,6 +341,8 @@ class S3StoreTest {
         } else if (call.getRequestMethod().equals("DELETE")) {
             objects.remove(name);
             reply(call, 204, "");
+        } else if (name.equals(unreadable)) {
+            reply(call, 403, "<Error><Code>AccessDenied</Code></Error>");
         } else if (objects.containsKey(name)) {
             if (showsLocks) {
                 objects.get(name).forEach(call.getResponseHeaders()::add);
@@ -343,8 +379,9 @@ class S3StoreTest {
 
     private static void reply(HttpExchange call, int status, String body) throws IOException {
         try (call) {
-            call.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
-            if (!body.isEmpty()) {
+            boolean hasBody = !body.isEmpty() && !call.getRequestMethod().equals("HEAD");
+            call.sendResponseHeaders(status, hasBody ? body.length() : -1);
+            if (hasBody) {
                 call.getResponseBody().write(body.getBytes(UTF_8));
             }
         }
