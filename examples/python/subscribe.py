@@ -43,10 +43,8 @@ while True:
                 if kind == b"A":
                     session, number = body[:10].decode().strip(), int(body[10:])
                 elif kind == b"S":
-                    if body:
+                    if body:  # An empty packet stands for a message that the key may not read.
                         show(number, body)
-                    elif why:  # No packet can hold this message. Without a reason, the key may not read it.
-                        print(why, file=sys.stderr, flush=True)
                     number += 1
                 elif kind == b"J":
                     sys.exit(why)

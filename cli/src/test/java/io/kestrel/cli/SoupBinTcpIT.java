@@ -111,16 +111,21 @@ class SoupBinTcpIT {
     }
 
     @Test
-    void aMessageThatIsTooLargeIsNamedKeepsItsNumberAndEndsNoSession() throws IOException {
+    void aMessageThatIsTooLargeEndsTheSessionByNameAndTheReaderCanGoOnAfterIt() throws IOException {
         String largest = "x".repeat(65_534);
         try (SoupClient reader = logInAtNext("feed")) {
             cluster.pub(largest + "\n" + largest + "x\nafter\n", "--client=20").succeeds();
+            long oversize = reader.first + 1;
 
-            assertThat(reader.await(3).texts()).containsExactly(largest, "", "after");
-            try (Run python = python("subscribe.py", "feed", reader.first + 1)) {
-                Run.until("the next message", () -> python.stdout().contains("after"));
-                assertThat(python.stdout().lines()).containsExactly(reader.first + 2 + " after");
-                assertThat(python.stderr()).contains("Message " + (reader.first + 1) + " has 65535 bytes");
+            assertThat(reader.awaitEnd().texts()).containsExactly(largest);
+            try (Run python = python("subscribe.py", "feed", oversize);
+                    SoupClient resumed = logIn("feed", reader.session, oversize + 1)) {
+                assertThat(python.exitCode()).isOne();
+                assertThat(python.stdout()).isEmpty();
+                assertThat(python.stderr())
+                        .startsWith("oversize " + oversize + ": this message has 65535 bytes")
+                        .contains("log in again at number " + (oversize + 1));
+                assertThat(resumed.await(1).texts()).containsExactly("after");
             }
         }
     }
@@ -538,9 +543,9 @@ class SoupBinTcpIT {
             cluster.pub("x".repeat(65_526) + "\n" + "x".repeat(65_527) + "\n", "--client=22")
                     .succeeds();
 
-            assertThat(timed.await(3).received)
+            assertThat(timed.awaitEnd().received)
                     .map(packet -> packet.length)
-                    .containsExactly(expected.length, 65_534, 0);
+                    .containsExactly(expected.length, 65_534);
             assertThat(List.of(
                             timed.received.getFirst(), again.await(1).received.getFirst()))
                     .containsOnly(expected);

@@ -132,17 +132,19 @@ final class Reading implements Service {
         return false;
     }
 
-    /** No message is empty, so an empty packet can stand for one that does not fit, and the numbers stay right. */
+    /**
+     * A message that does not fit ends the session. Whatever packet stood in for it would take its number, and a client that
+     * ignores Debug packets would never know. See journal/nothing-dropped-without-a-word.md.
+     */
     private byte[] payload(Delivery message) {
         requireNoLoss(message.number());
-        number++;
         int timeBytes = name.isTimed() ? Long.BYTES : 0;
         if (timeBytes + message.bytes().length > Link.MAX_PAYLOAD_BYTES) {
-            notices.add("Message " + message.number() + " has " + message.bytes().length
-                    + " bytes, too many for SoupBinTCP, so its packet is empty; read it with `kestrel sub --from "
-                    + message.position() + "`.");
-            return EMPTY;
+            throw new KestrelException("oversize " + number + ": this message has " + message.bytes().length
+                    + " bytes, too many for SoupBinTCP; read it with `kestrel sub --from " + message.position()
+                    + "`, and log in again at number " + (number + 1) + ".");
         }
+        number++;
         return name.isTimed()
                 ? ByteBuffer.allocate(timeBytes + message.bytes().length)
                         .putLong(message.timeNs())
