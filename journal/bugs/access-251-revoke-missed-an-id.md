@@ -28,3 +28,5 @@ New serial numbers are even, unlike every hashed one, so `key revoke` can tell t
 An independent check then had each release renew one copy of a key, and `key revoke` missed one of the two. It now follows every branch in `issued-keys` (`KeyRegisterTest`).
 
 **Still open, for renewals by 0.2.0 alone.** Its pairs are in no log, and follow only from a root. Relays never have that, and the next change of the nodes' key exists to discard it. So only `issued-keys` can link such IDs for good.
+
+**Closed** by [failing whenever the command cannot show that it has reached the key](../revocation-fails-closed.md).

@@ -10,4 +10,4 @@
 
 **Test.** `KeyChangesIT.revocationFailsBesideARegisterThatHasMissedAChangeOfTheNodesKey`.
 
-**Limit.** An ID that is in no register cannot be judged so, because the oldest keys have no label. That remains part of access-251.
+**Later** this check gave way to [one rule](../revocation-fails-closed.md), which also covers an ID that is in no register.

@@ -308,13 +308,11 @@ class KeyChangesIT {
             Path register = cluster.folder.resolve("issued-keys");
             Path aside = Files.move(register, cluster.folder.resolve("aside"));
             cluster.run("key", "revoke", old.get(0)).succeeds();
-            softly.assertThat(cluster.run("key", "revoke", renewed.get(1)).exitCode())
-                    .as("a revocation that cannot know the old ID")
-                    .isOne();
+            cluster.run("key", "revoke", renewed.get(1)).succeeds();
             Files.move(aside, register, StandardCopyOption.REPLACE_EXISTING);
             cluster.run("key", "rotate", "finish", "--shut-out").succeeds();
             cluster.run("key", "revoke", renewed.get(2)).succeeds();
-            for (Path key : List.of(renewed.get(0), old.get(2))) {
+            for (Path key : List.of(renewed.get(0), old.get(1), old.get(2))) {
                 softly.assertThat(cluster.pub("late\n", "--client=1", "--key", key)
                                 .exitCode())
                         .as("pub with " + key)
@@ -392,12 +390,41 @@ class KeyChangesIT {
     }
 
     @Test
-    void revocationFailsBesideARegisterThatHasMissedAChangeOfTheNodesKey() {
+    void revocationOfARetiredIdFailsUnlessTheRegisterLeadsToThePresentOne() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
-            long ofAnotherRoot = ~cluster.key().grant().keyId();
-            new KeyRegister(cluster.file).noteIssued("gateway", new Grant(ofAnotherRoot, Grant.Role.PUBLISH, 1, 1));
+            Path key = add(cluster, "gateway", "publish");
+            Path old = Files.copy(key, cluster.folder.resolve("old.key"));
+            Path register = cluster.folder.resolve("issued-keys");
+            Path stale = Files.copy(register, cluster.folder.resolve("stale"));
+            startAndSwitch(cluster);
+            renewAsReleaseZeroTwoDid(cluster, key);
+            finishChange(cluster, key);
+            startAndSwitch(cluster);
+            finishChange(cluster, key);
+            Path latest = Files.move(register, cluster.folder.resolve("latest"));
 
+            cluster.run("key", "revoke", old).failsWith(1, "present ID");
+            Files.copy(stale, register, StandardCopyOption.REPLACE_EXISTING);
             cluster.run("key", "revoke", "gateway").failsWith(1, "latest issued-keys");
+            cluster.pub("a success would have been false\n", "--client=1", "--key", key).succeeds();
+
+            Files.copy(latest, register, StandardCopyOption.REPLACE_EXISTING);
+            cluster.run("key", "revoke", old).succeeds();
+            cluster.pub("late\n", "--client=1", "--key", key).failsWith(1, "revoked");
+            Files.delete(register);
+            cluster.run("key", "revoke", key).succeeds();
+        }
+    }
+
+    @Test
+    void revocationOfARenewalWithAnotherSerialNumberFailsDuringTheChangeWithoutTheRegister() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path key = add(cluster, "gateway", "publish");
+            startAndSwitch(cluster);
+            renewAsReleaseZeroTwoDid(cluster, key);
+            Files.delete(cluster.folder.resolve("issued-keys"));
+
+            cluster.run("key", "revoke", key).failsWith(1, "under its old ID");
         }
     }
 
@@ -479,6 +506,20 @@ class KeyChangesIT {
         Run.until(
                 "the relay serves a reader of each root",
                 () -> ProcessCluster.get("http://" + relay + "/metrics").contains("kestrel_subscribers 2"));
+    }
+
+    private static void renewAsReleaseZeroTwoDid(ProcessCluster cluster, Path file) {
+        Key nodeKey = KeyFile.read(cluster.folder.resolve(KeyFile.NODE));
+        Grant old = KeyFile.read(file).grant();
+        Grant fresh = old.renewedAs(nodeKey.hashedSuccessorOf(old.keyId()));
+        new KeyRegister(cluster.file).noteRenewed("gateway", old.keyId(), fresh);
+        KeyFile.write(file, nodeKey.issue(fresh));
+    }
+
+    private static void finishChange(ProcessCluster cluster, Path key) {
+        cluster.run("key", "renew", key, cluster.folder.resolve(KeyFile.OPERATOR)).succeeds();
+        cluster.run("key", "rotate", "finish", "--shut-out").succeeds();
+        restart(cluster, 0, 1, 2);
     }
 
     static void startAndSwitch(ProcessCluster cluster) {

@@ -32,6 +32,7 @@ import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -261,6 +262,9 @@ public final class KeyCommand {
                 "For a relay's key, and so for any not given as a file, it then waits about",
                 "17 s, until no reader believes that relay any more.",
                 "",
+                "After a change of the nodes' key, name the key's present ID. It fails for an",
+                "earlier one, unless issued-keys leads from that to the present one.",
+                "",
                 "It first notes the ID in the file revoked-keys, beside the cluster file; keep",
                 "that for `node --accept-loss`. Shared memory is guarded by its folder's",
                 "permissions, and not by keys.",
@@ -300,8 +304,9 @@ public final class KeyCommand {
                         "The nodes' key cannot be revoked; to change it, see `kestrel key rotate --help`.");
             }
             KeyRegister register = new KeyRegister(client.file());
-            KeyIds ids = KeyIds.of(keyId, client);
-            List<Long> keyIds = ids.all().reversed();
+            KeyIds ids = KeyIds.of(keyId, register);
+            Key revoker = KeyIds.strongestKey(client);
+            List<Long> keyIds = ids.toRevoke(revoker);
             if (keyIds.stream()
                     .map(Key::serialOf)
                     .toList()
@@ -310,13 +315,12 @@ public final class KeyCommand {
                         "A key cannot revoke itself; make another admin key, and pass it with --key.");
             }
             // No other key can use up the reserve of revocations that the nodes' key has.
-            Operator operator =
-                    new Operator(client.cluster(), KeyIds.strongestKey(client).asClient());
+            Operator operator = new Operator(client.cluster(), revoker.asClient());
             for (long each : keyIds) {
                 operator.command(connection -> askAndNote(connection, each, keyIds), timeout);
                 register.noteRevoked(each);
             }
-            requireWhole(ids, operator);
+            ids.requireWhole(askMembers(operator));
             if (grant == null || grant.role() == Grant.Role.RELAY) {
                 Duration wait =
                         Duration.ofNanos(Relay.believedForNs(client.cluster().settings()));
@@ -341,22 +345,13 @@ public final class KeyCommand {
             return done;
         }
 
-        private void requireWhole(KeyIds ids, Operator operator) {
+        /** The leader's report, and those of the other members that answer soon. */
+        private List<AdminClient.Report> askMembers(Operator operator) {
             AdminClient.Report leader = KeyCapCommand.commit(operator, AdminChange.nothing(0), timeout);
             AdminClient members = operator.administer(
                     AdminChange.nothing(0), it -> it.awaited().isEmpty(), STRAGGLER_WAIT);
-            if (ids.isRegisterStale(List.of(leader))
-                    && ids.isRegisterStale(members.reports().values())
-                    && !ids.isOperatorsUnderFoundersRoot(leader, client)) {
-                throw new KestrelException(
-                        "That ID is revoked, but it is from before a change of the nodes' key that this issued-keys has missed, so the key"
-                                + " may still work under another; run this again beside the latest issued-keys, or name the key's present file.");
-            }
-            if (!ids.isWhole(List.of(leader)) || !ids.isWhole(members.reports().values())) {
-                throw new KestrelException(
-                        "That ID is revoked, but the nodes' key is being changed, so the key may still work under another;"
-                                + " run this again beside node.key and the issued-keys in which the key was made or renewed.");
-            }
+            return Stream.concat(Stream.of(leader), members.reports().values().stream())
+                    .toList();
         }
     }
 }

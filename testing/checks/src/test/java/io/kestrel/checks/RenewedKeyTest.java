@@ -128,18 +128,6 @@ class RenewedKeyTest {
         assertThat(rig.nodes[rig.leader()].isRevoked(oldId)).isTrue();
     }
 
-    @KnownIssue("access-251")
-    @Test
-    void revokingAnIdThatTheEarlierReleaseRenewedTwoChangesAgoRevokesThePresentOne() {
-        Key again = changedAgain();
-        List.of(switched, finished, again).forEach(rig::handOut);
-
-        rig.await("it is committed", operator().revoke(oldId)::isDone);
-
-        assertThat(rig.nodes[rig.leader()].isRevoked(again.successorOf(switched.hashedSuccessorOf(oldId))))
-                .isTrue();
-    }
-
     @Test
     void relayTakesARenewalsRevocationForItsOldIdsToo() {
         rig.handOut(switched);
