@@ -11,3 +11,5 @@ A rejection is the lesser harm.
 
 **Test.** None is expected to fail, as `ReaderNameTest.newStreamAcceptsOnlyItsOwnName` requires this very rejection.
 The other rejection is made by 0.2.0's own code, and `checks`, which has the mark for expected failures, does not depend on the SoupBinTCP adapter.
+
+**Gone in 0.3.0,** which no longer speaks the wire version of 0.2.0's relays. A stream that such a release founded keeps its name, which readers have saved. That name no longer counts in lower case.

@@ -19,13 +19,11 @@ record ReaderName(long clusterId, String requested) {
 
     /**
      * Empty if that cannot be the name of a reading session. A {@link PublisherName} may begin with a small k or t, but never with a capital.
-     * Only the cluster's own name counts in either case, as release 0.2.0 allowed that.
      */
     static Optional<ReaderName> parse(String session, long clusterId) {
         return Optional.of(new ReaderName(clusterId, session.toUpperCase(Locale.ROOT)))
-                .filter(name -> name.takesAnyStream()
-                        || ACCEPTED.matcher(session).matches()
-                        || name.requested.equals(name.nameOf(clusterId)));
+                .filter(name ->
+                        name.takesAnyStream() || ACCEPTED.matcher(session).matches());
     }
 
     /**

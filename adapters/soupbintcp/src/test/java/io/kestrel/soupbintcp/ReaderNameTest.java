@@ -15,7 +15,7 @@ class ReaderNameTest {
     @ValueSource(longs = {StreamId.OF_FORMAT_1, 0x5a5a5a5a5a5a5a5aL})
     void streamOfAnEarlierReleaseKeepsTheNameThatItsReadersHaveSaved(long streamId) {
         assertThat(accept("", streamId)).isEqualTo("K789ABCDEF");
-        assertThat(accept("t789abcdef", streamId)).isEqualTo("T789ABCDEF");
+        assertThat(accept("T789ABCDEF", streamId)).isEqualTo("T789ABCDEF");
     }
 
     @ParameterizedTest

@@ -71,12 +71,12 @@ final class KeyCapCommand implements Runnable {
                 ruling = commit(operator, AdminChange.cap(id, removes ? 0 : bytesPerSecond.intValue()), timeout);
             }
         }
-        long cap = capInForce(operator, ruling, keyId);
+        long cap = capInForce(ruling);
         String text = "Key " + describe(keyId, cap, ruling);
         if (cap == 0 && newestId != keyId) {
             // A retired ID shares nothing, but whoever names it means the key.
             AdminClient.Report renewal = commit(operator, AdminChange.nothing(newestId), timeout);
-            long capOfRenewal = capInForce(operator, renewal, newestId);
+            long capOfRenewal = capInForce(renewal);
             text += capOfRenewal == 0 ? "" : " Its renewal " + describe(newestId, capOfRenewal, renewal);
         }
         output.print(
@@ -85,8 +85,8 @@ final class KeyCapCommand implements Runnable {
     }
 
     /**
-     * The named ID comes last. A leader of 0.2.0 needs an entry for each ID. Any leader takes the removal of an old ID's entry for that ID's
-     * retirement, so only the newest ID lifts a key's cap.
+     * The named ID comes last. A renewal with another serial number has an entry of its own. The leader takes the removal
+     * of an old ID's entry for that ID's retirement, so only the newest ID lifts a key's cap.
      */
     private SequencedSet<Long> idsToChange(long keyId, long newestId) {
         SequencedSet<Long> ids = new LinkedHashSet<>(new KeyRegister(client.file()).liveIdsOfSameKey(keyId));
@@ -103,14 +103,9 @@ final class KeyCapCommand implements Runnable {
                 + (cap == 0 ? " has no cap." : " may publish " + cap + " bytes a second" + source);
     }
 
-    /** From the log or else from key_rates; 0 if there is none. A leader of 0.2.0 does not tell its key_rates, and goes by the ID's own line. */
-    static long capInForce(Operator operator, AdminClient.Report ruling, long keyId) {
-        if (ruling.sharedCap() != 0) {
-            return ruling.sharedCap();
-        }
-        return ruling.fileCap() >= 0
-                ? ruling.fileCap()
-                : operator.cluster().settings().keyBytesPerSecond().getOrDefault(keyId, 0L);
+    /** From the log or else from the leader's key_rates; 0 if there is none. */
+    static long capInForce(AdminClient.Report ruling) {
+        return ruling.sharedCap() != 0 ? ruling.sharedCap() : ruling.fileCap();
     }
 
     /** Returns what the leader says once the change is committed. */

@@ -89,9 +89,8 @@ final class KeyRenewCommand implements Runnable {
                     file + " has been revoked; leave it out, or make a new key with `kestrel key add`.");
         }
         Grant fresh = old.renewedAs(freshId);
-        long cap = KeyCapCommand.capInForce(operator, state, old.keyId());
-        // Release 0.2.0 needs the copy: its leader goes by each ID's own entry, and its `key rotate finish` removes the
-        // old one.
+        long cap = KeyCapCommand.capInForce(state);
+        // A renewal with another serial number does not share the cap, and so needs this copy.
         if (cap != 0 && freshState.cap() == 0) {
             AdminChange change = AdminChange.cap(fresh.keyId(), Math.clamp(cap, 1, Integer.MAX_VALUE));
             AdminClient.Report _ = KeyCapCommand.commit(operator, change, timeout, noRoomFor(file));

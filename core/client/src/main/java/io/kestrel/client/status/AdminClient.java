@@ -36,7 +36,7 @@ public final class AdminClient implements AutoCloseable {
      *
      * @param cap that of the change's key, or 0 if the log has none
      * @param sharedCap in a ruling: as {@code cap}, but also one that only the key's old ID has
-     * @param fileCap in a ruling: what the leader's {@code key_rates} gives either ID, or 0; negative from a leader of 0.2.0
+     * @param fileCap in a ruling: what the leader's {@code key_rates} gives either ID, or 0
      * @param hasFoundersRoot whether the node says that it still accepts the root that {@code init} drew; one of 0.2.0 never does
      * @param isRevoked whether the change's key has been revoked
      */
