@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.cold.Index;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.s3.AgentStore;
 import java.io.IOException;
@@ -25,6 +26,21 @@ class AgentStoreIT {
             assertThat(temporary).isDirectoryContaining("glob:**/kestrel-s3-*");
         } finally {
             System.setProperty("java.io.tmpdir", usual);
+        }
+    }
+
+    @Test
+    void unlockedSegmentIsDeletedAndThenDeletedAgainWithoutAnError(@TempDir Path folder) throws IOException {
+        String name = Index.name(0);
+        try (S3Proxy s3 = new S3Proxy(folder);
+                Store store = new AgentStore("s3://archive/orders", s3.endpoint())) {
+            store.put(name, new UnsafeBuffer(ByteBuffer.allocateDirect(3)), 3);
+            assertThat(store.list(9)).containsExactly(name);
+
+            store.delete(name);
+            store.delete(name);
+
+            assertThat(store.list(9)).isEmpty();
         }
     }
 

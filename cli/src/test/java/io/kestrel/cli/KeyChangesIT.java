@@ -406,7 +406,8 @@ class KeyChangesIT {
             cluster.run("key", "revoke", old).failsWith(1, "present ID");
             Files.copy(stale, register, StandardCopyOption.REPLACE_EXISTING);
             cluster.run("key", "revoke", "gateway").failsWith(1, "latest issued-keys");
-            cluster.pub("a success would have been false\n", "--client=1", "--key", key).succeeds();
+            cluster.pub("a success would have been false\n", "--client=1", "--key", key)
+                    .succeeds();
 
             Files.copy(latest, register, StandardCopyOption.REPLACE_EXISTING);
             cluster.run("key", "revoke", old).succeeds();
@@ -517,7 +518,8 @@ class KeyChangesIT {
     }
 
     private static void finishChange(ProcessCluster cluster, Path key) {
-        cluster.run("key", "renew", key, cluster.folder.resolve(KeyFile.OPERATOR)).succeeds();
+        cluster.run("key", "renew", key, cluster.folder.resolve(KeyFile.OPERATOR))
+                .succeeds();
         cluster.run("key", "rotate", "finish", "--shut-out").succeeds();
         restart(cluster, 0, 1, 2);
     }

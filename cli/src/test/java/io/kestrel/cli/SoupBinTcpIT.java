@@ -543,9 +543,7 @@ class SoupBinTcpIT {
             cluster.pub("x".repeat(65_526) + "\n" + "x".repeat(65_527) + "\n", "--client=22")
                     .succeeds();
 
-            assertThat(timed.awaitEnd().received)
-                    .map(packet -> packet.length)
-                    .containsExactly(expected.length, 65_534);
+            assertThat(timed.awaitEnd().received).map(packet -> packet.length).containsExactly(expected.length, 65_534);
             assertThat(List.of(
                             timed.received.getFirst(), again.await(1).received.getFirst()))
                     .containsOnly(expected);

@@ -5,7 +5,6 @@ import static software.amazon.awssdk.http.HttpStatusCode.METHOD_NOT_ALLOWED;
 import static software.amazon.awssdk.http.HttpStatusCode.NOT_FOUND;
 import static software.amazon.awssdk.utils.CompletableFutureUtils.joinLikeSync;
 
-import java.util.regex.Pattern;
 import io.kestrel.archive.cold.HistoryStore;
 import io.kestrel.archive.cold.Index;
 import java.time.Instant;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -25,7 +25,8 @@ final class BucketDeleter {
     /** Few, because a lock that is set after its check is not seen. */
     private static final int LOCK_CHECKS_AHEAD = 8;
 
-    private static final List<Integer> NO_LOCKS_STATUSES = List.of(NOT_FOUND, METHOD_NOT_ALLOWED, S3Store.NOT_IMPLEMENTED);
+    private static final List<Integer> NO_LOCKS_STATUSES =
+            List.of(NOT_FOUND, METHOD_NOT_ALLOWED, S3Store.NOT_IMPLEMENTED);
     private static final Pattern NO_LOCKS_CODES = Pattern.compile("InvalidRequest|InvalidArgument|.*ObjectLock.*");
 
     private final S3Client client;
@@ -103,7 +104,9 @@ final class BucketDeleter {
                 return;
             }
             throw e.statusCode() == FORBIDDEN
-                    ? SdkClientException.create("the store refuses to say whether it is locked (403); allow the nodes s3:GetObject, and check their credentials", e)
+                    ? SdkClientException.create(
+                            "the store refuses to say whether it is locked (403); allow the nodes s3:GetObject, and check their credentials",
+                            e)
                     : e;
         }
         if (object.objectLockLegalHoldStatus() == ObjectLockLegalHoldStatus.ON) {
@@ -140,7 +143,10 @@ final class BucketDeleter {
             if (e.statusCode() == FORBIDDEN) {
                 return false;
             }
-            if (NO_LOCKS_STATUSES.contains(e.statusCode()) || NO_LOCKS_CODES.matcher(String.valueOf(e.awsErrorDetails().errorCode())).matches()) {
+            if (NO_LOCKS_STATUSES.contains(e.statusCode())
+                    || NO_LOCKS_CODES
+                            .matcher(String.valueOf(e.awsErrorDetails().errorCode()))
+                            .matches()) {
                 return true;
             }
             throw e;

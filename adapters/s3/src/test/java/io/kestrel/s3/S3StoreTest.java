@@ -332,7 +332,10 @@ class S3StoreTest {
         } else if (query.containsKey("list-type")) {
             reply(call, 200, page(query));
         } else if (query.containsKey("legal-hold") || query.containsKey("retention")) {
-            reply(call, !lockError.isEmpty() ? 400 : showsLocks ? 404 : 403, "<Error><Code>" + lockError + "</Code></Error>");
+            reply(
+                    call,
+                    !lockError.isEmpty() ? 400 : showsLocks ? 404 : 403,
+                    "<Error><Code>" + lockError + "</Code></Error>");
         } else if (call.getRequestMethod().equals("PUT") && md5 == null) {
             reply(call, 400, "<Error><Code>InvalidRequest</Code><Message>Send Content-MD5</Message></Error>");
         } else if (call.getRequestMethod().equals("PUT")) {
