@@ -28,6 +28,12 @@ Only the last was built. The others were rejected by argument.
 - A resume reads on from the last wanted message, as one from `nextPosition` does. If that batch has expired, the resume fails as expired.
 - The filter must still pass that message. Otherwise the source leaves its batch out, which a reader cannot tell from a stream that lacks it.
 
+## A service's snapshots
+
+A snapshot had only a position and the stream's ID. Its last input's bookmark is now kept in a file beside it, and a runner checks that before it starts, with no filter, so a new version may narrow its inputs.
+Inside the snapshot it would have travelled with it, but copies of 0.2.0 share the folder in an upgrade. They would hand added bytes to a service that reads to the end, or pass over a new format and be left with no snapshot.
+So a snapshot that comes from a store or a backup, or from 0.2.0, is not checked. Nor is one that a program loads through `ServiceCopy` without a runner.
+
 **Cost.** One comparison and one store for each message handed over, and three multiplications for each batch. Nothing is allocated until a bookmark is asked for.
 
 **Test.** `BookmarkTest`, and `CopiedFolderIT.bookmarksRevealARollbackThatHasGoneOnPastThem` on real processes, with `kestrel sub` and the plain API.

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.Bookmark;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscription;
+import io.kestrel.client.UnmatchedBookmarkException;
 import io.kestrel.client.Via;
 import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.subscribe.ExpiredException;
@@ -18,6 +20,7 @@ import io.kestrel.service.Service;
 import io.kestrel.service.ServiceRunner;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,6 +104,32 @@ class ServiceRestoreIT {
             assertThat(snapshots().toFile().list())
                     .filteredOn(name -> name.endsWith(".lost"))
                     .hasSize(3);
+        }
+    }
+
+    /** The stream after a rollback may have the snapshot's position, and other bytes before it. The bookmark is altered so. */
+    @Test
+    void serviceDoesNotStartFromASnapshotWhoseLastInputIsNotInTheStream() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            long input = cluster.publish(TRADER, "a\n");
+            for (int run = 0; run < 2; run++) {
+                try (ServiceRunner _ = builder(cluster).start(Appending::new)) {
+                    awaitSnapshotAfter(cluster.publish(TRADER + 1, "no input\n"));
+                }
+            }
+            assertThat(alerts).isEmpty();
+
+            for (File file : snapshots().toFile().listFiles((_, name) -> name.endsWith(".bookmark"))) {
+                Bookmark mark = Bookmark.parse(Files.readString(file.toPath()));
+                assertThat(mark.position()).isGreaterThan(input);
+                Bookmark other =
+                        new Bookmark(mark.position(), mark.streamId(), mark.batchPosition(), mark.checksum() ^ 1);
+                Files.writeString(file.toPath(), other.toString());
+            }
+
+            assertThatThrownBy(() -> builder(cluster).start(Appending::new))
+                    .isInstanceOf(UnmatchedBookmarkException.class);
+            assertThat(alerts.getLast()).contains("does not contain");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.service;
 
+import io.kestrel.client.Bookmark;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.Failure;
@@ -16,6 +17,7 @@ import io.kestrel.transport.Worker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -65,6 +67,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
     private final LastingTrouble cannotPublish;
     private final SnapshotFolder snapshots;
     private final SnapshotFolder.Mark start;
+    private final Optional<Bookmark> startBookmark;
     private final OutputMatcher matcher;
     private final InputDispatcher dispatcher;
     private final Network network;
@@ -117,6 +120,7 @@ public final class ServiceCopy implements Worker, AutoCloseable {
                     "A service's key must read the whole stream; make one with `kestrel key add --role publish-subscribe --client ID --read all --write all`.");
         }
         this.start = load();
+        this.startBookmark = loadBookmark();
         matcher.startAfter(start.outputs());
         matchedOutputs.set(start.outputs());
         position.set(start.input().position());
@@ -246,6 +250,11 @@ public final class ServiceCopy implements Worker, AutoCloseable {
         return start;
     }
 
+    /** Of the last input before the snapshot with which this copy started. */
+    Optional<Bookmark> startBookmark() {
+        return startBookmark;
+    }
+
     private boolean wantsInputs() {
         return draft == null && restUntilNs == Long.MIN_VALUE && dispatcher.wantsInputs();
     }
@@ -300,14 +309,37 @@ public final class ServiceCopy implements Worker, AutoCloseable {
                 draft = snapshots.writeDraft(dispatcher);
             }
             if (draft != null && matcher.computed.isEmpty()) {
+                SnapshotFolder.Mark mark = mark();
+                saveBookmark(mark);
                 Path whole = draft;
                 draft = null;
-                snapshots.complete(whole, mark());
+                snapshots.complete(whole, mark);
                 snapshotNs = setup.inputs.host.clock().nanoTime();
             }
         } catch (IOException e) {
             alerts.accept("Service " + setup.client + " cannot write a snapshot in " + snapshots + " (" + e
                     + "); check that folder.");
+        }
+    }
+
+    /** If this fails, the draft is given up, as after any other failure to write. */
+    private void saveBookmark(SnapshotFolder.Mark mark) throws IOException {
+        try {
+            snapshots.saveBookmark(mark, inputs.bookmark().or(this::startBookmark));
+        } catch (IOException e) {
+            IoUtil.delete(draft.toFile(), true);
+            draft = null;
+            throw e;
+        }
+    }
+
+    private Optional<Bookmark> loadBookmark() {
+        try {
+            return snapshots.bookmarkOf(start);
+        } catch (IOException e) {
+            alerts.accept("Service " + setup.client + " starts without checking its snapshot against the stream (" + e
+                    + ").");
+            return Optional.empty();
         }
     }
 

@@ -212,6 +212,7 @@ public final class ServiceRunner implements AutoCloseable {
             ServiceCopy loaded = newCopy(service);
             try {
                 check.require(loaded.start());
+                loaded.startBookmark().ifPresent(check::requireRead);
                 return loaded;
             } catch (RuntimeException e) {
                 loaded.close();

@@ -1,5 +1,7 @@
 package io.kestrel.service;
 
+import io.kestrel.client.Bookmark;
+import io.kestrel.client.KestrelException;
 import io.kestrel.log.From;
 import io.kestrel.log.StreamId;
 import java.io.BufferedInputStream;
@@ -37,6 +39,7 @@ final class SnapshotFolder {
     private static final int MAGIC = 0x4B53_4E31;
     private static final int MARK_BYTES = 3 * Integer.BYTES + 6 * Long.BYTES;
     static final int KEPT_OF_EACH_VERSION = 3;
+    private static final String BOOKMARK = ".bookmark";
     private static final int MAX_LISTINGS = 5;
     private static final int BUFFER_BYTES = 64 << 10;
     private static final int SET_GROUP_ID = 02000;
@@ -117,6 +120,39 @@ final class SnapshotFolder {
         } finally {
             Files.deleteIfExists(draft);
         }
+    }
+
+    /**
+     * Keeps the bookmark of a snapshot's last input in a file beside it, which copies of 0.2.0 ignore. Call it before
+     * {@link #complete}. A bookmark of an earlier snapshot at that position is replaced or deleted.
+     */
+    void saveBookmark(Mark mark, Optional<Bookmark> bookmark) throws IOException {
+        if (bookmark.isEmpty()) {
+            Files.deleteIfExists(bookmarkFileOf(mark));
+            return;
+        }
+        Path draft = newDraft();
+        try {
+            sync(Files.writeString(draft, bookmark.get() + "\n"));
+            Files.move(draft, bookmarkFileOf(mark), StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    /** Empty if that snapshot came without one, as from a store, a backup or a copy of 0.2.0. */
+    Optional<Bookmark> bookmarkOf(Mark mark) throws IOException {
+        try {
+            return Optional.of(Bookmark.parse(Files.readString(bookmarkFileOf(mark))));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (KestrelException e) {
+            throw new IOException(bookmarkFileOf(mark) + " is damaged", e);
+        }
+    }
+
+    private Path bookmarkFileOf(Mark mark) {
+        return Path.of(fileOf(mark) + BOOKMARK);
     }
 
     /** Empty if the file is damaged. */
@@ -268,6 +304,11 @@ final class SnapshotFolder {
     private void prune(int version) throws IOException {
         for (Path old :
                 newestFirst(suffix(version)).stream().skip(KEPT_OF_EACH_VERSION).toList()) {
+            Files.deleteIfExists(old);
+        }
+        for (Path old : newestFirst(suffix(version) + BOOKMARK).stream()
+                .skip(KEPT_OF_EACH_VERSION)
+                .toList()) {
             Files.deleteIfExists(old);
         }
         for (Path draft : newestFirst(".draft")) {

@@ -1,9 +1,11 @@
 package io.kestrel.service;
 
+import io.kestrel.client.Bookmark;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.TurnedAwayException;
+import io.kestrel.client.UnmatchedBookmarkException;
 import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.client.subscribe.ExpiredException;
 import io.kestrel.client.subscribe.LostException;
@@ -40,6 +42,22 @@ record StartCheck(ServiceCopy.Setup setup, Consumer<String> alerts) {
         }
     }
 
+    /** Throws if the stream does not contain the snapshot's last input. The copy does not need that, so it may be out of reach. */
+    void requireRead(Bookmark lastInput) {
+        try (Kestrel client = connect(setup.inputs())) {
+            client.subscribe(lastInput).close();
+        } catch (UnmatchedBookmarkException e) {
+            alerts.accept("Service " + setup.client() + " has a snapshot of inputs that the stream does not contain;"
+                    + " if the rollback is meant, delete the snapshots in " + setup.snapshots() + " that follow it.");
+            throw e;
+        } catch (ExpiredException _) {
+            // The stream keeps nothing that the snapshot was made of.
+        } catch (KestrelException e) {
+            alerts.accept("Service " + setup.client() + " starts without checking its snapshot against the stream. "
+                    + e.getMessage());
+        }
+    }
+
     /** Whether a cluster says that it has lost its place. Any other trouble is left to {@link #require}. */
     boolean isLost(SnapshotFolder.Mark mark) {
         try {
@@ -53,10 +71,14 @@ record StartCheck(ServiceCopy.Setup setup, Consumer<String> alerts) {
 
     /** Asks only for the place where the copy starts, as an earlier one may be in a cold store that is away. */
     private static void probe(ServiceCopy.Access access, SnapshotFolder.Place place) {
-        Cluster latest =
-                MemberDirectory.ofProgram(access.host(), access.cluster()).cluster();
-        try (Kestrel client = Kestrel.connect(latest, access.key(), Kestrel.Options.DEFAULTS)) {
+        try (Kestrel client = connect(access)) {
             client.subscribe(place.from(), place.streamId(), Filter.NONE).close();
         }
+    }
+
+    private static Kestrel connect(ServiceCopy.Access access) {
+        Cluster latest =
+                MemberDirectory.ofProgram(access.host(), access.cluster()).cluster();
+        return Kestrel.connect(latest, access.key(), Kestrel.Options.DEFAULTS);
     }
 }

@@ -259,7 +259,9 @@ class ServiceTest {
         saver.program.kill();
         List<Path> files;
         try (Stream<Path> listed = Files.list(folder)) {
-            files = listed.sorted().toList();
+            files = listed.filter(file -> file.toString().endsWith(".snapshot"))
+                    .sorted()
+                    .toList();
         }
         assertThat(files).hasSize(3);
         gateway.publish(1);
