@@ -151,6 +151,8 @@ Each entry records one decision: the problem, what was tried and measured, and w
 ## Keys
 
 - [Which tag goes on every datagram](datagram-tags.md)
+- [Encrypted datagrams](encrypted-datagrams.md)
+- [Choosing a cipher](choosing-a-cipher.md)
 - [What a revoked key may still read](revoked-readers.md)
 
 ## SoupBinTCP

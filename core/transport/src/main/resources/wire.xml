@@ -13,8 +13,7 @@
       <type name="schemaId" primitiveType="uint16"/>
       <type name="version" primitiveType="uint16" description="The newest that the sender speaks, in which the block is laid out"/>
       <type name="minVersion" primitiveType="uint16" description="The oldest that may read this datagram, skipping what it does not know"/>
-      <type name="keyId" primitiveType="uint16" description="Reserved for encryption: which of the link's keys protects this datagram. Always 0"/>
-      <type name="packetNumber" primitiveType="uint32" description="Reserved for encryption: the low bits of the nonce. Always 0"/>
+      <type name="packetNumber" primitiveType="uint8" length="6" description="A number of 47 bits, with the top bit set; 0 under the tag of version 8"/>
     </composite>
     <type name="imprint" primitiveType="uint8" length="128"/>
     <type name="sha256" primitiveType="uint8" length="32"/>
@@ -222,7 +221,7 @@
     <field name="position" id="2" type="int64"/>
     <field name="flow" id="3" type="int32"/>
     <field name="fromArchive" id="4" type="int16"/>
-    <field name="hasDigestTag" id="6" type="int16" description="The tag covers the SHA-256 of the trailing bytes in their place"/>
+    <field name="hasDigestTag" id="6" type="int16" description="Only from version 8: the tag covers the SHA-256 of the trailing bytes in their place"/>
     <field name="committedNs" id="5" type="int64"/>
   </sbe:message>
   <sbe:message name="GroupInvitation" id="76" description="From a node to a relay. Followed by the multicast group's key, encrypted for that relay">
@@ -231,6 +230,7 @@
     <field name="keyId" id="3" type="int64" description="Stands in the place of the session in the group's Supplies"/>
     <field name="echoNs" id="4" type="int64"/>
     <field name="flow" id="5" type="int32"/>
+    <field name="nextNumber" id="6" type="int64" sinceVersion="9" description="The packet number of the group's next datagram; negative if the group has the tag of version 8"/>
   </sbe:message>
   <sbe:message name="GroupHeard" id="77" description="Answers a GroupInvitation">
     <field name="session" id="1" type="int64"/>

@@ -1,17 +1,19 @@
 package io.kestrel.bench;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kestrel.transport.Network;
-import io.kestrel.transport.Socket;
+import io.kestrel.transport.AesGcm;
+import io.kestrel.transport.Encryption;
+import io.kestrel.transport.Host;
 import io.kestrel.transport.Wire;
-import io.kestrel.transport.os.ForwardingNetwork;
-import io.kestrel.transport.os.ForwardingSocket;
+import io.kestrel.transport.os.Libcrypto;
+import io.kestrel.transport.wire.MessageHeaderDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 
-/** Loses the first copy of one stretch of the stream on every subscriber's socket, as a switch that overflows would. */
+/** Loses the first copy of one stretch of the stream for every subscriber, as a switch that overflows would. */
 final class CommonLoss {
     /** A stretch, and what became of it. */
     static final class Hole {
@@ -32,17 +34,13 @@ final class CommonLoss {
         }
     }
 
-    private final int datagramBytes;
     private final AtomicLong furthestSeen = new AtomicLong();
     private volatile Hole hole = new Hole(0, 0);
 
-    CommonLoss(int datagramBytes) {
-        this.datagramBytes = datagramBytes;
-    }
-
-    Network afflict(Network network) {
-        Wire wire = new Wire(datagramBytes);
-        return ForwardingNetwork.wrapping(network, socket -> new LossySocket(socket, wire));
+    /** For one subscriber. Only its cipher can tell what a datagram holds, so that is where the datagram is lost. */
+    Host afflict(Host host) {
+        Victim victim = new Victim();
+        return host.with(new Encryption(() -> new LossyCipher(victim), host.random()::nextLong));
     }
 
     /** Picks a stretch that no subscriber has yet, given that the stream may move on by {@code leadBytes} meanwhile. */
@@ -53,33 +51,51 @@ final class CommonLoss {
         return opened;
     }
 
-    private final class LossySocket extends ForwardingSocket implements Socket.Listener {
-        private final Wire wire;
+    private static final class LossyCipher implements AesGcm {
+        private final AesGcm cipher = Libcrypto.newCipher();
+        private final MessageHeaderDecoder header = new MessageHeaderDecoder();
         private final SupplyDecoder supply = new SupplyDecoder();
-        private Listener listener;
+        private final Victim victim;
+
+        LossyCipher(Victim victim) {
+            this.victim = victim;
+        }
+
+        @Override
+        public void setKey(byte[] key) {
+            cipher.setKey(key);
+        }
+
+        @Override
+        public void encrypt(
+                int nonceStart, long nonceEnd, DirectBuffer from, int clearBytes, int length, MutableDirectBuffer to) {
+            cipher.encrypt(nonceStart, nonceEnd, from, clearBytes, length, to);
+        }
+
+        @Override
+        public boolean decrypt(
+                int nonceStart,
+                long nonceEnd,
+                DirectBuffer from,
+                int offset,
+                int clearBytes,
+                int length,
+                MutableDirectBuffer to) {
+            boolean isAuthentic = cipher.decrypt(nonceStart, nonceEnd, from, offset, clearBytes, length, to);
+            if (!isAuthentic || header.wrap(from, offset).templateId() != SupplyDecoder.TEMPLATE_ID) {
+                return isAuthentic;
+            }
+            long start = supply.wrap(to, Wire.HEADER_BYTES, header.blockLength(), header.version())
+                    .position();
+            return victim.survives(start, start + length - Wire.HEADER_BYTES - header.blockLength());
+        }
+    }
+
+    private final class Victim {
         private long seen;
         private Hole hitBy;
         private long hitNs;
         private boolean repaired;
-
-        LossySocket(Socket socket, Wire wire) {
-            super(socket);
-            this.wire = wire;
-        }
-
-        @Override
-        public int receive(Listener to) {
-            listener = to;
-            return super.receive(this);
-        }
-
-        @Override
-        public void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
-            boolean isSupply = wire.open(buffer, offset, length) == SupplyDecoder.TEMPLATE_ID && wire.read(supply);
-            if (!isSupply || survives(supply.position(), supply.position() + wire.restBytes())) {
-                listener.onDatagram(from, buffer, offset, length);
-            }
-        }
 
         private boolean survives(long start, long end) {
             Hole present = hole;

@@ -36,7 +36,7 @@ final class Nagger implements Socket.Listener, AutoCloseable {
         this.rig = rig;
         this.network = rig.host().networks().get();
         this.socket = network.open(0);
-        this.wire = new Wire(rig.cluster().settings().datagramBytes());
+        this.wire = new Wire(rig.host(), rig.cluster().settings().datagramBytes());
         this.handshake = new Handshake(
                 rig.host().random().nextLong(), rig.key(), rig.key().read(), feed, wire, socket);
     }
@@ -63,6 +63,8 @@ final class Nagger implements Socket.Listener, AutoCloseable {
         int type = wire.open(buffer, offset, length);
         if (session == null && Handshake.handles(type)) {
             session = handshake.onDatagram(type, System.nanoTime());
+        } else if (type == Wire.MALFORMED || session == null || !wire.authenticate(session.key())) {
+            return;
         } else if (type == OfferDecoder.TEMPLATE_ID && position < 0 && wire.read(offer)) {
             position = offer.commit();
         } else if (type == SupplyDecoder.TEMPLATE_ID && wire.read(supply)) {

@@ -32,14 +32,13 @@ final class Subscribers implements AutoCloseable {
     Subscribers(Rig rig, NodeState leader) {
         this.rig = rig;
         this.leader = leader.node();
-        this.commonLoss = new CommonLoss(rig.cluster().settings().datagramBytes());
+        this.commonLoss = new CommonLoss();
         Plan plan = rig.plan();
         int count = plan.audience().subscribers();
         int alone = plan.has(Fault.Kind.STALL_SUBSCRIBER) || plan.has(Fault.Kind.SLOW_SUBSCRIBER) ? 1 : 0;
         int shared = sharedThreads(count - alone);
         for (int i = 0; i < alone + shared; i++) {
-            Network plain = rig.host().networks().get();
-            Network network = plan.has(Fault.Kind.DROP_FOR_ALL_SUBSCRIBERS) ? commonLoss.afflict(plain) : plain;
+            Network network = rig.host().networks().get();
             readers.add(new Reader("reader-" + i, rig, network, leader.commit()));
         }
         Host real = rig.host();
@@ -50,7 +49,13 @@ final class Subscribers implements AutoCloseable {
             Reader reader = readers.get(i < alone ? 0 : alone + i % shared);
             audits.add(new Audit(i, plan.load().firstClient(), plan.load().clients(), rig.violations()));
             reader.add(
-                    new Subscriber(host, reader.network(), rig.cluster(), rig.key(), From.LIVE, options),
+                    new Subscriber(
+                            plan.has(Fault.Kind.DROP_FOR_ALL_SUBSCRIBERS) ? commonLoss.afflict(host) : host,
+                            reader.network(),
+                            rig.cluster(),
+                            rig.key(),
+                            From.LIVE,
+                            options),
                     audits.get(i));
         }
         threads = readers.stream().map(rig::start).toList();

@@ -145,7 +145,8 @@ class FeedBalancerIT {
                 host.memory(),
                 () -> ForwardingNetwork.wrapping(host.networks().get(), this::countingMoves),
                 host.resolver(),
-                host.locator());
+                host.locator(),
+                host.encryption());
     }
 
     private Socket countingMoves(Socket socket) {

@@ -12,13 +12,15 @@ import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.client.status.StatusClient;
 import io.kestrel.log.From;
+import io.kestrel.sim.Counterfeit;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Secret;
+import io.kestrel.transport.Session;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ByeDecoder;
@@ -29,13 +31,13 @@ import io.kestrel.transport.wire.GreetingEncoder;
 import io.kestrel.transport.wire.HelloDecoder;
 import io.kestrel.transport.wire.InquiryDecoder;
 import io.kestrel.transport.wire.PieceDecoder;
-import io.kestrel.transport.wire.PieceEncoder;
 import io.kestrel.transport.wire.RejectEncoder;
 import io.kestrel.transport.wire.ReportEncoder;
 import io.kestrel.transport.wire.VoteEncoder;
 import io.kestrel.transport.wire.WelcomeDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -133,7 +135,9 @@ class ForgeryIT implements Publisher.Listener {
         Datagram order = intercept(publisher, "still open");
         wire.begin(new ByeEncoder()).session(order.session());
 
-        sendAndSeeDropped(List.of(seal(order.peer(), cluster.key().write())));
+        sendAndSeeDropped(List.of(new Datagram(
+                order.peer(),
+                Counterfeit.inSession(Counterfeit.draftIn(wire), cluster.key().write(), false, 1000))));
 
         tap.letsOut = _ -> false;
         tap.send(order);
@@ -243,14 +247,13 @@ class ForgeryIT implements Publisher.Listener {
                 .toList()
                 .getLast()
                 .readWith(welcome);
-        Secret session = key.write().derive("session", welcome.session(), welcome.attempt(), welcome.nonce());
-        wire.begin(new PieceEncoder());
-        wire.extend(order.bytes().length - PacketMac.TAG_BYTES - wire.extend(0));
-        wire.out().putBytes(0, order.bytes());
-        int request = Entry.text(order.bytes()).indexOf("not mine") - Request.HEADER_BYTES;
-        wire.out().putInt(request + Integer.BYTES, 7);
+        Secret session = Session.secretOf(key.write(), welcome.session(), welcome.attempt(), welcome.nonce());
+        byte[] draft = Arrays.copyOf(order.plain(), order.plain().length - Wire.TAG_BYTES);
+        int request = Entry.text(draft).indexOf("not mine") - Request.HEADER_BYTES;
+        new UnsafeBuffer(draft).putInt(request + Integer.BYTES, 7);
 
-        tap.send(seal(order.peer(), session));
+        tap.send(new Datagram(
+                order.peer(), Counterfeit.inSession(draft, session, false, Counterfeit.numberOf(order.bytes()))));
 
         Run.until("the expulsion", () -> cluster.metric("kestrel_sessions_expelled_total") == 1);
         assertThat(cluster.replay("--client=6", "--client=7")).isEmpty();
@@ -304,20 +307,25 @@ class ForgeryIT implements Publisher.Listener {
         tap.send(sealAsPeer(node, root.derive("greetings", cluster.cluster.id()), 0));
         Run.until("an answer", () -> socket.receive((_, _, _, _) -> {}) > 0);
         GreetingDecoder answer = new GreetingDecoder();
-        tap.received.getLast().readWith(answer);
+        byte[] bytes = tap.received.getLast().bytes();
+        wire.open(new UnsafeBuffer(bytes), 0, bytes.length);
+        assertThat(wire.authenticate(new SharedKey(root.derive("greetings", cluster.cluster.id())))
+                        && wire.read(answer))
+                .isTrue();
         return answer.challenge();
     }
 
     private Datagram sealAsPeer(long peer, Secret secret, long challenge) {
-        wire.out().putLong(wire.extend(Long.BYTES), tap.host.random().nextLong());
+
         wire.out().putLong(wire.extend(Long.BYTES), challenge);
         return seal(peer, secret);
     }
 
     private Datagram seal(long peer, Secret secret) {
-        byte[] bytes = new byte[wire.finish(new PacketMac(secret))];
-        wire.out().getBytes(0, bytes);
-        return new Datagram(peer, bytes);
+        return new Datagram(
+                peer,
+                Counterfeit.underSharedKey(
+                        Counterfeit.draftIn(wire), secret, tap.host.random().nextLong(), 0));
     }
 
     private static void offer(Publisher publisher, String text) {

@@ -10,12 +10,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Upgrades of a cluster that the previous release has founded and runs. */
 @AsInProduction
 class PreviousReleaseIT {
+    private static final String SHUT_OUT = "upgrade this program";
+
     @BeforeAll
     static void build() {
         PREVIOUS.jar();
@@ -69,6 +73,80 @@ class PreviousReleaseIT {
             assertThat(version(cluster)).isEqualTo(ClusterVersion.NEWEST);
             assertThat(cluster.replay()).hasSize(2).isEqualTo(stream);
         }
+    }
+
+    @Test
+    void olderProgramsWorkThroughTheUpgradeAreListedAndAreThenShutOutWithASentence() {
+        try (ProcessCluster cluster = foundedByPreviousRelease()) {
+            PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
+            String oldRelay = "127.0.0.1:" + ProcessCluster.freePorts(1);
+            String newRelay = "127.0.0.1:" + ProcessCluster.freePorts(1);
+            Path gatewayKey = PREVIOUS.in(cluster, () -> cluster.addKey("old-gateway", "--role=publish", "--client=1"));
+            Path relayKey = PREVIOUS.in(cluster, () -> cluster.addKey("relay", "--role=relay"));
+            Run relay =
+                    PREVIOUS.in(cluster, () -> cluster.run("relay", "--json", "--listen", oldRelay, "--key", relayKey));
+            relay.awaitJson(1);
+            cluster.run("relay", "--json", "--listen", newRelay, "--key", relayKey)
+                    .awaitJson(1);
+            Run gateway = PREVIOUS.in(
+                    cluster, () -> cluster.run("pub", "--json", "--client=1", "--via=udp", "--key", gatewayKey));
+            Run oldReader = PREVIOUS.in(cluster, () -> read(cluster, "--events=false"));
+            Run oldAtNewRelay = PREVIOUS.in(cluster, () -> read(cluster, "--relay=" + newRelay));
+            Run newAtOldRelay = read(cluster, "--relay=" + oldRelay);
+            Run newAtNewRelay = read(cluster, "--relay=" + newRelay);
+            for (int id : cluster.ids()) {
+                gateway.type("an order\n").awaitJson(id + 1);
+                List.of(oldReader, oldAtNewRelay, newAtOldRelay, newAtNewRelay).forEach(it -> it.awaitJson(id + 1));
+                cluster.run("verify", "--cluster", cluster.file).succeeds();
+                KeyChangesIT.restart(cluster, id);
+            }
+            assertThat(cluster.run("raise-version").succeeds().stdout()).contains("old-gateway", "relay");
+            cluster.run("raise-version", "--yes").failsWith(1, "--shut-out");
+
+            cluster.run("raise-version", "--yes", "--shut-out").succeeds();
+            cluster.publish(2, "after the raise\n");
+
+            newAtNewRelay.awaitJson(4);
+            gateway.type("too late\n").endInput();
+            assertThat(gateway.exitCode()).isOne();
+            assertThat(gateway.stdout() + gateway.stderr()).contains(SHUT_OUT);
+            for (Run older : List.of(relay, oldReader, oldAtNewRelay)) {
+                Run.until("it says why", () -> older.stderr().contains(SHUT_OUT));
+            }
+            assertThat(List.of(oldReader, oldAtNewRelay, newAtOldRelay))
+                    .allMatch(it -> it.json().size() == 3);
+            assertThat(cluster.replay()).hasSize(4);
+        }
+    }
+
+    @Test
+    void restoreFromBeforeTheRaiseAdmitsOlderGatewaysOnlyIfAskedTo(@TempDir Path backup) {
+        try (ProcessCluster cluster = foundedByPreviousRelease()) {
+            PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
+            cluster.publish(1, "one\n");
+            cluster.run("backup", "--to", backup).succeeds();
+            Supplier<Run> olderGateway = () -> cluster.pub("two\n", "--client=1", "--via=udp");
+
+            cluster.loseEveryDisk();
+            BackupIT.restoreAndAcceptLoss(cluster, backup);
+
+            assertThat(version(cluster)).isEqualTo(ClusterVersion.NEWEST - 1);
+            Run refused = PREVIOUS.in(cluster, olderGateway);
+            assertThat(refused.exitCode()).isOne();
+            assertThat(refused.stdout() + refused.stderr()).contains(SHUT_OUT);
+
+            cluster.loseEveryDisk();
+            cluster.ids()
+                    .forEach(id -> BackupIT.restore(cluster, backup, id, "--allow-unencrypted")
+                            .succeeds());
+            BackupIT.acceptLoss(cluster);
+
+            PREVIOUS.in(cluster, olderGateway).succeeds();
+        }
+    }
+
+    private static Run read(ProcessCluster cluster, String choice) {
+        return cluster.run("sub", "--json", "--via=udp", "--from=start", choice);
     }
 
     private static int version(ProcessCluster cluster) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.os.Hosts;
+import io.kestrel.sim.world.CipherAudit;
+import io.kestrel.transport.Encryption;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Socket;
@@ -22,8 +24,12 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 
 /** An attacker on the path of one client: it sees every datagram, can hold them back, and can send in the client's name. */
 final class Wiretap implements AutoCloseable {
-    /** {@code peer} is the node's address. */
-    record Datagram(long peer, byte[] bytes) {
+    /** {@code peer} is the node's address. {@code plain} has the plain text of what the client sent, which only the test knows. */
+    record Datagram(long peer, byte[] bytes, byte[] plain) {
+        Datagram(long peer, byte[] bytes) {
+            this(peer, bytes, bytes);
+        }
+
         int type() {
             return new Wire(1 << 16).open(new UnsafeBuffer(bytes), 0, bytes.length);
         }
@@ -39,7 +45,7 @@ final class Wiretap implements AutoCloseable {
         }
 
         boolean carries(String text) {
-            return Entry.text(bytes).contains(text);
+            return Entry.text(plain).contains(text);
         }
 
         /** One for each byte, with a bit of that byte changed. */
@@ -64,11 +70,13 @@ final class Wiretap implements AutoCloseable {
     Predicate<Datagram> letsOut = _ -> true;
     Predicate<Datagram> letsIn = _ -> true;
 
+    private final CipherAudit ciphers = new CipherAudit();
     private final Network real;
     private Socket socket;
 
     Wiretap(Cluster cluster) {
-        this.host = Hosts.of(cluster);
+        Host plain = Hosts.of(cluster);
+        this.host = plain.with(new Encryption(ciphers::newCipher, plain.random()::nextLong));
         this.real = host.networks().get();
         this.network = ForwardingNetwork.wrapping(real, this::tap);
     }
@@ -116,9 +124,9 @@ final class Wiretap implements AutoCloseable {
         };
     }
 
-    private static Datagram copy(long peer, DirectBuffer buffer, int offset, int length) {
+    private Datagram copy(long peer, DirectBuffer buffer, int offset, int length) {
         byte[] bytes = new byte[length];
         buffer.getBytes(offset, bytes);
-        return new Datagram(peer, bytes);
+        return new Datagram(peer, bytes, ciphers.plainTextOf(bytes, buffer));
     }
 }

@@ -34,7 +34,7 @@ public final class RaiseVersionCommand implements Runnable {
     boolean isConfirmed;
 
     /**
-     * Ends an upgrade without waiting for every client. Off, because older readers stop at the raise. Turn it on when those that are
+     * Ends an upgrade without waiting for every client. Off, because older clients and relays stop at the raise. Turn it on when those that are
      * listed may stop. See journal/rolling-upgrades.md.
      */
     @Option(names = "--shut-out", description = "Go on although older clients or relays are connected.")

@@ -7,6 +7,7 @@ import io.kestrel.cli.process.Deadline;
 import io.kestrel.client.Settings;
 import io.kestrel.client.os.Quantities;
 import io.kestrel.log.os.HostMemory;
+import io.kestrel.transport.os.Libcrypto;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
@@ -85,6 +86,15 @@ record Checkup(Settings settings, Path folder) {
                         seen,
                         "give the node " + wanted
                                 + " cores for peak load; with fewer, keep spin = 0 and election_timeout at 100ms or more");
+    }
+
+    static Diagnosis cipher() {
+        return Libcrypto.versionInUse()
+                .map(version -> Diagnosis.ok("cipher", "AES-GCM from " + version))
+                .orElseGet(() -> Diagnosis.warn(
+                        "cipher",
+                        "AES-GCM from the JDK, which is slower, and makes garbage for each datagram",
+                        "install OpenSSL 3 or later, or name its libcrypto in " + Libcrypto.VARIABLE));
     }
 
     /** A running node's own region counts as used, so {@code heldBytes} adds it back. */

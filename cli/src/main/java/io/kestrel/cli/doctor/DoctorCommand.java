@@ -60,6 +60,7 @@ public final class DoctorCommand implements Runnable {
                 checkup.socketBuffers(),
                 new NeighbourCheck(Checkup.PROC).diagnosis(),
                 checkup.cores(),
+                Checkup.cipher(),
                 checkup.sharedMemory(cluster.map(Hosts::sharedMemoryFolder)
                         .map(DoctorCommand::fileBytes)
                         .orElse(0L)),

@@ -3,8 +3,8 @@ package io.kestrel.cli.serve;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.dataformat.toml.TomlFactory;
 import io.kestrel.log.os.Descriptors;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Secret;
+import io.kestrel.transport.os.Libcrypto;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -21,7 +21,8 @@ public final class HeadStart {
     public static void begin() {
         List<Runnable> parts = List.of(
                 () -> Descriptors.close(Descriptors.open(Path.of("/"), Descriptors.O_RDONLY)),
-                () -> new PacketMac(Secret.random(new SecureRandom())),
+                () -> Secret.random(new SecureRandom()).derive("nothing"),
+                Libcrypto::newCipher,
                 HeadStart::readSomeToml);
         parts.forEach(part -> Thread.ofPlatform().name("head-start").daemon().start(part));
     }

@@ -88,7 +88,7 @@ public final class Connection implements AutoCloseable {
         this.guard = network.closeGuard(this::release);
         this.clock = host.clock();
         this.socket = network.open(0);
-        Wire wire = new Wire(cluster.settings().datagramBytes());
+        Wire wire = new Wire(host, cluster.settings().datagramBytes());
         this.maxPayloadBytes = cluster.settings().geometry().maxPayloadBytes();
         this.grant = key.grant();
         this.writeLimit = key.grant().writeLimit();

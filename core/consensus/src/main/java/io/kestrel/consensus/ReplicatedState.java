@@ -174,7 +174,7 @@ public final class ReplicatedState implements Appender.Checkpoints {
 
     /**
      * For a relay, in place of {@link #onCommit} and {@link #apply}. A relay takes only committed batches, and needs only the
-     * revoked keys, so all other state stays empty.
+     * revoked keys and the cluster's version, so all other state stays empty.
      *
      * @throws UnknownFormatException as {@link #apply} does
      */
@@ -185,8 +185,10 @@ public final class ReplicatedState implements Appender.Checkpoints {
                 Frame.requireReadable(committed);
                 if (committed.type() == Frame.CHECKPOINT && !loaded) {
                     load(revocations, committed);
+                    load(version, committed);
                 }
                 revocations.apply(committed);
+                version.apply(committed);
             }
         }
         loaded = true;

@@ -292,7 +292,7 @@ public final class Node implements AutoCloseable {
                 nodeStatus::leads,
                 nodeStatus::hasMetMajority,
                 node.link(),
-                null,
+                Long.MAX_VALUE,
                 settings.multicastGroupOf(node.slot()),
                 node.outdatedClients(),
                 node.provenCommit());

@@ -93,9 +93,10 @@ public final class Acceptor {
     private final HelloDecoder hello = new HelloDecoder();
     private final VersionsEncoder versions = new VersionsEncoder();
     /** Its tags mean nothing: one made with a claimed grant's secret would hand a stranger a sample. */
-    private final PacketMac hintMac;
-    /** Takes the key of each Hello in turn. */
-    private final PacketMac helloMac;
+    private final SharedKey hintKey;
+
+    /** That of the open Hello. */
+    private SharedKey helloKey;
 
     /** {@code proofs} is asked while the Hello's trailing bytes are next in the wire, and may return null. {@code cookies} is a secret of this process, shared by the gates that hand clients to each other. */
     public Acceptor(
@@ -113,8 +114,7 @@ public final class Acceptor {
         this.wire = wire;
         this.socket = socket;
         this.sessions = sessions;
-        this.hintMac = new PacketMac(cookies.derive("reject"));
-        this.helloMac = new PacketMac(cookies.derive("reject"));
+        this.hintKey = new SharedKey(cookies.derive("reject"));
     }
 
     /** Takes the open datagram. Returns false if it is malformed or forged. */
@@ -136,15 +136,15 @@ public final class Acceptor {
             sessions.refer(hello.session(), from);
             return true;
         }
-        wire.rekey(helloMac, proof);
-        if (hello.clusterId() != clusterId || !wire.bears(helloMac)) {
+        helloKey = new SharedKey(proof);
+        if (hello.clusterId() != clusterId || !wire.authenticate(helloKey)) {
             reject(from, hello.clusterId() != clusterId ? Rejection.OTHER_CLUSTER : Rejection.BAD_KEY);
             return false;
         }
         Rejection rejection = sessions.screen(grant);
         long period = Math.floorDiv(nowNs, COOKIE_PERIOD_NS);
         if (rejection != null) {
-            reject(from, rejection, helloMac);
+            reject(from, rejection, helloKey);
         } else if (hello.cookie() == cookie(from, period) || hello.cookie() == cookie(from, period - 1)) {
             welcome(from, grant, proof, nowNs);
         } else {
@@ -158,7 +158,7 @@ public final class Acceptor {
                                     ? Address.port(socket.address())
                                     : sessions.assignPort(grant, hello.gateway()))
                     .windowBytes(sessions.windowBytes());
-            wire.send(socket, from, helloMac);
+            wire.reply(socket, from, helloKey);
         }
         return true;
     }
@@ -168,7 +168,7 @@ public final class Acceptor {
         boolean isProbe = VersionProbe.isProbe(datagram, offset, length);
         if (isProbe) {
             wire.begin(versions).nonce(VersionProbe.nonceOf(datagram, offset));
-            wire.send(socket, from, hintMac);
+            wire.send(socket, from, hintKey, Encryption.SINCE_VERSION);
         }
         return isProbe;
     }
@@ -184,26 +184,28 @@ public final class Acceptor {
         }
         Vacancy vacancy = session == null ? sessions.makeRoom(grant, hello.gateway(), nowNs) : Vacancy.FREE;
         if (vacancy == Vacancy.NONE) {
-            reject(from, Rejection.FULL, helloMac);
+            reject(from, Rejection.FULL, helloKey);
         }
         if (vacancy != Vacancy.FREE) {
             return;
         }
         if (session == null || session.attempt() < hello.attempt()) {
-            session = Session.of(
+            long nonce = random.nextLong();
+            Secret secret = Session.secretOf(proof, hello.session(), hello.attempt(), nonce);
+            session = new Session(
                     hello.session(),
                     hello.attempt(),
-                    random.nextLong(),
+                    nonce,
                     grant,
                     from,
                     wire.agreeOn(hello.datagramBytes()),
                     wire.commonVersion(),
-                    proof);
+                    SessionKey.ofSession(wire, secret, wire.commonVersion(), true));
             boolean isAdmitted = hello.tunnel() == TunnelRegion.UNNAMED
                     ? sessions.admit(session, hello.shared() != 0, nowNs)
                     : sessions.admitThroughRelay(session, hello.tunnel(), nowNs);
             if (!isAdmitted) {
-                reject(from, Rejection.FULL, helloMac);
+                reject(from, Rejection.FULL, helloKey);
                 return;
             }
             sessions.onCarrying(session.id(), hello.gateway());
@@ -216,7 +218,7 @@ public final class Acceptor {
                 .datagramBytes(session.datagramBytes())
                 .pass(sessions.passFor(grant))
                 .segmentBytes(sessions.segmentBytes());
-        wire.send(socket, from, helloMac);
+        wire.reply(socket, from, helloKey);
     }
 
     private long cookie(long from, long period) {
@@ -225,15 +227,15 @@ public final class Acceptor {
     }
 
     private void reject(long from, Rejection rejection) {
-        reject(from, rejection, hintMac);
+        reject(from, rejection, hintKey);
     }
 
-    private void reject(long from, Rejection rejection, PacketMac mac) {
+    private void reject(long from, Rejection rejection, SharedKey key) {
         wire.begin(new RejectEncoder())
                 .session(hello.session())
                 .reason(rejection.ordinal())
                 .attempt(hello.attempt())
                 .fullEpoch(rejection == Rejection.FULL ? sessions.fullEpoch() : 0);
-        wire.send(socket, from, mac);
+        wire.reply(socket, from, key);
     }
 }

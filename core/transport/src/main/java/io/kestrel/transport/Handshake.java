@@ -31,7 +31,7 @@ public final class Handshake {
     private final RejectDecoder reject = new RejectDecoder();
 
     private Secret proof;
-    private PacketMac mac;
+    private SharedKey helloKey;
     private byte[] ticket = {};
     private long pass;
     private long tunnelName;
@@ -52,11 +52,16 @@ public final class Handshake {
 
     private int fullEpoch;
 
+    /** Since the last Hello, the server has seemed to be of version 8. Anyone could have made it seem so. */
+    private boolean seemsOlder;
+
+    private boolean lastHadOldTag;
+
     public Handshake(long id, Key key, Secret proof, long server, Wire wire, Socket socket) {
         this.id = id;
         this.key = key;
         this.proof = proof;
-        this.mac = new PacketMac(proof);
+        this.helloKey = new SharedKey(proof);
         this.server = server;
         this.wire = wire;
         this.socket = socket;
@@ -122,7 +127,7 @@ public final class Handshake {
     /** From now on it proves its key with that secret, and shows that ticket, which may be empty. It must be started again. */
     public void use(Secret newProof, byte[] newTicket) {
         proof = newProof;
-        mac = new PacketMac(newProof);
+        helloKey = new SharedKey(newProof);
         ticket = newTicket;
         running = false;
     }
@@ -211,7 +216,9 @@ public final class Handshake {
                 .tunnel(tunnelName)
                 .pass(pass);
         wire.out().putBytes(wire.extend(ticket.length), ticket);
-        wire.send(socket, target, mac);
+        wire.send(socket, target, helloKey, seemsOlder ? VersionRange.CURRENT.oldest() : Encryption.SINCE_VERSION);
+        lastHadOldTag = seemsOlder;
+        seemsOlder = false;
         probe.onRequest(wire, nowNs);
         dueNs = nowNs + Math.min(MAX_RETRY_NS, FIRST_RETRY_NS << Math.min(tries++, TRIES_PER_COOKIE));
     }
@@ -222,24 +229,33 @@ public final class Handshake {
             return null;
         }
         probe.onUnderstood();
+        seemsOlder |= wire.commonVersion() < Encryption.SINCE_VERSION;
         if (type == RejectDecoder.TEMPLATE_ID && wire.read(reject)) {
             Rejection claimed = Rejection.of(reject.reason());
-            boolean counts = claimed == Rejection.REVOKED ? wire.bears(mac) : rejection != Rejection.REVOKED;
+            if (claimed == Rejection.BAD_KEY && seemsOlder && !lastHadOldTag) {
+                // Version 8 takes the HMAC for a wrong key's tag. The session's form follows from the Welcome alone.
+                dueNs = nowNs;
+                return null;
+            }
+            boolean counts =
+                    claimed == Rejection.REVOKED ? wire.authenticate(helloKey) : rejection != Rejection.REVOKED;
             rejection = counts && claimed != null ? claimed : rejection;
             noteIfServerIsTooOld();
-            if (claimed == Rejection.FULL && reject.attempt() == attempt && wire.bears(mac)) {
+            if (claimed == Rejection.FULL && reject.attempt() == attempt && wire.authenticate(helloKey)) {
                 onFull(nowNs);
             }
         } else if (type == ChallengeDecoder.TEMPLATE_ID && wire.read(challenge)) {
-            if (challenge.attempt() == attempt && wire.bears(mac)) {
+            if (challenge.attempt() == attempt && wire.authenticate(helloKey)) {
                 onChallenge(nowNs);
             }
         } else if (type == WelcomeDecoder.TEMPLATE_ID && wire.read(welcome)) {
-            if (welcome.attempt() == attempt && wire.bears(mac)) {
+            if (welcome.session() == id && welcome.attempt() == attempt && wire.authenticate(helloKey)) {
                 running = false;
                 rejection = null;
                 fullEpoch = 0;
-                return Session.of(
+                wire.heedVersions();
+                Secret secret = Session.secretOf(proof, id, attempt, welcome.nonce());
+                return new Session(
                         id,
                         attempt,
                         welcome.nonce(),
@@ -247,7 +263,7 @@ public final class Handshake {
                         target,
                         wire.agreeOn(welcome.datagramBytes()),
                         wire.commonVersion(),
-                        proof);
+                        SessionKey.ofSession(wire, secret, wire.commonVersion(), false));
             }
         }
         return null;

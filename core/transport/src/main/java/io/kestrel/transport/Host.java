@@ -19,6 +19,7 @@ import org.agrona.concurrent.NanoClock;
  * @param resolver where an {@link Address} that was written as a host name points now; it never waits
  * @param locator the {@link Address} for a {@code HOST:PORT}; it never waits either
  * @param knownMembers shared by every connection and subscriber that is given this host
+ * @param encryption shared likewise, so a host is for one cluster
  */
 public record Host(
         NanoClock clock,
@@ -30,7 +31,8 @@ public record Host(
         Supplier<Network> networks,
         LongUnaryOperator resolver,
         ToLongFunction<String> locator,
-        KnownMembers knownMembers) {
+        KnownMembers knownMembers,
+        Encryption encryption) {
     /** For a program that has learned of no members yet. */
     public Host(
             NanoClock clock,
@@ -41,8 +43,20 @@ public record Host(
             Memory memory,
             Supplier<Network> networks,
             LongUnaryOperator resolver,
-            ToLongFunction<String> locator) {
-        this(clock, bootClock, ticks, wallClock, random, memory, networks, resolver, locator, new KnownMembers());
+            ToLongFunction<String> locator,
+            Encryption encryption) {
+        this(
+                clock,
+                bootClock,
+                ticks,
+                wallClock,
+                random,
+                memory,
+                networks,
+                resolver,
+                locator,
+                new KnownMembers(),
+                encryption);
     }
 
     /** For a world without host names or sleep. */
@@ -61,7 +75,8 @@ public record Host(
                 memory,
                 networks,
                 LongUnaryOperator.identity(),
-                Address::parse);
+                Address::parse,
+                new Encryption(JdkAesGcm::new, () -> random.nextLong()));
     }
 
     /** The address at which that node or relay listens now, and after which it names its shared memory. */
@@ -69,7 +84,23 @@ public record Host(
         return resolver.applyAsLong(address);
     }
 
+    public Host with(Encryption other) {
+        return new Host(
+                clock, bootClock, ticks, wallClock, random, memory, networks, resolver, locator, knownMembers, other);
+    }
+
     public Host with(Memory other) {
-        return new Host(clock, bootClock, ticks, wallClock, random, other, networks, resolver, locator, knownMembers);
+        return new Host(
+                clock,
+                bootClock,
+                ticks,
+                wallClock,
+                random,
+                other,
+                networks,
+                resolver,
+                locator,
+                knownMembers,
+                encryption);
     }
 }

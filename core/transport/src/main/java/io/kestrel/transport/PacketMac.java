@@ -12,12 +12,11 @@ import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 
 /**
- * A key that puts a 128-bit tag on datagrams, by hash-then-PRF as in UMAC (Black, Halevi, Krawczyk, Krovetz and Rogaway, 1999). Four passes
- * of the universal hash NH shrink each chunk of a datagram to 32 bytes, and a CBC-MAC over the JDK's AES hides those sums. It needs
- * no nonce. docs/security.md defines the tag, and journal/datagram-tags.md has the alternatives. A key belongs to one thread.
+ * The tag of wire version 8, which is kept only for the upgrade from it. It is a hash-then-PRF as in UMAC (Black, Halevi,
+ * Krawczyk, Krovetz and Rogaway, 1999): four passes of the universal hash NH shrink each chunk of a datagram to 32 bytes, and
+ * a CBC-MAC over the JDK's AES hides those sums. See journal/datagram-tags.md. A key belongs to one thread.
  */
-public final class PacketMac {
-    public static final int TAG_BYTES = 16;
+final class PacketMac {
     private static final int BLOCK = 16;
 
     /** One chunk covers the usual MTU. There is a key for each session, so longer datagrams use the same hash key again. */
@@ -33,11 +32,10 @@ public final class PacketMac {
 
     // The top two bits of each block that is encrypted say what it is for, so that no two uses of the cipher ever meet.
     private static final long USE_BITS = 3L << 62;
-    static final long INNER_BLOCK = 0;
-    static final long LAST_BLOCK = 1L << 62;
+    private static final long INNER_BLOCK = 0;
+    private static final long LAST_BLOCK = 1L << 62;
     private static final long HASH_KEY_BLOCK = 2L << 62;
 
-    private static final long[] NO_HASH_KEY = {};
     private static final long FIRST_WORD = UnsafeApi.arrayBaseOffset(long[].class);
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -59,46 +57,22 @@ public final class PacketMac {
         }
     }
 
-    /** Null unless the nodes' key is being changed; then a key whose tags are accepted too. */
-    PacketMac alternative;
-
-    /** Whether the last datagram bore the alternative's tag, which is then tried first. */
-    boolean expectsAlternative;
-
     private final Cipher aes;
 
     /** The key of NH, made when it is first needed. Each pass starts one word further in: the Toeplitz construction. */
-    private long[] hashKey;
+    private long[] hashKey = {};
 
-    public PacketMac(Secret secret) {
-        this(aesKeyOf(secret));
+    PacketMac(Secret secret) {
+        this(Arrays.copyOf(secret.derive("tag").bytes(), BLOCK));
     }
 
     PacketMac(byte[] aesKey) {
         try {
             aes = Cipher.getInstance("AES/ECB/NoPadding");
+            aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(aesKey, "AES"));
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("this JDK lacks AES", e);
         }
-        setKey(aesKey);
-    }
-
-    /** Takes another key without making another cipher. */
-    void rekey(Secret secret) {
-        setKey(aesKeyOf(secret));
-    }
-
-    private static byte[] aesKeyOf(Secret secret) {
-        return Arrays.copyOf(secret.derive("tag").bytes(), BLOCK);
-    }
-
-    private void setKey(byte[] aesKey) {
-        try {
-            aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(aesKey, "AES"));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
-        hashKey = NO_HASH_KEY;
     }
 
     /** Leaves the tag in the scratch. */
@@ -119,7 +93,7 @@ public final class PacketMac {
     }
 
     /** Leaves the four sums of one chunk in the scratch. */
-    void hash(DirectBuffer buffer, int offset, int bytes, Scratch scratch) {
+    private void hash(DirectBuffer buffer, int offset, int bytes, Scratch scratch) {
         Objects.checkFromIndexSize(offset, bytes, buffer.capacity());
         int keyWords = (bytes <= SHORT_CHUNK_BYTES ? SHORT_CHUNK_BYTES : CHUNK_BYTES) / Long.BYTES + PASSES;
         if (hashKey.length < keyWords) {
@@ -191,18 +165,9 @@ public final class PacketMac {
 
     private void encrypt(long low, long high, long use, Scratch scratch) {
         WORD.set(scratch.in, 0, low);
-        WORD.set(scratch.in, Long.BYTES, forUse(high, use));
-        encryptBlocks(scratch.in, BLOCK, scratch.out);
-    }
-
-    /** The second word of a block, marked with what the block is for. */
-    static long forUse(long high, long use) {
-        return (high & ~USE_BITS) | use;
-    }
-
-    void encryptBlocks(byte[] plain, int bytes, byte[] encrypted) {
+        WORD.set(scratch.in, Long.BYTES, (high & ~USE_BITS) | use);
         try {
-            int _ = aes.update(plain, 0, bytes, encrypted, 0);
+            int _ = aes.update(scratch.in, 0, BLOCK, scratch.out, 0);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }

@@ -47,11 +47,12 @@ public record Roots(Secret current, Secret next, Secret previous) {
         return previous != null ? previous : current;
     }
 
-    /** For datagrams between nodes: it tags them under the current root, and accepts them under either. */
-    public PacketMac mac(UnaryOperator<Secret> derivation) {
-        PacketMac mac = new PacketMac(derivation.apply(current));
-        accepted().stream().skip(1).forEach(other -> mac.alternative = new PacketMac(derivation.apply(other)));
-        return mac;
+    /** For datagrams between nodes: it sends them under the current root, and accepts them under either. */
+    public SharedKey sharedKey(UnaryOperator<Secret> derivation) {
+        SharedKey other = accepted().size() > 1
+                ? new SharedKey(derivation.apply(accepted().getLast()))
+                : null;
+        return new SharedKey(derivation.apply(current), other);
     }
 
     /** The root from which the key with that ID descends. */

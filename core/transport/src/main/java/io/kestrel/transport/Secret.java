@@ -3,11 +3,13 @@ package io.kestrel.transport;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.agrona.DirectBuffer;
 
 /** 256 secret bits, from which further secrets are derived one way. */
 public final class Secret {
@@ -42,16 +44,31 @@ public final class Secret {
 
     /** HMAC-SHA256 of the purpose and the context, under this secret. */
     public Secret derive(String purpose, long... context) {
-        byte[] label = purpose.getBytes(StandardCharsets.US_ASCII);
-        ByteBuffer input = ByteBuffer.allocate(1 + label.length + Long.BYTES * context.length);
-        input.put((byte) label.length).put(label);
+        ByteBuffer words = ByteBuffer.allocate(Long.BYTES * context.length);
         for (long word : context) {
-            input.putLong(word);
+            words.putLong(word);
         }
+        return hmac(purpose, words.array());
+    }
+
+    /** As {@link #derive}, with those bytes as the context. */
+    Secret sign(DirectBuffer datagram, int offset, int length) {
+        byte[] context = new byte[length];
+        datagram.getBytes(offset, context);
+        return hmac("datagram", context);
+    }
+
+    boolean isSameAs(Secret other) {
+        return this == other || MessageDigest.isEqual(bytes, other.bytes);
+    }
+
+    private Secret hmac(String purpose, byte[] context) {
         try {
             Mac mac = HMAC.get();
             mac.init(new SecretKeySpec(bytes, "HmacSHA256"));
-            return new Secret(mac.doFinal(input.array()));
+            mac.update((byte) purpose.length());
+            mac.update(purpose.getBytes(StandardCharsets.US_ASCII));
+            return new Secret(mac.doFinal(context));
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }

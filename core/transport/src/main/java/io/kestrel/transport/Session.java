@@ -7,24 +7,16 @@ import java.util.HexFormat;
  * What a handshake leaves at both ends.
  *
  * @param id chosen at random by the client, and kept when it shakes hands again with a higher {@code attempt}
- * @param nonce chosen by the server, so that no earlier session's datagrams bear this one's seal
+ * @param nonce chosen by the server, so that no earlier session has had this one's keys
  * @param address the other end
  * @param datagramBytes the longest that either end sends: the lesser of their settings
  * @param version the newest wire version that both ends speak; neither sends anything mandatory of a later one
  */
 public record Session(
-        long id, int attempt, long nonce, Grant grant, long address, int datagramBytes, int version, PacketMac seal) {
-    static Session of(
-            long id, int attempt, long nonce, Grant grant, long address, int datagramBytes, int version, Secret proof) {
-        return new Session(
-                id,
-                attempt,
-                nonce,
-                grant,
-                address,
-                datagramBytes,
-                version,
-                new PacketMac(proof.derive("session", id, attempt, nonce)));
+        long id, int attempt, long nonce, Grant grant, long address, int datagramBytes, int version, SessionKey key) {
+    /** From which both ends derive the {@link SessionKey}. */
+    public static Secret secretOf(Secret proof, long id, int attempt, long nonce) {
+        return proof.derive("session", id, attempt, nonce);
     }
 
     /** The name of the shared-memory region through which a client on the same host offers to talk. It takes the key to know it, or another process could offer one in its place. */
@@ -32,9 +24,9 @@ public record Session(
         return HexFormat.of().toHexDigits(proof.derive("pipe", id, attempt).firstWord()) + ".pipe";
     }
 
-    /** Seals and sends the datagram that has been begun. */
+    /** Encrypts and sends the datagram that has been begun. */
     public void send(Wire wire, Socket socket) {
-        wire.send(socket, address, seal);
+        wire.send(socket, address, key);
     }
 
     /** Tells the server to forget this session. */

@@ -80,7 +80,7 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
         return (int) (receiveWindow.received() - consumed());
     }
 
-    /** Takes the open datagram, whose seal has been checked. Returns false if it is malformed. */
+    /** Takes the open datagram, which is authentic. Returns false if it is malformed. */
     public boolean onPiece(long atNs) {
         if (!wire.read(decoder)
                 || (decoder.flags() & FROM_ASKER) == direction

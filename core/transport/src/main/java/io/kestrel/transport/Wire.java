@@ -2,13 +2,17 @@ package io.kestrel.transport;
 
 import io.kestrel.transport.wire.MessageHeaderDecoder;
 import io.kestrel.transport.wire.MessageHeaderEncoder;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
- * One thread's means of writing and reading datagrams: header, block, trailing bytes, tag.
+ * One thread's means of writing and reading datagrams: header, block, trailing bytes, tag. A {@link Protector}
+ * encrypts and verifies them. Nothing but the readable part of a datagram may be read before it has been authenticated.
  *
  * <p>Messages can grow. The header has the length of the sender's block, the sender's version, and the oldest version
  * that may read the datagram. A reader of at least that version skips the fields and messages that it does not know; an
@@ -17,7 +21,10 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 public final class Wire {
     public static final int HEADER_BYTES = MessageHeaderEncoder.ENCODED_LENGTH;
     public static final int MALFORMED = -1;
-    /** Between nodes, a datagram's number and the challenge that it echoes come just before the tag. */
+    public static final int TAG_BYTES = AesGcm.TAG_BYTES;
+    /** What an encrypted datagram under a {@link SharedKey} has after its tag. */
+    public static final int SALT_BYTES = Long.BYTES;
+    /** Between nodes, a datagram has the challenge that it echoes, and a salt or else a number. */
     public static final int TRAILER_BYTES = 2 * Long.BYTES;
 
     /** At the least MTU of IPv4. */
@@ -27,11 +34,14 @@ public final class Wire {
 
     private static final byte[] ZEROS = new byte[USUAL_DATAGRAM_BYTES];
 
+    /** A tool that has heard nothing for so long may be asking nodes of version 8. */
+    private static final long SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final VersionRange versions;
     private final int datagramBytes;
     private final int maxReceivedBytes;
     private final UnsafeBuffer out;
-    private final PacketMac.Scratch scratch;
+    private final Protector protector;
     private final MessageHeaderEncoder headerOut = new MessageHeaderEncoder();
     private final MessageHeaderDecoder headerIn = new MessageHeaderDecoder();
 
@@ -40,24 +50,48 @@ public final class Wire {
     private int inOffset;
     private int inBytes;
     private int restOffset;
+    /** The open datagram as it came. */
+    private DirectBuffer received;
+
+    private int receivedOffset;
+    private int receivedBytes;
+    /** The key that has accepted the open datagram, or null. */
+    private SessionKey acceptedBy;
+
+    private boolean isReplay;
+    private long askingSinceNs = Long.MAX_VALUE;
     /** Holds the block of an older sender, filled up with zeros. Null until one has come. */
     private UnsafeBuffer widenedBlock;
 
+    public Wire(Host host, int datagramBytes) {
+        this(host.encryption(), datagramBytes, VersionRange.CURRENT);
+    }
+
+    /** For a test or a tool that has no {@link Host}. It has no source of salts, so it can only shake hands and use sessions. */
     public Wire(int datagramBytes) {
-        this(datagramBytes, VersionRange.CURRENT);
+        this(new Encryption(JdkAesGcm::new, null), datagramBytes, VersionRange.CURRENT);
     }
 
     /** With another range than {@link VersionRange#CURRENT}, this stands in for another build. */
-    public Wire(int datagramBytes, VersionRange versions) {
+    public Wire(Encryption encryption, int datagramBytes, VersionRange versions) {
         this.versions = versions;
         this.datagramBytes = datagramBytes;
-        this.out = new UnsafeBuffer(new byte[datagramBytes]);
+        this.out = new UnsafeBuffer(ByteBuffer.allocateDirect(datagramBytes));
         this.maxReceivedBytes = Math.max(datagramBytes, USUAL_DATAGRAM_BYTES);
-        this.scratch = new PacketMac.Scratch();
+        this.protector = new Protector(encryption, datagramBytes, maxReceivedBytes);
     }
 
     public static byte flag(boolean value) {
         return (byte) (value ? 1 : 0);
+    }
+
+    Encryption encryption() {
+        return protector.encryption;
+    }
+
+    /** The oldest version that this end speaks now. */
+    public int oldestVersion() {
+        return encryption().isRequired() ? Math.max(versions.oldest(), Encryption.SINCE_VERSION) : versions.oldest();
     }
 
     public int datagramBytes() {
@@ -77,9 +111,9 @@ public final class Wire {
                 .templateId(encoder.sbeTemplateId())
                 .schemaId(MessageHeaderEncoder.SCHEMA_ID)
                 .version(versions.newest())
-                .minVersion(versions.oldest());
+                .minVersion(oldestVersion());
         // A copy takes a few instructions, whereas setMemory loops.
-        System.arraycopy(ZEROS, 0, out.byteArray(), HEADER_BYTES, encoder.sbeBlockLength());
+        out.putBytes(HEADER_BYTES, ZEROS, 0, encoder.sbeBlockLength());
         encoder.wrap(out, HEADER_BYTES);
         outBytes = HEADER_BYTES + encoder.sbeBlockLength();
         return encoder;
@@ -90,7 +124,7 @@ public final class Wire {
      * reader refuses it instead of skipping that part. A sender first makes sure that it has agreed on the version with the reader.
      */
     public void requireVersion(int version) {
-        headerOut.minVersion(Math.max(version, versions.oldest()));
+        headerOut.minVersion(Math.max(version, oldestVersion()));
     }
 
     /** How many trailing bytes still fit. */
@@ -100,7 +134,12 @@ public final class Wire {
 
     /** For a size from {@link #agreeOn}. */
     public int roomWithin(int agreedBytes) {
-        return agreedBytes - PacketMac.TAG_BYTES - outBytes;
+        return agreedBytes - TAG_BYTES - outBytes;
+    }
+
+    /** How many trailing bytes still fit an answer under a {@link SharedKey}, which may be no longer than its request. */
+    public int roomInAnswerTo(int requestBytes) {
+        return roomWithin(Math.min(datagramBytes, requestBytes)) - SALT_BYTES;
     }
 
     /** Adds trailing bytes, and returns the place in {@link #out} at which the caller writes them. */
@@ -113,40 +152,113 @@ public final class Wire {
         return out;
     }
 
-    /** Tags the datagram and returns its whole length. */
-    public int finish(PacketMac mac) {
-        mac.tag(out, 0, outBytes, scratch);
-        out.putLong(outBytes, scratch.tagWord(0));
-        out.putLong(outBytes + Long.BYTES, scratch.tagWord(1));
-        return outBytes + PacketMac.TAG_BYTES;
+    /** Sends the datagram that has been begun. Like every method that sends, this leaves it as it is, to be sent again. */
+    public void send(Socket socket, long to, SessionKey key) {
+        if (key.encrypts()) {
+            socket.send(to, protector.finished, 0, protector.protect(out, outBytes, key));
+        } else {
+            sendWithOldTag(socket, to, key.oldTag);
+        }
     }
 
-    public void send(Socket socket, long to, PacketMac mac) {
-        socket.send(to, out, 0, finish(mac));
+    /** To an end with which that version has been agreed. */
+    public void send(Socket socket, long to, SharedKey key, int version) {
+        if (Math.min(version, versions.newest()) >= Encryption.SINCE_VERSION) {
+            socket.send(to, protector.finished, 0, protector.protect(out, outBytes, typeOut(), key));
+        } else {
+            sendWithOldTag(socket, to, key.oldTag());
+        }
     }
 
-    /** With a trailer. The same datagram may be sent again with another. */
-    public void send(Socket socket, long to, PacketMac mac, long number, long echo) {
-        out.putLong(extend(Long.BYTES), number);
+    /** Answers the open datagram. */
+    public void reply(Socket socket, long to, SharedKey key) {
+        send(socket, to, key, commonVersion());
+    }
+
+    /** With a trailer. */
+    public void sendToPeer(Socket socket, long to, SharedKey key, int version, long echo) {
+        int bytes = outBytes;
+        if (version < Encryption.SINCE_VERSION) {
+            out.putLong(
+                    extend(Long.BYTES),
+                    protector.salted().salt + protector.salted().take());
+        }
         out.putLong(extend(Long.BYTES), echo);
-        send(socket, to, mac);
-        outBytes -= TRAILER_BYTES;
+        send(socket, to, key, version);
+        outBytes = bytes;
+    }
+
+    /** Numbers what it sends to peers from a new random start. */
+    public void renumber(RandomGenerator random) {
+        protector.useSalt(random.nextLong());
+    }
+
+    /** To a node of unknown version. While the cluster is known to admit version 8, a copy goes under the old tag. */
+    public void request(Socket socket, long to, SharedKey key) {
+        if (encryption().expectsOlderEnds()) {
+            sendCopyWithOldTag(socket, to, key);
+        }
+        send(socket, to, key, versions.newest());
+    }
+
+    /**
+     * As the other {@code request}, for a program that may have heard from no node yet. Anyone can cause silence, so the copy
+     * that silence draws has zeros for all that is secret. An authentic answer to that shows the cluster's version.
+     */
+    public void request(Socket socket, long to, SharedKey key, long nowNs) {
+        request(socket, to, key);
+        askingSinceNs = Math.min(askingSinceNs, nowNs);
+        if (nowNs - askingSinceNs >= SILENCE_NS
+                && !encryption().expectsOlderEnds()
+                && !encryption().isRequired()) {
+            int from = Protector.isSecret(typeOut()) ? Protector.clearBytes(typeOut()) : outBytes;
+            byte[] secret = new byte[outBytes - from];
+            out.getBytes(from, secret);
+            out.setMemory(from, secret.length, (byte) 0);
+            sendCopyWithOldTag(socket, to, key);
+            out.putBytes(from, secret);
+        }
+    }
+
+    /** Zeros stand in for a salt, as an encrypted answer may be no longer than its request. */
+    private void sendCopyWithOldTag(Socket socket, long to, SharedKey key) {
+        int padding = Protector.isSecret(typeOut()) ? SALT_BYTES : 0;
+        out.setMemory(extend(padding), padding, (byte) 0);
+        sendWithOldTag(socket, to, key.oldTag());
+        outBytes -= padding;
+    }
+
+    /** The only way by which a readable datagram of the stream leaves. */
+    private void sendWithOldTag(Socket socket, long to, PacketMac oldTag) {
+        if (!encryption().isRequired()) {
+            socket.send(to, protector.finished, 0, protector.protect(out, outBytes, oldTag));
+        }
+    }
+
+    private int typeOut() {
+        return Short.toUnsignedInt(out.getShort(MessageHeaderEncoder.templateIdEncodingOffset()));
     }
 
     /** Starts reading a datagram, and returns its template ID, or {@link #MALFORMED}. */
     public int open(DirectBuffer buffer, int offset, int length) {
-        if (length < HEADER_BYTES + Long.BYTES + PacketMac.TAG_BYTES || length > maxReceivedBytes) {
+        if (length < HEADER_BYTES + Long.BYTES + TAG_BYTES || length > maxReceivedBytes) {
             return MALFORMED;
         }
         headerIn.wrap(buffer, offset);
         if (headerIn.schemaId() != MessageHeaderDecoder.SCHEMA_ID
-                || headerIn.version() < versions.oldest()
-                || headerIn.minVersion() > versions.newest()) {
+                || headerIn.version() < oldestVersion()
+                || headerIn.minVersion() > versions.newest()
+                || (Protector.hasOldTag(buffer, offset) && encryption().isRequired())) {
             return MALFORMED;
         }
+        received = buffer;
+        receivedOffset = offset;
+        receivedBytes = length;
+        acceptedBy = null;
+        isReplay = false;
         in = buffer;
         inOffset = offset;
-        inBytes = length - PacketMac.TAG_BYTES;
+        inBytes = length - TAG_BYTES;
         return headerIn.templateId();
     }
 
@@ -163,7 +275,7 @@ public final class Wire {
         return headerIn.version() > versions.newest();
     }
 
-    /** The first word of the block, which in a session's datagrams says whose seal it should bear. */
+    /** The first word of the block, which in a session's datagrams says whose key it is under. */
     public long session() {
         return in.getLong(inOffset + HEADER_BYTES);
     }
@@ -173,9 +285,19 @@ public final class Wire {
         return inBytes - HEADER_BYTES;
     }
 
+    /** The whole length of the open datagram. */
+    public int receivedBytes() {
+        return receivedBytes;
+    }
+
     /** Sends the open datagram on, unchanged. */
     public void forward(Socket socket, long to) {
-        socket.send(to, in, inOffset, inBytes + PacketMac.TAG_BYTES);
+        socket.send(to, received, receivedOffset, receivedBytes);
+    }
+
+    /** The open datagram as it came, at the offset that {@link #open} was given. */
+    public DirectBuffer received() {
+        return received;
     }
 
     /**
@@ -209,38 +331,84 @@ public final class Wire {
         return widenedBlock;
     }
 
-    /** Gives another key to a MAC that is used only with this wire. */
-    void rekey(PacketMac mac, Secret secret) {
-        mac.rekey(secret);
+    /** Verifies and decrypts the open datagram. Returns false if it is forged, or if that key has accepted it before. */
+    public boolean authenticate(SessionKey key) {
+        if (acceptedBy != key && peek(key)) {
+            isReplay = key.encrypts() && !key.window.accept(Protector.numberOf(received, receivedOffset));
+            acceptedBy = isReplay ? null : key;
+        }
+        return acceptedBy == key;
     }
 
-    public boolean bears(PacketMac mac) {
-        if (hasTagOf(mac.expectsAlternative ? mac.alternative : mac)) {
+    /** Whether {@link #authenticate} has refused the open datagram only because it is a duplicate, or very late. */
+    public boolean isReplay() {
+        return isReplay;
+    }
+
+    /** As {@link #authenticate}, but it neither looks for a replay nor keeps the datagram from being accepted later. */
+    public boolean peek(SessionKey key) {
+        if (Protector.hasOldTag(received, receivedOffset)) {
+            return !key.encrypts() && protector.verify(received, receivedOffset, receivedBytes, key.oldTag);
+        }
+        return key.encrypts() && protector.verify(received, receivedOffset, receivedBytes, key) && turnToDecrypted(0);
+    }
+
+    /** Verifies and decrypts the open datagram. Returns false if it is forged. */
+    public boolean authenticate(SharedKey key) {
+        if (isUnder(key.expectsAlternative ? key.alternative : key)) {
             return true;
         }
-        boolean hasOtherTag = mac.alternative != null && hasTagOf(mac.expectsAlternative ? mac : mac.alternative);
-        mac.expectsAlternative ^= hasOtherTag;
-        return hasOtherTag;
+        boolean isUnderOther = key.alternative != null && isUnder(key.expectsAlternative ? key : key.alternative);
+        key.expectsAlternative ^= isUnderOther;
+        return isUnderOther;
     }
 
-    private boolean hasTagOf(PacketMac mac) {
-        mac.tag(in, inOffset, inBytes, scratch);
-        int tag = inOffset + inBytes;
-        return (scratch.tagWord(0) ^ in.getLong(tag) | scratch.tagWord(1) ^ in.getLong(tag + Long.BYTES)) == 0;
+    private boolean isUnder(SharedKey key) {
+        int type = headerIn.templateId();
+        boolean isEncrypted = Protector.isSecret(type) && !Protector.hasOldTag(received, receivedOffset);
+        return protector.verify(received, receivedOffset, receivedBytes, type, key)
+                && (!isEncrypted || turnToDecrypted(SALT_BYTES));
     }
 
-    /** After {@link #bears}, and before {@link #read}: takes the trailer off. False if the datagram is too short for one. */
+    private boolean turnToDecrypted(int saltBytes) {
+        in = protector.decrypted;
+        inOffset = 0;
+        inBytes = receivedBytes - TAG_BYTES - saltBytes;
+        return true;
+    }
+
+    /**
+     * For an authentic and fresh datagram from a node or a relay, whose header shows whether the cluster still admits version 8.
+     * So such a datagram must not have been given to {@link #requireVersion}.
+     */
+    public void heedVersions() {
+        encryption().onClusterVersion(headerIn.minVersion());
+        if (!isFromRaisedCluster()) {
+            encryption().expectOlderEnds();
+        }
+    }
+
+    /** Whether the open datagram says that its sender refuses version 8. */
+    public boolean isFromRaisedCluster() {
+        return headerIn.minVersion() >= Encryption.SINCE_VERSION;
+    }
+
+    /** After {@link #authenticate}, and before {@link #read}: takes the trailer off. False if the datagram is too short for one. */
     public boolean readTrailer() {
-        inBytes -= TRAILER_BYTES;
+        inBytes -= Protector.hasOldTag(received, receivedOffset) ? TRAILER_BYTES : Long.BYTES;
         return inBytes >= HEADER_BYTES + Long.BYTES;
     }
 
+    /** A peer's thread counts its datagrams from a random start, in either form. */
     public long number() {
-        return in.getLong(inOffset + inBytes);
+        return Protector.hasOldTag(received, receivedOffset)
+                ? in.getLong(inOffset + inBytes)
+                : received.getLong(receivedOffset + receivedBytes - SALT_BYTES)
+                        + Protector.numberOf(received, receivedOffset);
     }
 
     public long echo() {
-        return in.getLong(inOffset + inBytes + Long.BYTES);
+        return in.getLong(inOffset + inBytes + (Protector.hasOldTag(received, receivedOffset) ? Long.BYTES : 0));
     }
 
     public DirectBuffer in() {

@@ -153,6 +153,26 @@ class AcceptorTest {
         assertThat(accepts(table.find(5), closed)).isFalse();
     }
 
+    /** A second key from the same secret would use the first one's nonces again. */
+    @Test
+    void repeatedWelcomeGivesTheClientNoSecondSession() {
+        byte[] welcome = toGate(helloWithCookie(), ADDRESS, 0);
+        assertThat(toClient(welcome)).isNotNull();
+
+        assertThat(toClient(welcome)).isNull();
+        handshake.start(0);
+        assertThat(toClient(welcome)).isNull();
+    }
+
+    @Test
+    void recordedWelcomeOfAnotherSessionOpensNothing() {
+        byte[] welcome = toGate(helloWithCookie(), ADDRESS, 0);
+        handshake = new Handshake(6, key, key.write(), Address.of(2, 7002), wire, toServer);
+        handshake.start(0);
+
+        assertThat(toClient(welcome)).isNull();
+    }
+
     @Test
     void clientIgnoresAForgedWelcomeAndOneOfAnEarlierAttempt() {
         byte[] welcome = toGate(helloWithCookie(), ADDRESS, 0);
@@ -259,7 +279,7 @@ class AcceptorTest {
         wire.begin(new ByeEncoder()).session(sender.id());
         sender.send(wire, toServer);
         wire.open(new UnsafeBuffer(toServer.last), 0, toServer.last.length);
-        return wire.bears(receiver.seal());
+        return wire.authenticate(receiver.key());
     }
 
     private static final class Table implements Acceptor.Sessions {

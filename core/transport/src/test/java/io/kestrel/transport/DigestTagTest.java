@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.transport.wire.SupplyDecoder;
 import io.kestrel.transport.wire.SupplyEncoder;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -13,16 +16,16 @@ class DigestTagTest {
     private static final int OFFSET = 24;
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final PacketMac mac = new PacketMac(Secret.random(random));
     private final Wire wire = new Wire(Wire.USUAL_DATAGRAM_BYTES);
+    private final SessionKey mac = newKey();
     private final DigestTag digestTag = new DigestTag();
     private final byte[] datagram = fullDatagram();
 
     @Test
     void tagHoldsOnlyUnderItsOwnKeyAndOnlyAsADigestTag() {
         assertThat(isAccepted(datagram, mac)).isTrue();
-        assertThat(wire.bears(mac)).isFalse();
-        assertThat(isAccepted(datagram, new PacketMac(Secret.random(random)))).isFalse();
+        assertThat(wire.authenticate(mac)).isFalse();
+        assertThat(isAccepted(datagram, newKey())).isFalse();
     }
 
     @Test
@@ -36,57 +39,39 @@ class DigestTagTest {
 
     @Test
     void datagramThatIsCutShortButKeepsItsTagIsRefused() {
-        int tagAt = datagram.length - PacketMac.TAG_BYTES;
+        int tagAt = datagram.length - Wire.TAG_BYTES;
         for (int kept = 0; kept < tagAt; kept++) {
-            byte[] cut = Arrays.copyOf(datagram, kept + PacketMac.TAG_BYTES);
-            System.arraycopy(datagram, tagAt, cut, kept, PacketMac.TAG_BYTES);
+            byte[] cut = Arrays.copyOf(datagram, kept + Wire.TAG_BYTES);
+            System.arraycopy(datagram, tagAt, cut, kept, Wire.TAG_BYTES);
             assertThat(isAccepted(cut, mac)).as("%d bytes", kept).isFalse();
         }
     }
 
-    @Test
-    void tagsThatAreMadeTogetherEqualThoseThatAreMadeAlone() {
-        TagBatch tags = new TagBatch();
-        for (int count = 1; count <= TagBatch.CAPACITY; count++) {
-            PacketMac key = new PacketMac(Secret.random(random));
-            byte[][] alone = new byte[count][];
-            tags.begin(key);
-            for (int i = 0; i < count; i++) {
-                wire.begin(new SupplyEncoder());
-                wire.extend(random.nextInt(wire.room() + 1) >> random.nextInt(6));
-                random.nextBytes(wire.out().byteArray());
-                tags.add(wire);
-                int length = wire.finish(key);
-                alone[i] = Arrays.copyOfRange(wire.out().byteArray(), length - PacketMac.TAG_BYTES, length);
-            }
-            tags.finish();
-
-            for (int i = 0; i < count; i++) {
-                byte[] together = new byte[PacketMac.TAG_BYTES];
-                tags.putTag(i, new UnsafeBuffer(together), 0);
-                assertThat(together).isEqualTo(alone[i]);
-            }
-        }
+    private SessionKey newKey() {
+        return SessionKey.ofSession(wire, Secret.random(random), 8, true);
     }
 
+    /** As a relay of version 8 makes it. */
     private byte[] fullDatagram() {
         wire.begin(new SupplyEncoder()).session(7).position(4096).hasDigestTag(Wire.flag(true));
         byte[] bytes = new byte[wire.room()];
         random.nextBytes(bytes);
-        int trailingAt = wire.extend(DigestTag.DIGEST_BYTES);
-        digestTag.putDigest(bytes, bytes.length, wire.out(), trailingAt);
-        TagBatch tags = new TagBatch();
-        tags.begin(mac);
-        tags.add(wire);
-        tags.finish();
-        tags.putTag(0, wire.out(), trailingAt + bytes.length);
-        wire.out().putBytes(trailingAt, bytes);
-        byte[] whole = new byte[wire.datagramBytes()];
-        wire.out().getBytes(0, whole);
-        return whole;
+        int trailingAt = wire.extend(32);
+        try {
+            wire.out().putBytes(trailingAt, MessageDigest.getInstance("SHA-256").digest(bytes));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+        Link link = new Link(1);
+        wire.send(link, 0, mac);
+        return ByteBuffer.allocate(wire.datagramBytes())
+                .put(link.last, 0, trailingAt)
+                .put(bytes)
+                .put(link.last, trailingAt + 32, Wire.TAG_BYTES)
+                .array();
     }
 
-    private boolean isAccepted(byte[] bytes, PacketMac key) {
+    private boolean isAccepted(byte[] bytes, SessionKey key) {
         UnsafeBuffer received = new UnsafeBuffer(new byte[OFFSET + bytes.length]);
         received.putBytes(OFFSET, bytes);
         return wire.open(received, OFFSET, bytes.length) != Wire.MALFORMED

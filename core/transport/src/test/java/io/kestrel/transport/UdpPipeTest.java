@@ -148,25 +148,38 @@ class UdpPipeTest {
         final Link back;
         final UdpPipe asker;
         final UdpPipe answerer;
+        final Session asking;
+        final Session answering;
         long nowNs;
         /** Whether it reads after each datagram, as a lane does after each few. */
         boolean isAnswererPrompt;
 
         Pair(long seed, int ringBytes) {
             Grant grant = new Grant(1, Grant.Role.PUBLISH, 1, 1);
-            Session session = Session.of(
+            Secret secret = Secret.random(new SplittableRandom(seed));
+            int version = VersionRange.CURRENT.newest();
+            asking = new Session(
                     1,
                     1,
                     1,
                     grant,
                     0,
                     wire.datagramBytes(),
-                    VersionRange.CURRENT.newest(),
-                    Secret.random(new SplittableRandom(seed)));
+                    version,
+                    SessionKey.ofSession(wire, secret, version, false));
+            answering = new Session(
+                    1,
+                    1,
+                    1,
+                    grant,
+                    0,
+                    wire.datagramBytes(),
+                    version,
+                    SessionKey.ofSession(wire, secret, version, true));
             there = new Link(seed);
             back = new Link(seed + 1);
-            asker = new UdpPipe(session, wire, there, ring(ringBytes), ring(ringBytes), true);
-            answerer = new UdpPipe(session, wire, back, ring(ringBytes), ring(ringBytes), false);
+            asker = new UdpPipe(asking, wire, there, ring(ringBytes), ring(ringBytes), true);
+            answerer = new UdpPipe(answering, wire, back, ring(ringBytes), ring(ringBytes), false);
         }
 
         /** Runs until each end has read, and checked, up to that position. */
@@ -195,6 +208,8 @@ class UdpPipeTest {
         private void deliver(Link link, UdpPipe to) {
             link.receive((_, buffer, offset, length) -> {
                 wire.open(buffer, offset, length);
+                // Duplicates are let through, so that the pipe itself must cope with them.
+                assertThat(wire.peek((to == asker ? asking : answering).key())).isTrue();
                 assertThat(to.onPiece(nowNs)).isTrue();
                 if (isAnswererPrompt) {
                     use(answerer, 0);

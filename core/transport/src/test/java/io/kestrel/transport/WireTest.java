@@ -29,9 +29,10 @@ class WireTest {
     private static final int NOW = VersionRange.CURRENT.newest();
     private static final long TRAILING_WORD = 0x0123_4567_89AB_CDEFL;
 
-    private final PacketMac mac = new PacketMac(Secret.random(new SplittableRandom(1)));
-    private final Wire present = new Wire(1472, new VersionRange(NOW, NOW));
-    private final Wire next = new Wire(1472, new VersionRange(NOW, NOW + 1));
+    private final Encryption encryption = new Encryption(JdkAesGcm::new, new SplittableRandom(2)::nextLong);
+    private final SharedKey key = new SharedKey(Secret.random(new SplittableRandom(1)));
+    private final Wire present = new Wire(encryption, 1472, new VersionRange(NOW, NOW));
+    private final Wire next = new Wire(encryption, 1472, new VersionRange(NOW, NOW + 1));
     private final SupplyDecoder supply = new SupplyDecoder();
 
     @Test
@@ -45,7 +46,7 @@ class WireTest {
 
         assertThat(deliver(next, present)).isEqualTo(SupplyDecoder.TEMPLATE_ID);
 
-        assertThat(present.bears(mac) && present.read(supply)).isTrue();
+        assertThat(present.read(supply)).isTrue();
         assertThat(supply.position()).isEqualTo(4096);
         assertThat(present.restBytes()).isEqualTo(Long.BYTES);
         assertThat(present.in().getLong(present.restOffset())).isEqualTo(TRAILING_WORD);
@@ -112,7 +113,7 @@ class WireTest {
                 .allMatch(bytes -> bytes <= HelloEncoder.BLOCK_LENGTH);
         assertThat(TicketEncoder.BLOCK_LENGTH + Secret.WRAPPED_BYTES)
                 .isLessThanOrEqualTo(TicketRequestEncoder.BLOCK_LENGTH);
-        assertThat(StateEncoder.BLOCK_LENGTH).isLessThanOrEqualTo(InquiryEncoder.BLOCK_LENGTH);
+        assertThat(StateEncoder.BLOCK_LENGTH + Wire.SALT_BYTES).isLessThanOrEqualTo(InquiryEncoder.BLOCK_LENGTH);
         assertThat(AccountEncoder.BLOCK_LENGTH).isLessThanOrEqualTo(QueryEncoder.BLOCK_LENGTH);
     }
 
@@ -127,7 +128,7 @@ class WireTest {
         narrow.begin(new InquiryEncoder());
         assertThat(narrow.room()).isNotNegative();
         narrow.begin(new QueryEncoder());
-        assertThat(narrow.room()).isNotNegative();
+        assertThat(narrow.room()).isGreaterThanOrEqualTo(Wire.SALT_BYTES);
     }
 
     private static void beginSupply(Wire wire, int blockBytes) {
@@ -138,8 +139,10 @@ class WireTest {
     }
 
     private int deliver(Wire sender, Wire reader) {
-        byte[] datagram = new byte[sender.finish(mac)];
-        sender.out().getBytes(0, datagram);
-        return reader.open(new UnsafeBuffer(datagram), 0, datagram.length);
+        Link link = new Link(1);
+        sender.send(link, 0, key, NOW);
+        int type = reader.open(new UnsafeBuffer(link.last), 0, link.last.length);
+        assertThat(type == Wire.MALFORMED || reader.authenticate(key)).isTrue();
+        return type;
     }
 }

@@ -19,46 +19,22 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Relays with several threads, and enough readers to share digests. */
+/** Relays with several threads, and many readers. */
 class BusyRelayTest extends RelayFixture {
     BusyRelayTest() {
         super(0);
     }
 
     @Test
-    void manyReadersGetMostOfABusyStreamUnderSharedDigestsWithNoRepair() {
+    void manyReadersGetMostOfABusyStreamFromTheRelayWithNoRepair() {
         Relay relay = startRelay(relayHost.start("relay"));
         List<Reader> readers = startReaders(READERS, Subscriber.Options.DEFAULTS, relayHost);
 
         publishBursts(100);
 
         assertAllHaveTheStream(readers);
-        assertThat(digestTaggedBytes).isGreaterThan(READERS * publishedBytes / 2);
+        assertThat(relayedBytes).isGreaterThan(READERS * publishedBytes / 2);
         assertThat(relay.counters().get(Counter.NAKS_RECEIVED)).isZero();
-    }
-
-    @Test
-    void readersOfARelayWithTimeToSpareAreSparedTheHash() {
-        startRelay(relayHost.start("relay"), new Relay.Options(THREADS));
-        List<Reader> readers = startReaders(READERS, Subscriber.Options.DEFAULTS, relayHost);
-
-        publishBursts(10);
-
-        assertAllHaveTheStream(readers);
-        assertThat(digestTaggedBytes).isZero();
-    }
-
-    @Test
-    void relayTurnsToSharedDigestsOnceAThreadSendsMoreThanItsLimit() {
-        startRelay(relayHost.start("relay"), new Relay.Options(THREADS, 10 << 20));
-        List<Reader> readers = startReaders(READERS, Subscriber.Options.DEFAULTS, relayHost);
-
-        publishBursts(1);
-        assertThat(digestTaggedBytes).isZero();
-        publishBursts(60);
-
-        assertAllHaveTheStream(readers);
-        assertThat(digestTaggedBytes).isPositive();
     }
 
     @Test
@@ -87,8 +63,8 @@ class BusyRelayTest extends RelayFixture {
         List<Reader> readers = startReaders(READERS, Subscriber.Options.DEFAULTS, relayHost);
         long sentByNodes = countedByNodes(Counter.FEED_BYTES_SENT);
         rig.tap(datagram -> {
-            if (hasDigestTag(datagram)) {
-                byte[] altered = datagram.bytes().clone();
+            if (isRelayed(datagram)) {
+                byte[] altered = datagram.onWire().clone();
                 altered[random.nextInt(altered.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
                 rig.fabric.deliver(new Datagram(datagram.from(), datagram.to(), altered), 0);
             }
@@ -97,7 +73,7 @@ class BusyRelayTest extends RelayFixture {
         publishBursts(30);
 
         assertAllHaveTheStream(readers);
-        assertThat(digestTaggedBytes).isPositive();
+        assertThat(relayedBytes).isPositive();
         assertThat(countedByNodes(Counter.FEED_BYTES_SENT) - sentByNodes).isLessThan(publishedBytes * 5 / 4);
     }
 
@@ -115,11 +91,11 @@ class BusyRelayTest extends RelayFixture {
         startRelay(relayHost.start("relay"));
         readers.getFirst().program.resume();
         rig.world.runFor(2 * World.SECOND);
-        digestTaggedBytes = 0;
+        relayedBytes = 0;
         publishBursts(30);
 
         assertAllHaveTheStream(readers);
-        assertThat(digestTaggedBytes).isPositive();
+        assertThat(relayedBytes).isPositive();
     }
 
     @Test

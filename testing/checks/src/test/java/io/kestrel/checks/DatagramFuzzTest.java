@@ -14,7 +14,6 @@ import io.kestrel.transport.Key;
 import io.kestrel.transport.MemoryPipe;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Open;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.wire.ByeEncoder;
@@ -69,7 +68,7 @@ class DatagramFuzzTest {
             hostile.offer();
             Forger.Overheard session = data.pickValue(forger.sessions);
             mischief.compose(forger.wire, session.id(), rarely(data) ? new ByeEncoder() : new PieceEncoder());
-            forger.send(session.client(), session.server(), session.mac());
+            forger.send(session.client(), session.server(), session);
             mischief.maybeSendRaw(session.client(), session.server());
             maybeGreet(data, mischief, forger, hostile.key, hostile.key.write(), session.server());
         }
@@ -128,7 +127,7 @@ class DatagramFuzzTest {
                     session.id(),
                     new DemandEncoder(),
                     rarely(data) ? new ByeEncoder() : new SeekEncoder());
-            forger.send(session.client(), session.server(), session.mac());
+            forger.send(session.client(), session.server(), session);
             mischief.maybeSendRaw(session.client(), session.server());
             maybeGreet(data, mischief, forger, key, key.read(), session.server());
             maybeGreet(data, mischief, forger, key, key.write(), rig.cluster.peerAddress(rig.leader()));
@@ -219,10 +218,11 @@ class DatagramFuzzTest {
         Forger feed = new Forger(rig).overhear(receiver.key.read());
         Forger node = new Forger(rig);
         InquiryDecoder inquiry = new InquiryDecoder();
-        PacketMac statusMac = new PacketMac(operator.write());
+
         node.onEach(
                 inquiry,
-                asked -> node.sessions.add(new Forger.Overheard(inquiry.nonce(), statusMac, asked.from(), asked.to())));
+                asked -> node.sessions.add(
+                        new Forger.Overheard(inquiry.nonce(), operator.write(), false, asked.from(), asked.to())));
         sender.program.mayDieOf(IllegalStateException.class::isInstance);
         receiver.program.mayDieOf(KestrelException.class::isInstance);
         if (data.consumeBoolean()) {
@@ -245,7 +245,7 @@ class DatagramFuzzTest {
             } else {
                 mischief.compose(forger.wire, session.id(), forger == lane ? new PieceEncoder() : new StateEncoder());
             }
-            forger.send(session.server(), session.client(), session.mac());
+            forger.send(session.server(), session.client(), session);
             mischief.maybeSendRaw(session.server(), session.client());
         }
         rig.world.runFor(10 * World.MS);
@@ -289,6 +289,6 @@ class DatagramFuzzTest {
                     .firstClient(grant.firstClient())
                     .lastClient(grant.lastClient());
         }
-        forger.send(rig.outside.address(1), to, new PacketMac(proof));
+        forger.send(rig.outside.address(1), to, proof);
     }
 }

@@ -8,6 +8,7 @@ import io.kestrel.client.Via;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.server.relay.Relay;
+import io.kestrel.sim.Counterfeit;
 import io.kestrel.sim.seeds.OnManySeeds;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Program;
@@ -17,7 +18,6 @@ import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.wire.TicketRequestEncoder;
 import java.util.ArrayList;
@@ -76,7 +76,7 @@ class FeedBalancerTest extends RelayFixture {
                 renewers.add(datagram.from());
             }
         });
-        PacketMac rubbish = new PacketMac(Secret.random(random));
+        Secret rubbish = Secret.random(random);
 
         // Each reader renews once in this time, and asks again only if the relay drops its request.
         for (int ms = 0; ms < 5000; ms++) {
@@ -84,7 +84,7 @@ class FeedBalancerTest extends RelayFixture {
                 wire.begin(new TicketRequestEncoder())
                         .session(random.nextLong())
                         .role(-1);
-                byte[] request = Arrays.copyOf(wire.out().byteArray(), wire.finish(rubbish));
+                byte[] request = Counterfeit.underSharedKey(Counterfeit.draftIn(wire), rubbish);
                 rig.fabric.deliver(new Datagram(flooder, relayAddress, request), i * 20L * World.US);
             }
             rig.world.runFor(World.MS);

@@ -224,7 +224,7 @@ class GreedyKeyTest {
             // Not the first gap, of which less is sent each time that it is asked for.
             forger.wire.out().putLong(forger.wire.extend(Long.BYTES), 16);
             forger.wire.out().putLong(forger.wire.extend(Long.BYTES), 200_000);
-            forger.send(session.client(), session.server(), session.mac());
+            forger.send(session.client(), session.server(), session);
             rig.world.runFor(MS);
         }
     }

@@ -170,7 +170,7 @@ class HostileTest {
                 .window(1 << 20)
                 .flow(1000)
                 .history(0);
-        forger.send(session.client(), session.server(), session.mac());
+        forger.send(session.client(), session.server(), session);
         rig.world.runFor(20 * World.MS);
 
         assertThat(supplied).allMatch(position -> position < Rig.SEGMENT_BYTES);

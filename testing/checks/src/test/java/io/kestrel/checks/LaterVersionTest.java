@@ -7,6 +7,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient;
 import io.kestrel.client.Setting;
 import io.kestrel.log.Counter;
+import io.kestrel.sim.Counterfeit;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.World;
@@ -14,7 +15,7 @@ import io.kestrel.transport.Address;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.Secret;
 import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.GreetingDecoder;
@@ -24,14 +25,16 @@ import io.kestrel.transport.wire.PieceDecoder;
 import io.kestrel.transport.wire.SettingDigestDecoder;
 import io.kestrel.transport.wire.TakeOverEncoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /**
  * The leader stands in for a build of the next wire version: each of its datagrams is given that version and a longer block on
- * its way, and is tagged again.
+ * its way, and is encrypted again.
  */
 class LaterVersionTest {
     private static final int NEXT = VersionRange.CURRENT.newest() + 1;
@@ -43,7 +46,7 @@ class LaterVersionTest {
     private final Key key = rig.key(Grant.Role.PUBLISH, 1);
     private final Forger forger = new Forger(rig).overhear(key.write());
     private final Wire wire = new Wire(Wire.USUAL_DATAGRAM_BYTES);
-    private final List<PacketMac> standingMacs = deriveStandingMacs();
+    private final List<Secret> sharedSecrets = deriveSharedSecrets();
 
     @Test
     void followersAndClientsSkipTheNewFieldsOfEveryMessage() {
@@ -152,19 +155,24 @@ class LaterVersionTest {
         rig.fabric.machines().forEach(other -> rig.fabric.cut(host, other));
         rig.tap(datagram -> {
             if (Address.ip(datagram.from()) == Address.ip(host.address(0))) {
-                byte[] bytes = upgraded(datagram.bytes(), edit);
+                byte[] bytes = upgraded(datagram, edit);
                 rig.fabric.deliver(new Datagram(datagram.from(), datagram.to(), bytes), 50 * World.US);
             }
         });
     }
 
-    private byte[] upgraded(byte[] datagram, BiConsumer<Integer, UnsafeBuffer> edit) {
+    private byte[] upgraded(Datagram sent, BiConsumer<Integer, UnsafeBuffer> edit) {
+        byte[] datagram = sent.bytes();
         UnsafeBuffer old = new UnsafeBuffer(datagram);
         int type = wire.open(old, 0, datagram.length);
-        PacketMac mac = macs().stream().filter(wire::bears).findFirst().orElseThrow();
+        Protection protection = protectionsFor(sent.onWire()).stream()
+                .filter(it -> Arrays.equals(
+                        it.protect.apply(Arrays.copyOf(datagram, datagram.length - it.addedBytes)), sent.onWire()))
+                .findFirst()
+                .orElseThrow();
         int blockBytes = new MessageHeaderDecoder().wrap(old, 0).blockLength();
         int blockEnd = Wire.HEADER_BYTES + blockBytes;
-        int trailingBytes = datagram.length - PacketMac.TAG_BYTES - blockEnd;
+        int trailingBytes = datagram.length - protection.addedBytes - blockEnd;
 
         wire.begin(new TakeOverEncoder());
         wire.extend(blockBytes - TakeOverEncoder.BLOCK_LENGTH);
@@ -175,25 +183,31 @@ class LaterVersionTest {
         trailing.putBytes(0, datagram, blockEnd, trailingBytes);
         edit.accept(type, trailing);
 
-        byte[] bytes = new byte[wire.finish(mac)];
-        wire.out().getBytes(0, bytes);
-        return bytes;
+        return protection.protect.apply(Counterfeit.draftIn(wire));
     }
 
-    private List<PacketMac> macs() {
-        List<PacketMac> macs = new ArrayList<>(standingMacs);
-        forger.sessions.forEach(session -> macs.add(session.mac()));
-        return macs;
+    private record Protection(int addedBytes, UnaryOperator<byte[]> protect) {}
+
+    /** Each way in which the leader may have made that datagram. */
+    private List<Protection> protectionsFor(byte[] onWire) {
+        long number = Counterfeit.numberOf(onWire);
+        int addedBytes = Wire.TAG_BYTES + (Counterfeit.isReadable(onWire) ? 0 : Wire.SALT_BYTES);
+        List<Protection> ways = new ArrayList<>();
+        sharedSecrets.forEach(secret -> ways.add(new Protection(
+                addedBytes, draft -> Counterfeit.underSharedKey(draft, secret, Counterfeit.saltOf(onWire), number))));
+        forger.sessions.forEach(session -> ways.add(
+                new Protection(Wire.TAG_BYTES, draft -> Counterfeit.inSession(draft, session.secret(), true, number))));
+        return ways;
     }
 
-    private List<PacketMac> deriveStandingMacs() {
+    private List<Secret> deriveSharedSecrets() {
         long id = rig.cluster.id();
         long members = rig.cluster.membersChecksum();
         return List.of(
-                new PacketMac(key.write()),
-                new PacketMac(rig.nodeKey.root().derive("greetings", id)),
-                new PacketMac(rig.nodeKey.root().derive("peers", id, members, Rig.SEGMENT_BYTES, 0)),
-                new PacketMac(rig.nodeKey.root().derive("announcements", id, members, Rig.SEGMENT_BYTES, 0)),
-                new PacketMac(rig.nodeKey.root().derive("accounts", Rig.SEGMENT_BYTES)));
+                key.write(),
+                rig.nodeKey.root().derive("greetings", id),
+                rig.nodeKey.root().derive("peers", id, members, Rig.SEGMENT_BYTES, 0),
+                rig.nodeKey.root().derive("announcements", id, members, Rig.SEGMENT_BYTES, 0),
+                rig.nodeKey.root().derive("accounts", Rig.SEGMENT_BYTES));
     }
 }

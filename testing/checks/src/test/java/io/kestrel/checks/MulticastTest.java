@@ -21,7 +21,9 @@ import io.kestrel.transport.wire.GroupInvitationDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -265,10 +267,30 @@ class MulticastTest extends RelayFixture {
     }
 
     @Test
+    void nothingThatFollowsARelaysRevocationIsSentUnderAKeyThatItHas() {
+        addReceivers(3);
+        Map<Long, Long> endByKeyId = new LinkedHashMap<>();
+        rig.tap(datagram -> {
+            if (Address.isMulticast(datagram.to()) && isSupply(datagram) && supply.position() >= 0) {
+                endByKeyId.merge(supply.session(), supply.position() + wire.restBytes(), Math::max);
+            }
+        });
+        publishBursts(5);
+        rig.world.runFor(10 * World.MS);
+        Map<Long, Long> knownToRevoked = Map.copyOf(endByKeyId);
+
+        rig.revoke(receivers.removeLast().key);
+        publishBursts(100);
+
+        assertThat(knownToRevoked).isNotEmpty();
+        assertThat(endByKeyId).containsAllEntriesOf(knownToRevoked).hasSizeGreaterThan(knownToRevoked.size());
+    }
+
+    @Test
     void alteredAndReplayedMulticastChangesNothing() {
         addReceivers(3);
         rig.fabric.filterMulticast(copy -> {
-            byte[] altered = copy.bytes().clone();
+            byte[] altered = copy.onWire().clone();
             altered[random.nextInt(altered.length)] ^= 1;
             rig.fabric.deliver(new Datagram(copy.from(), copy.to(), altered), 0);
             rig.fabric.deliver(copy, random.nextLong(200 * World.MS));

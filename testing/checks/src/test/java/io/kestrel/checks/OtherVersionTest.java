@@ -9,11 +9,13 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.client.status.StatusClient;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
+import io.kestrel.sim.Counterfeit;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Program;
+import io.kestrel.transport.Encryption;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.JdkAesGcm;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.VersionsDecoder;
@@ -139,10 +141,9 @@ class OtherVersionTest {
     }
 
     private byte[] answerOfFutureBuild(ByteBuffer request) {
-        Wire wire = new Wire(Wire.USUAL_DATAGRAM_BYTES, FUTURE);
+        Wire wire = new Wire(new Encryption(JdkAesGcm::new, null), Wire.USUAL_DATAGRAM_BYTES, FUTURE);
         wire.begin(new VersionsEncoder()).nonce(request.getLong(16));
-        byte[] answer = new byte[wire.finish(new PacketMac(rig.nodeKey.root()))];
-        wire.out().getBytes(0, answer);
+        byte[] answer = Counterfeit.underSharedKey(Counterfeit.draftIn(wire), rig.nodeKey.root());
         return request.getShort(0) == 0 ? answer : null;
     }
 }

@@ -40,7 +40,7 @@ abstract class RelayFixture {
     final SupplyDecoder supply = new SupplyDecoder();
 
     long publishedBytes;
-    long digestTaggedBytes;
+    long relayedBytes;
 
     final class Reader implements Subscriber.Handler {
         final Key key = rig.key(Grant.Role.SUBSCRIBE, 0);
@@ -76,10 +76,10 @@ abstract class RelayFixture {
         sender = new Sender(rig, rig.hosts.getFirst(), 1).awaitOpen();
         relayHost = rig.fabric.addMachine();
         wire = new Wire(rig.cluster.settings().datagramBytes());
-        rig.tap(datagram -> digestTaggedBytes += hasDigestTag(datagram) ? wire.restBytes() : 0);
+        rig.tap(datagram -> relayedBytes += isRelayed(datagram) ? wire.restBytes() : 0);
     }
 
-    /** It shares digests at any rate. */
+    /** It counts as busy at any rate. */
     Relay startRelay(Program program) {
         return startRelay(program, new Relay.Options(THREADS, -1));
     }
@@ -136,8 +136,8 @@ abstract class RelayFixture {
         return hash;
     }
 
-    boolean hasDigestTag(Datagram datagram) {
-        return isSupply(datagram) && supply.hasDigestTag() != 0;
+    boolean isRelayed(Datagram datagram) {
+        return isSupply(datagram) && datagram.from() == addressOn(relayHost);
     }
 
     boolean isSupply(Datagram datagram) {

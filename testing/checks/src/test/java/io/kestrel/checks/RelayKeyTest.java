@@ -8,6 +8,7 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
 import io.kestrel.server.relay.Relay;
+import io.kestrel.sim.Counterfeit;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
@@ -17,7 +18,6 @@ import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.wire.DemandDecoder;
@@ -143,7 +143,7 @@ class RelayKeyTest {
                         .session(session.id())
                         .serial(rig.world.nowNs())
                         .echoNs(demand.timeNs());
-                forger.send(relay, session.client(), session.mac());
+                forger.send(relay, session.client(), session);
                 rig.fabric.deliver(tickets.getLast(), 0);
             }
         });
@@ -196,7 +196,7 @@ class RelayKeyTest {
         forger.onEach(
                 new TicketRequestDecoder(),
                 datagram -> forwarded[0] += Address.ip(datagram.from()) == Address.ip(relay) ? 1 : 0);
-        PacketMac rubbish = new PacketMac(Secret.random(rig.world.random()));
+        Secret rubbish = Secret.random(rig.world.random());
 
         for (int ms = 0; ms < 20_000; ms++) {
             for (int i = 0; i < 8; i++) {
@@ -217,7 +217,7 @@ class RelayKeyTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void renewalsOfThousandsOfKeysLeaveANodeLittleGarbage(boolean oneKeyNamesManyRelays) {
-        PacketMac greedy = new PacketMac(readerKey.read());
+        Secret greedy = readerKey.read();
         for (int i = 0; oneKeyNamesManyRelays && i < 17_000; i++) {
             forger.wire
                     .begin(new TicketRequestEncoder())
@@ -238,8 +238,7 @@ class RelayKeyTest {
                     .clusterId(rig.cluster.id())
                     .keyId(key.grant().keyId())
                     .role(Grant.Role.SUBSCRIBE.ordinal());
-            byte[] bytes = new byte[forger.wire.finish(new PacketMac(key.read()))];
-            forger.wire.out().getBytes(0, bytes);
+            byte[] bytes = Counterfeit.underSharedKey(Counterfeit.draftIn(forger.wire), key.read());
             requests.add(new Datagram(relay, rig.cluster.feedAddress(rig.follower()), bytes));
         }
         int[] tickets = {0};
@@ -269,7 +268,7 @@ class RelayKeyTest {
                     .clusterId(rig.cluster.id())
                     .keyId(readerKey.grant().keyId())
                     .role(Grant.Role.SUBSCRIBE.ordinal());
-            forger.send(relay, rig.cluster.feedAddress(node), new PacketMac(readerKey.read()));
+            forger.send(relay, rig.cluster.feedAddress(node), readerKey.read());
         }
         rig.world.runFor(100 * World.MS);
     }

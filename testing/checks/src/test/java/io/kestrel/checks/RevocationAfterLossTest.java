@@ -8,6 +8,7 @@ import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.log.From;
 import io.kestrel.server.replica.StartMode;
+import io.kestrel.sim.Counterfeit;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Program;
@@ -15,7 +16,6 @@ import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ReceiptEncoder;
@@ -103,8 +103,7 @@ class RevocationAfterLossTest {
                     .revokedKeyId(honest.grant().keyId())
                     .proof(proof)
                     .relayKeyId(relay.grant().keyId());
-            byte[] bytes = new byte[wire.finish(new PacketMac(relay.read()))];
-            wire.out().getBytes(0, bytes);
+            byte[] bytes = Counterfeit.underSharedKey(Counterfeit.draftIn(wire), relay.read());
             for (Site site : cluster.sites) {
                 cluster.fabric.deliver(
                         new Datagram(cluster.outside.address(9), cluster.cluster.feedAddress(site.id), bytes), 0);
@@ -130,8 +129,7 @@ class RevocationAfterLossTest {
             }
         });
         wire.begin(new ReceiptEncoder()).revokedKeyId(leaked.grant().keyId());
-        byte[] request = new byte[wire.finish(new PacketMac(ofNodes.read()))];
-        wire.out().getBytes(0, request);
+        byte[] request = Counterfeit.underSharedKey(Counterfeit.draftIn(wire), ofNodes.read());
 
         cluster.fabric.deliver(
                 new Datagram(cluster.cluster.feedAddress(1), cluster.cluster.feedAddress(0), request), 0);

@@ -256,7 +256,7 @@ class RollbackBesideReaderTest extends LossScenario {
                         .session(session.id())
                         .provenCommit(1L << 40)
                         .commitProof(proof[0]);
-                forger.send(session.client(), session.server(), session.mac());
+                forger.send(session.client(), session.server(), session);
             }
         }
 

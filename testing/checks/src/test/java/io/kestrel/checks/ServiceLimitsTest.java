@@ -14,7 +14,6 @@ import io.kestrel.sim.world.Machine;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Roots;
 import io.kestrel.transport.Secret;
@@ -298,7 +297,7 @@ class ServiceLimitsTest {
 
     private void rejectEveryHelloUntil(long endNs) {
         Forger forger = new Forger(rig);
-        PacketMac strangers = new PacketMac(Secret.random(rig.world.random()));
+        Secret strangers = Secret.random(rig.world.random());
         HelloDecoder hello = new HelloDecoder();
         forger.onEach(hello, datagram -> {
             if (rig.world.nowNs() < endNs) {

@@ -85,7 +85,7 @@ class StartAtSeqTest {
                     .kind(From.Kind.SEQ.ordinal())
                     .client(client)
                     .value(5);
-            forger.send(session.client(), session.server(), session.mac());
+            forger.send(session.client(), session.server(), session);
         }
         rig.world.runFor(SECOND);
 

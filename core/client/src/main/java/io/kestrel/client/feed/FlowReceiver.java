@@ -3,8 +3,8 @@ package io.kestrel.client.feed;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.DigestTag;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReceiveWindow;
+import io.kestrel.transport.SessionKey;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ExtractDecoder;
 import io.kestrel.transport.wire.LoanDecoder;
@@ -87,12 +87,12 @@ final class FlowReceiver {
     }
 
     /** Whether the open datagram, of that type and at that offset, has that key's tag of the kind that it claims. */
-    boolean isAuthentic(int type, int offset, PacketMac mac) {
-        if (type != SupplyDecoder.TEMPLATE_ID || !wire.read(supply) || supply.hasDigestTag() == 0) {
-            return wire.bears(mac);
+    boolean isAuthentic(int type, int offset, SessionKey key) {
+        if (key.encrypts() || type != SupplyDecoder.TEMPLATE_ID || !wire.read(supply) || supply.hasDigestTag() == 0) {
+            return wire.authenticate(key);
         }
         digestTag = digestTag == null ? new DigestTag() : digestTag;
-        return digestTag.isOn(wire, offset, mac);
+        return digestTag.isOn(wire, offset, key);
     }
 
     void onSupply(FeedSource source, long nowNs) {

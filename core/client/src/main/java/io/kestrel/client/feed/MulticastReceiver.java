@@ -1,12 +1,14 @@
 package io.kestrel.client.feed;
 
 import io.kestrel.transport.Address;
+import io.kestrel.transport.Encryption;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Secret;
+import io.kestrel.transport.SessionKey;
 import io.kestrel.transport.Socket;
+import io.kestrel.transport.VersionRange;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.GroupHeardEncoder;
 import io.kestrel.transport.wire.GroupInvitationDecoder;
@@ -43,7 +45,7 @@ final class MulticastReceiver implements AutoCloseable {
     private int flowId;
     private long group;
     private long keyId;
-    private PacketMac mac;
+    private SessionKey groupKey;
     private long expiresNs = Long.MIN_VALUE;
 
     /** Null unless it has joined a group. */
@@ -90,7 +92,7 @@ final class MulticastReceiver implements AutoCloseable {
      */
     int poll(long atNs) {
         nowNs = atNs;
-        boolean isInvited = atNs < expiresNs && flow.isOn() && flowId == flow.id() && mac != null;
+        boolean isInvited = atNs < expiresNs && flow.isOn() && flowId == flow.id() && groupKey != null;
         if (socket != null && (!isInvited || joinedGroup != group)) {
             close();
         }
@@ -123,7 +125,8 @@ final class MulticastReceiver implements AutoCloseable {
         Secret secret = key.unwrapGroupKey(wrapped);
         if (secret != null) {
             keyId = invitation.keyId();
-            mac = new PacketMac(secret);
+            int version = invitation.nextNumber() < 0 ? VersionRange.CURRENT.oldest() : Encryption.SINCE_VERSION;
+            groupKey = SessionKey.ofGroupMember(wire, secret, version, invitation.nextNumber());
             hearsUntilNs = Long.MIN_VALUE;
         }
         return secret != null;
@@ -141,7 +144,7 @@ final class MulticastReceiver implements AutoCloseable {
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         if (wire.open(buffer, offset, length) != SupplyDecoder.TEMPLATE_ID
                 || wire.session() != keyId
-                || !wire.bears(mac)
+                || !wire.authenticate(groupKey)
                 || !wire.read(supply)) {
             return;
         }

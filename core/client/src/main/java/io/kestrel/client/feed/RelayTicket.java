@@ -4,8 +4,8 @@ import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Secret;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ReferralDecoder;
@@ -38,7 +38,7 @@ final class RelayTicket {
     long referredNs = Long.MIN_VALUE;
 
     /** What the reader shares with the nodes; null until the source has called itself a relay. */
-    private PacketMac mac;
+    private SharedKey sharedKey;
     /** Null unless it holds a ticket. */
     private Grant relay;
 
@@ -83,19 +83,20 @@ final class RelayTicket {
         }
         handshake.noteIfServerIsTooOld();
         referredNs = nowNs;
-        mac = mac == null ? new PacketMac(key.read()) : mac;
+        sharedKey = sharedKey == null ? new SharedKey(key.read()) : sharedKey;
         ask(referral.relayKeyId(), referral.relayFirstClient(), referral.relayLastClient(), nowNs);
     }
 
     /** Takes the open datagram. Returns true if it holds a ticket for another relay than before, for which the reader must shake hands anew. */
     boolean onTicket(long nowNs) {
-        if (mac == null
+        if (sharedKey == null
                 || !wire.read(answer)
                 || wire.restBytes() != Secret.WRAPPED_BYTES
-                || !wire.bears(mac)
+                || !wire.authenticate(sharedKey)
                 || answer.echoNs() + Feeds.TICKET_LIFETIME_NS <= (relay == null ? nowNs : Math.max(nowNs, expiresNs))) {
             return false;
         }
+        wire.heedVersions();
         expiresNs = answer.echoNs() + Feeds.TICKET_LIFETIME_NS;
         renewalDueNs = answer.echoNs() + RENEW_AFTER_NS;
         if (relay != null
@@ -135,6 +136,6 @@ final class RelayTicket {
                 .lastWriteTopic(grant.writeLimit().lastTopic())
                 .firstClient(grant.firstClient())
                 .lastClient(grant.lastClient());
-        wire.send(socket, address, mac);
+        wire.request(socket, address, sharedKey, nowNs);
     }
 }

@@ -116,7 +116,7 @@ final class SourceListener implements Socket.Listener {
             socket.flush();
         } else if (type == TicketDecoder.TEMPLATE_ID) {
             onTicket(source);
-        } else if (source.session != null && flow.isAuthentic(type, offset, source.session.seal())) {
+        } else if (source.session != null && flow.isAuthentic(type, offset, source.session.key())) {
             switch (type) {
                 case SupplyDecoder.TEMPLATE_ID -> onSupply(source);
                 case LoanDecoder.TEMPLATE_ID -> onLoan(source);

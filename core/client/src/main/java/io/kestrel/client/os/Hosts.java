@@ -5,12 +5,14 @@ import io.kestrel.log.os.BootClock;
 import io.kestrel.log.os.HostMemory;
 import io.kestrel.log.os.KernelTick;
 import io.kestrel.transport.Address;
+import io.kestrel.transport.Encryption;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.os.ForwardingNetwork;
 import io.kestrel.transport.os.ImpairedNetwork;
 import io.kestrel.transport.os.IsolationSwitch;
+import io.kestrel.transport.os.Libcrypto;
 import io.kestrel.transport.os.UdpNetwork;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -57,7 +59,8 @@ public final class Hosts {
                 new HostMemory(sharedMemoryFolder(cluster)),
                 networks,
                 names::current,
-                text -> names.address(Endpoint.parse(text)));
+                text -> names.address(Endpoint.parse(text)),
+                new Encryption(Libcrypto::newCipher, random::nextLong));
     }
 
     /** Every address in that cluster's file. */

@@ -257,7 +257,7 @@ public final class NodeSession {
             if (opened != null) {
                 adopt(opened, nowNs);
             }
-        } else if (type == PieceDecoder.TEMPLATE_ID && session != null && wire.bears(session.seal())) {
+        } else if (type == PieceDecoder.TEMPLATE_ID && session != null && wire.authenticate(session.key())) {
             if (udp.onPiece(nowNs)) {
                 if (udp.isOutTooNarrow()) {
                     wideOut = wideOut == null ? new Ring(memory.allocate(UdpPipe.WIDE_WINDOW_BYTES)) : wideOut;

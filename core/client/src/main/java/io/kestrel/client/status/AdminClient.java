@@ -7,7 +7,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.AdminRequestEncoder;
@@ -64,7 +64,7 @@ public final class AdminClient implements AutoCloseable {
     private final Cluster cluster;
     private final Key key;
     private final AdminChange change;
-    private final PacketMac mac;
+    private final SharedKey sharedKey;
     private final Socket socket;
     private final Wire wire;
     private final long nonce;
@@ -82,9 +82,9 @@ public final class AdminClient implements AutoCloseable {
         this.cluster = cluster;
         this.key = key;
         this.change = change;
-        this.mac = new PacketMac(key.write());
+        this.sharedKey = new SharedKey(key.write());
         this.socket = network.open(0);
-        this.wire = new Wire(Math.min(cluster.settings().datagramBytes(), Wire.USUAL_DATAGRAM_BYTES));
+        this.wire = new Wire(host, Math.min(cluster.settings().datagramBytes(), Wire.USUAL_DATAGRAM_BYTES));
         this.nonce = host.random().nextLong();
         cluster.ids().forEach(id -> exchanges.put(id, new Exchange()));
     }
@@ -146,20 +146,21 @@ public final class AdminClient implements AutoCloseable {
                 .subjectKeyId(change.keyId())
                 .amount(change.amount())
                 .kind((short) (isDone() ? AdminChange.Kind.NOTHING : change.kind()).ordinal());
-        int padding = wire.room();
+        int padding = wire.room() - Wire.SALT_BYTES;
         wire.out().setMemory(wire.extend(padding), padding, (byte) 0);
-        wire.send(socket, cluster.peerAddress(node), mac);
+        wire.request(socket, cluster.peerAddress(node), sharedKey, clock.nanoTime());
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         AdminStateDecoder in = new AdminStateDecoder();
         if (wire.open(buffer, offset, length) != AdminStateDecoder.TEMPLATE_ID
                 || wire.session() != nonce
-                || !wire.bears(mac)
+                || !wire.authenticate(sharedKey)
                 || !wire.read(in)
                 || !exchanges.containsKey(in.node())) {
             return;
         }
+        wire.heedVersions();
         Report report = new Report(
                 in.clusterVersion(),
                 in.nodeVersion(),

@@ -10,7 +10,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ChangeMembersEncoder;
@@ -28,7 +28,7 @@ public final class MemberChangeClient implements AutoCloseable {
     private final MemberDirectory directory;
     private final Key key;
     private final MemberChange change;
-    private final PacketMac mac;
+    private final SharedKey sharedKey;
     private final Socket socket;
     private final Wire wire;
 
@@ -47,9 +47,9 @@ public final class MemberChangeClient implements AutoCloseable {
         this.directory = new MemberDirectory(host, cluster);
         this.key = key;
         this.change = change;
-        this.mac = new PacketMac(key.write());
+        this.sharedKey = new SharedKey(key.write());
         this.socket = network.open(0);
-        this.wire = new Wire(cluster.settings().datagramBytes());
+        this.wire = new Wire(host, cluster.settings().datagramBytes());
         this.nonce = host.random().nextLong();
     }
 
@@ -100,16 +100,17 @@ public final class MemberChangeClient implements AutoCloseable {
         int at = wire.extend(MemberList.MAX_BYTES);
         wire.out().setMemory(at, MemberList.MAX_BYTES, (byte) 0);
         wire.out().putStringWithoutLengthAscii(at, change.endpoint());
-        wire.send(socket, cluster().peerAddress(node), mac);
+        wire.request(socket, cluster().peerAddress(node), sharedKey, clock.nanoTime());
     }
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         MembersDecoder in = new MembersDecoder();
         boolean isAnswer = wire.open(buffer, offset, length) == MembersDecoder.TEMPLATE_ID
                 && cluster().ids().stream().anyMatch(node -> wire.session() == nonce + node)
-                && wire.bears(mac);
+                && wire.authenticate(sharedKey);
         MemberList list = isAnswer ? MemberDirectory.readDatagram(wire, in) : null;
         if (list != null) {
+            wire.heedVersions();
             boolean isFirstChallenge = challengeByNonce.put(in.session(), in.challenge()) == null;
             dueNs = directory.learn(list) || isFirstChallenge ? Long.MIN_VALUE : dueNs;
             verdict = in.verdict() > 0 && in.verdict() < Verdict.values().length

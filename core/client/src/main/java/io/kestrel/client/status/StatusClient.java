@@ -9,8 +9,8 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Rejection;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.VersionProbe;
 import io.kestrel.transport.VersionRange;
@@ -44,7 +44,7 @@ public final class StatusClient implements AutoCloseable {
     private final NanoClock clock;
     private final MemberDirectory directory;
     private final Key key;
-    private final PacketMac mac;
+    private final SharedKey sharedKey;
     private final Socket socket;
     private final Wire wire;
     private final long nonce;
@@ -63,9 +63,9 @@ public final class StatusClient implements AutoCloseable {
         this.clock = host.clock();
         this.directory = new MemberDirectory(host, cluster);
         this.key = key;
-        this.mac = new PacketMac(key.write());
+        this.sharedKey = new SharedKey(key.write());
         this.socket = network.open(0);
-        this.wire = new Wire(cluster.settings().datagramBytes());
+        this.wire = new Wire(host, cluster.settings().datagramBytes());
         this.nonce = host.random().nextLong();
     }
 
@@ -98,7 +98,7 @@ public final class StatusClient implements AutoCloseable {
             int answerBytes = StateDecoder.BLOCK_LENGTH + Counter.values().length * Long.BYTES + SPARE_BYTES;
             int padding = Math.clamp(answerBytes - InquiryEncoder.BLOCK_LENGTH, 0, wire.room());
             wire.out().setMemory(wire.extend(padding), padding, (byte) 0);
-            cluster().ids().forEach(node -> wire.send(socket, cluster().peerAddress(node), mac));
+            cluster().ids().forEach(node -> wire.request(socket, cluster().peerAddress(node), sharedKey, nowNs));
             cluster().ids().forEach(node -> probe(node).onRequest(wire, nowNs));
             socket.flush();
         }
@@ -157,19 +157,23 @@ public final class StatusClient implements AutoCloseable {
                 probe.onRefused(buffer, offset, length);
             }
         }
-        if (type == RejectDecoder.TEMPLATE_ID && wire.session() == nonce && wire.bears(mac)) {
+        if (type == RejectDecoder.TEMPLATE_ID && wire.session() == nonce && wire.authenticate(sharedKey)) {
             RejectDecoder reject = new RejectDecoder();
             isKeyRevoked |= wire.read(reject) && reject.reason() == Rejection.REVOKED.ordinal();
         }
         if (type == MembersDecoder.TEMPLATE_ID
                 && wire.session() == nonce
-                && wire.bears(mac)
+                && wire.authenticate(sharedKey)
                 && directory.learn(MemberDirectory.readDatagram(wire, new MembersDecoder()))) {
             dueNs = Long.MIN_VALUE;
         }
-        if (type != StateDecoder.TEMPLATE_ID || !wire.read(decoder) || decoder.nonce() != nonce || !wire.bears(mac)) {
+        if (type != StateDecoder.TEMPLATE_ID
+                || wire.session() != nonce
+                || !wire.authenticate(sharedKey)
+                || !wire.read(decoder)) {
             return;
         }
+        wire.heedVersions();
         boolean knownRole = decoder.role() >= 0 && decoder.role() < NodeState.Role.values().length;
         if (!knownRole || !cluster().memberList().contains(decoder.node())) {
             return;

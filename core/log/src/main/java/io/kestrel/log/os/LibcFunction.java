@@ -8,6 +8,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
@@ -36,12 +37,19 @@ public record LibcFunction(String name, MethodHandle handle) {
     }
 
     public static LibcFunction named(String name) {
-        return new LibcFunction(name, LINKER.downcallHandle(address(name), SIX_WORDS));
+        return in(LINKER.defaultLookup(), name, false);
     }
 
     /** For a function that returns within nanoseconds and never blocks. Its caller stays a Java thread, which saves about 7 ns. */
     public static LibcFunction critical(String name) {
-        return new LibcFunction(name, LINKER.downcallHandle(address(name), SIX_WORDS, Linker.Option.critical(false)));
+        return in(LINKER.defaultLookup(), name, true);
+    }
+
+    /** A function of any library. */
+    public static LibcFunction in(SymbolLookup library, String name, boolean isCritical) {
+        Linker.Option[] options =
+                isCritical ? new Linker.Option[] {Linker.Option.critical(false)} : new Linker.Option[0];
+        return new LibcFunction(name, LINKER.downcallHandle(library.findOrThrow(name), SIX_WORDS, options));
     }
 
     /** Calls a function that returns a {@code long} or a pointer. Allocates nothing, even when interpreted. */

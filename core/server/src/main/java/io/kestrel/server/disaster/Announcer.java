@@ -112,7 +112,7 @@ final class Announcer {
 
     private void sendTo(int peer) {
         if (peer != node.slot() && node.members().isMember(peer)) {
-            peers.send(node.cluster().peerAddress(peer), peers.announcementMac, peers.challenges.of(peer));
+            peers.send(peer, node.cluster().peerAddress(peer), peers.announcementKey);
         }
     }
 

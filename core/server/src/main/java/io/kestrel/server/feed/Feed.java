@@ -26,10 +26,9 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Session;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
-import io.kestrel.transport.TagBatch;
 import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
@@ -82,7 +81,7 @@ public final class Feed implements Worker {
             BooleanSupplier leads,
             BooleanSupplier hasMetMajority,
             LinkScheduler link,
-            ChunkDigests digests,
+            long busyBytesPerSecond,
             long multicastGroup,
             OutdatedClients outdatedClients,
             ProvenCommit provenCommit) {}
@@ -99,8 +98,6 @@ public final class Feed implements Worker {
     final StrideCache strides;
     final StrideIndexes indexes;
     final LinkScheduler link;
-    /** Null on a node. */
-    final ChunkDigests digests;
 
     /** Null unless this feed multicasts. */
     final MulticastSender multicast;
@@ -112,11 +109,10 @@ public final class Feed implements Worker {
     final ReaderAuth auth;
     final SeekService seekService;
     /** For hints, whose tags mean nothing. */
-    final PacketMac hintMac;
+    final SharedKey hintKey;
 
     final SupplyEncoder supply = new SupplyEncoder();
     final LoanEncoder loan = new LoanEncoder();
-    final TagBatch tags = new TagBatch();
 
     final NanoClock clock;
     private final NanoClock bootClock;
@@ -141,7 +137,7 @@ public final class Feed implements Worker {
     FeedBalancer balancer;
 
     /** What it sent between the last two sweeps. */
-    volatile long bytesPerSecond;
+    private long bytesPerSecond;
 
     private long nowNs;
     private long sweepDueNs;
@@ -175,7 +171,7 @@ public final class Feed implements Worker {
         this.commitTimes = new CommitTimeCache(terms.commitTimes());
         this.nowNs = clock.nanoTime();
         this.sweepDueNs = nowNs;
-        this.wire = new Wire(settings.datagramBytes());
+        this.wire = new Wire(host, settings.datagramBytes());
         wire.begin(supply);
         this.supplyBytes = wire.room();
         this.reader = new StreamReader(terms, station.strideSource, settings.geometry());
@@ -184,7 +180,7 @@ public final class Feed implements Worker {
         this.repairs = new TokenBucket(REPAIR_BYTES_PER_SECOND, BURST_BYTES, nowNs);
         this.feedGroup = station.feedGroup;
         this.link = station.link;
-        this.digests = station.digests;
+
         this.revocationGuard = new RevocationGuard(SharedStream.leaseNs(settings));
         this.seekService = new SeekService(this, archive);
         this.subscriberSessions = new SubscriberSessions(
@@ -193,7 +189,7 @@ public final class Feed implements Worker {
         this.multicast = station.multicastGroup != 0 && feedGroup.isFirst(socket.address())
                 ? new MulticastSender(this, key, station.multicastGroup, host.random(), nowNs)
                 : null;
-        this.hintMac = new PacketMac(feedGroup.cookies.derive("reject"));
+        this.hintKey = new SharedKey(feedGroup.cookies.derive("reject"));
         this.proofs = isRelay() ? null : new CommitProofs(station);
         this.auth = isRelay()
                 ? new RelayAuth(this, station, network.open(0), host.random().nextLong())
@@ -301,7 +297,7 @@ public final class Feed implements Worker {
             if (acceptor.answerProbe(from, buffer, offset, length)) {
                 return;
             }
-            mismatches.onRefused(from, buffer, offset, length, nowNs);
+            mismatches.onRefused(wire, from, buffer, offset, length, nowNs);
         }
         if (balancer == null || !balancer.passOn(type, from, offset, length, nowNs)) {
             dispatch(type, from);
@@ -338,8 +334,8 @@ public final class Feed implements Worker {
     }
 
     private boolean onSessionDatagram(int type, SubscriberSession subscriberSession) {
-        if (subscriberSession == null || !wire.bears(subscriberSession.session.seal())) {
-            return false;
+        if (subscriberSession == null || !wire.authenticate(subscriberSession.session.key())) {
+            return wire.isReplay();
         }
         subscriberSession.heardNs = nowNs;
         if (type == DemandDecoder.TEMPLATE_ID && wire.read(demand)) {
@@ -375,6 +371,11 @@ public final class Feed implements Worker {
         return type == SeekDecoder.TEMPLATE_ID
                 ? seekService.onSeek(subscriberSession, clock.nanoTime())
                 : wire.isFromLaterVersion();
+    }
+
+    /** Whether it sends so much that readers should get longer turns. */
+    boolean isBusy() {
+        return bytesPerSecond > station.busyBytesPerSecond;
     }
 
     boolean multicastsTo(Grant reader) {

@@ -85,7 +85,7 @@ final class FeedBalancer {
         Route route = routes.get(id);
         if (route != null) {
             route.usedNs = nowNs;
-            route.owner.post(from, wire.in(), offset, length);
+            route.owner.post(from, wire.received(), offset, length);
         }
         return route != null;
     }
@@ -130,7 +130,7 @@ final class FeedBalancer {
         if (!mayHandOver
                 || !reader.takesWholeStreamOf(feed.terms.historyId())
                 || feed.seekService.owesAnswerTo(reader)
-                || !feed.wire.bears(session.seal())
+                || !feed.wire.peek(session.key())
                 || !feed.wire.read(demand)
                 || demand.flow() != reader.sender.flow()
                 || demand.received() < 0) {

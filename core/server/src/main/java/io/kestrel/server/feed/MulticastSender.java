@@ -3,11 +3,12 @@ package io.kestrel.server.feed;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.server.link.TrafficClass;
+import io.kestrel.transport.Encryption;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.SendWindow;
+import io.kestrel.transport.SessionKey;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.GroupHeardDecoder;
 import io.kestrel.transport.wire.GroupInvitationEncoder;
@@ -71,7 +72,7 @@ final class MulticastSender {
     private final GroupHeardDecoder heard = new GroupHeardDecoder();
 
     private Secret key;
-    private PacketMac mac;
+    private SessionKey groupKey;
     private long keyId;
     private long history;
     private long streamId;
@@ -124,6 +125,7 @@ final class MulticastSender {
                 .flow(reader.sender.flow())
                 .group(address)
                 .keyId(keyId)
+                .nextNumber(groupKey.encrypts() ? groupKey.nextNumber() : -1)
                 .echoNs(echoNs);
         wire.out().putBytes(wire.extend(Secret.WRAPPED_BYTES), member.wrappedKey);
         reader.session.send(wire, feed.socket);
@@ -197,20 +199,15 @@ final class MulticastSender {
         return bytes;
     }
 
-    /** For each of the feed's sweeps. A revoked relay must not keep a key with which it could forge the others' stream. */
+    /** For each of the feed's sweeps. */
     void sweep() {
-        for (LongHashSet.LongIterator invited = invitedKeyIds.iterator(); invited.hasNext(); ) {
-            if (feed.subscriberSessions.isRevoked(invited.nextValue())) {
-                renewKey();
-                break;
-            }
-        }
+        renewKeyIfOutdated();
         // A node that has lost its standing has withdrawn the stream, and must not draw relays to the group.
         if (hasMembers() && !invitedKeyIds.isEmpty() && feed.terms.commit() > 0) {
             wire.begin(feed.supply).session(keyId).position(BEACON_POSITION);
             int paddingBytes = wire.room();
             wire.out().setMemory(wire.extend(paddingBytes), paddingBytes, (byte) 0);
-            wire.send(feed.socket, address, mac);
+            wire.send(feed.socket, address, groupKey);
             feed.socket.flush();
         }
     }
@@ -267,7 +264,7 @@ final class MulticastSender {
                     || isKeyOutdated()) {
                 break;
             }
-            wire.send(feed.socket, address, mac);
+            wire.send(feed.socket, address, groupKey);
             position += bytes;
         }
         feed.counters.add(Counter.MULTICAST_BYTES_SENT, position - from);
@@ -276,11 +273,18 @@ final class MulticastSender {
 
     /** A key is for one history of one stream, so a datagram that is replayed can only repeat the right bytes. */
     private boolean isKeyOutdated() {
-        return history != feed.terms.historyId() || streamId != feed.terms.streamId();
+        return history != feed.terms.historyId()
+                || streamId != feed.terms.streamId()
+                || (!groupKey.encrypts() && wire.oldestVersion() >= Encryption.SINCE_VERSION);
     }
 
+    /** A turn calls this after the commit position was read, so a revoked relay has no key to anything that follows its revocation. */
     private void renewKeyIfOutdated() {
-        if (isKeyOutdated()) {
+        boolean isKnownToRevoked = false;
+        for (LongHashSet.LongIterator invited = invitedKeyIds.iterator(); invited.hasNext(); ) {
+            isKnownToRevoked |= feed.subscriberSessions.isRevoked(invited.nextValue());
+        }
+        if (isKnownToRevoked || isKeyOutdated()) {
             renewKey();
         }
     }
@@ -289,7 +293,8 @@ final class MulticastSender {
         history = feed.terms.historyId();
         streamId = feed.terms.streamId();
         key = Secret.random(random);
-        mac = new PacketMac(key);
+        // Until the raise, relays of version 8 may be in the group.
+        groupKey = SessionKey.ofGroupSender(wire, key, wire.oldestVersion());
         keyId = random.nextLong() | 1;
         sent = 0;
         invitedKeyIds.clear();

@@ -4,11 +4,11 @@ import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.server.runtime.OutdatedClients;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReadLimit;
 import io.kestrel.transport.Rejection;
 import io.kestrel.transport.Secret;
 import io.kestrel.transport.Session;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.WriteLimit;
 import io.kestrel.transport.wire.ReceiptDecoder;
@@ -41,15 +41,15 @@ final class NodeAuth implements ReaderAuth {
 
     /** What has been derived for one key: about 2 KB, and 130 bytes for each ticket. */
     private static final class Issued {
-        final PacketMac mac;
+        final SharedKey sharedKey;
         final long pass;
         /** By relay, the oldest first. */
         final SequencedMap<Grant, byte[]> tickets = new LinkedHashMap<>(2);
 
         long usedNs;
 
-        Issued(PacketMac mac, long pass) {
-            this.mac = mac;
+        Issued(SharedKey sharedKey, long pass) {
+            this.sharedKey = sharedKey;
             this.pass = pass;
         }
     }
@@ -117,14 +117,15 @@ final class NodeAuth implements ReaderAuth {
         }
         Grant relay = new Grant(in.relayKeyId(), Grant.Role.RELAY, in.relayFirstClient(), in.relayLastClient());
         Issued issued = cache.get(relay);
-        PacketMac mac =
-                issued != null ? issued.mac : new PacketMac(nodeKey.issue(relay).read());
-        if (!wire.bears(mac)) {
+        SharedKey sharedKey = issued != null
+                ? issued.sharedKey
+                : new SharedKey(nodeKey.issue(relay).read());
+        if (!wire.authenticate(sharedKey)) {
             return false;
         }
-        use(relay, issued, mac, nowNs);
+        use(relay, issued, sharedKey, nowNs);
         if (in.ticketWord() != 0) {
-            return onTicketCheck(in, relay, from, mac, nowNs);
+            return onTicketCheck(in, relay, from, sharedKey, nowNs);
         }
         long keyId = in.revokedKeyId();
         long proof = nodeKey.roots().of(relay.keyId()).derive("revoked", keyId).firstWord() | 1;
@@ -137,13 +138,13 @@ final class NodeAuth implements ReaderAuth {
                     .revokedKeyId(keyId)
                     .proof(proof)
                     .isAnswer(Wire.flag(true));
-            wire.send(feed.socket, from, mac);
+            wire.reply(feed.socket, from, sharedKey);
         }
         return true;
     }
 
     /** See {@link RetiredKeys}. A node that is out of touch may have an old key itself, and so says nothing. */
-    private boolean onTicketCheck(ReceiptDecoder in, Grant relay, long from, PacketMac mac, long nowNs) {
+    private boolean onTicketCheck(ReceiptDecoder in, Grant relay, long from, SharedKey sharedKey, long nowNs) {
         ReadLimit limit = new ReadLimit(in.firstTopic(), in.endTopic(), in.hasOwnClients() != 0);
         Grant reader = Grant.decode(
                 in.keyId(),
@@ -167,7 +168,7 @@ final class NodeAuth implements ReaderAuth {
                 .session(in.session())
                 .isAnswer(Wire.flag(true))
                 .ticketVerdict(isStillIssued ? RetiredKeys.STILL_ISSUED : RetiredKeys.RETIRED);
-        wire.send(feed.socket, from, mac);
+        wire.reply(feed.socket, from, sharedKey);
         return true;
     }
 
@@ -188,20 +189,20 @@ final class NodeAuth implements ReaderAuth {
         Grant relay = new Grant(
                 request.relayKeyId(), Grant.Role.RELAY, request.relayFirstClient(), request.relayLastClient());
         Issued issued = cache.get(reader);
-        PacketMac mac = issued != null
-                ? issued.mac
-                : new PacketMac(nodeKey.issue(reader).read());
-        if (request.clusterId() != nodeKey.clusterId() || !wire.bears(mac)) {
+        SharedKey sharedKey = issued != null
+                ? issued.sharedKey
+                : new SharedKey(nodeKey.issue(reader).read());
+        if (request.clusterId() != nodeKey.clusterId() || !wire.authenticate(sharedKey)) {
             reject(
                     from,
                     request.clusterId() != nodeKey.clusterId() ? Rejection.OTHER_CLUSTER : Rejection.BAD_KEY,
-                    feed.hintMac);
+                    feed.hintKey);
             return false;
         }
-        issued = use(reader, issued, mac, nowNs);
+        issued = use(reader, issued, sharedKey, nowNs);
         Rejection rejection = screen(reader, relay);
         if (rejection != null) {
-            reject(from, rejection, mac);
+            reject(from, rejection, sharedKey);
         } else {
             outdated.onTicket(reader, from, wire.commonVersion(), nowNs);
             send(from, relay, issued, ticket(reader, relay, issued));
@@ -222,8 +223,8 @@ final class NodeAuth implements ReaderAuth {
     }
 
     /** For a request that bore the seal. {@code cached} may be null. */
-    private Issued use(Grant grant, Issued cached, PacketMac mac, long nowNs) {
-        Issued issued = cached != null ? cached : new Issued(mac, passFor(grant));
+    private Issued use(Grant grant, Issued cached, SharedKey sharedKey, long nowNs) {
+        Issued issued = cached != null ? cached : new Issued(sharedKey, passFor(grant));
         issued.usedNs = nowNs;
         while (cached == null && !cache.isEmpty() && nowNs - cache.firstEntry().getValue().usedNs > UNUSED_NS) {
             cachedTickets -= cache.pollFirstEntry().getValue().tickets.size();
@@ -261,11 +262,11 @@ final class NodeAuth implements ReaderAuth {
                 .relayLastClient(relay.lastClient())
                 .pass(issued.pass);
         wire.out().putBytes(wire.extend(ticket.length), ticket);
-        wire.send(feed.socket, to, issued.mac);
+        wire.reply(feed.socket, to, issued.sharedKey);
     }
 
-    private void reject(long to, Rejection rejection, PacketMac mac) {
+    private void reject(long to, Rejection rejection, SharedKey sharedKey) {
         wire.begin(new RejectEncoder()).session(request.session()).reason(rejection.ordinal());
-        wire.send(feed.socket, to, mac);
+        wire.reply(feed.socket, to, sharedKey);
     }
 }

@@ -3,19 +3,13 @@ package io.kestrel.server.feed;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.TimeUnit;
 
 /** A relay's feeds, as seen by the one thread that fills its term buffers. */
 public final class RelayFeeds {
-    /** Only bytes that arrive while digests are on get one, so a lull must not turn them off before the next burst. */
-    private static final long DIGESTS_LINGER_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final Feed[] feeds;
-    private final long digestBytesPerSecond;
-    private long digestsUntilNs = Long.MIN_VALUE;
 
-    public RelayFeeds(List<Feed> feeds, long digestBytesPerSecond) {
-        this.digestBytesPerSecond = digestBytesPerSecond;
+    public RelayFeeds(List<Feed> feeds) {
         this.feeds = feeds.toArray(Feed[]::new);
         FeedBalancer[] group = new FeedBalancer[feeds.size() > 1 ? feeds.size() : 0];
         ConcurrentMap<Long, FeedBalancer> owners = new ConcurrentHashMap<>();
@@ -33,23 +27,6 @@ public final class RelayFeeds {
             }
         }
         return false;
-    }
-
-    /** The term buffers start again, at any position. */
-    public void onRestart() {
-        feeds[0].digests.clear();
-    }
-
-    /** That range has been verified, and is about to be published. */
-    public void beforePublishing(long from, long to, long nowNs) {
-        for (Feed feed : feeds) {
-            digestsUntilNs = feed.bytesPerSecond > digestBytesPerSecond ? nowNs + DIGESTS_LINGER_NS : digestsUntilNs;
-        }
-        if (nowNs < digestsUntilNs) {
-            feeds[0].digests.extend(from, to);
-        } else {
-            feeds[0].digests.clear();
-        }
     }
 
     public void onPublished() {

@@ -3,9 +3,9 @@ package io.kestrel.server.feed;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.Roots;
 import io.kestrel.transport.Secret;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ReceiptDecoder;
@@ -59,7 +59,7 @@ final class RetiredKeys {
 
     private final Grant relay;
     private final FreshTickets fresh;
-    private final PacketMac mac;
+    private final SharedKey sharedKey;
     private final Wire wire;
     private final Socket socket;
     private final Map<Grant, Shown> byReader = new HashMap<>();
@@ -80,7 +80,7 @@ final class RetiredKeys {
     RetiredKeys(Key key, FreshTickets fresh, Wire wire, Socket socket, long nonce) {
         this.fresh = fresh;
         this.relay = key.grant();
-        this.mac = new PacketMac(key.read());
+        this.sharedKey = new SharedKey(key.read());
         this.wire = wire;
         this.socket = socket;
         this.nextRequest = nonce;
@@ -153,7 +153,7 @@ final class RetiredKeys {
     /** Takes the open datagram, and returns false unless it answers one of these checks. */
     boolean onReceipt(long nowNs) {
         Shown shown = byRequest.get(wire.session());
-        if (shown == null || !wire.read(in) || in.ticketVerdict() <= 0 || !wire.bears(mac)) {
+        if (shown == null || !wire.read(in) || in.ticketVerdict() <= 0 || !wire.authenticate(sharedKey)) {
             return false;
         }
         shown.isRefused = in.ticketVerdict() == RETIRED;
@@ -215,7 +215,7 @@ final class RetiredKeys {
                 .isWriteLimited(Wire.flag(reader.writeLimit().isLimited()))
                 .firstWriteTopic(reader.writeLimit().firstTopic())
                 .lastWriteTopic(reader.writeLimit().lastTopic());
-        wire.send(socket, source, mac);
+        wire.request(socket, source, sharedKey);
         socket.flush();
     }
 }

@@ -3,7 +3,7 @@ package io.kestrel.server.feed;
 import io.kestrel.consensus.RevokedKeys;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ReceiptDecoder;
@@ -24,7 +24,7 @@ final class RevocationReceipts {
     private static final int PER_ROUND = 32;
 
     private final Grant relay;
-    private final PacketMac mac;
+    private final SharedKey sharedKey;
     private final RevokedKeys revoked;
     private final Supplier<List<Long>> nodeFeeds;
     private final Wire wire;
@@ -42,7 +42,7 @@ final class RevocationReceipts {
     RevocationReceipts(
             Key key, RevokedKeys revoked, Supplier<List<Long>> nodeFeeds, Wire wire, Socket socket, long nonce) {
         this.relay = key.grant();
-        this.mac = new PacketMac(key.read());
+        this.sharedKey = new SharedKey(key.read());
         this.revoked = revoked;
         this.nodeFeeds = nodeFeeds;
         this.wire = wire;
@@ -72,7 +72,10 @@ final class RevocationReceipts {
 
     /** Takes the open datagram, and returns false unless it is an answer to this relay. */
     boolean onReceipt() {
-        if (!wire.read(in) || in.isAnswer() == 0 || in.session() != (nonce ^ in.revokedKeyId()) || !wire.bears(mac)) {
+        if (!wire.read(in)
+                || in.isAnswer() == 0
+                || in.session() != (nonce ^ in.revokedKeyId())
+                || !wire.authenticate(sharedKey)) {
             return false;
         }
         if (in.proof() != NO_PROOF) {
@@ -89,6 +92,6 @@ final class RevocationReceipts {
                 .relayKeyId(relay.keyId())
                 .relayFirstClient(relay.firstClient())
                 .relayLastClient(relay.lastClient());
-        wire.send(socket, to, mac);
+        wire.request(socket, to, sharedKey);
     }
 }

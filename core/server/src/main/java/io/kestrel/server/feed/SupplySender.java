@@ -4,14 +4,11 @@ import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Filter;
 import io.kestrel.server.replay.StrideCache;
-import io.kestrel.transport.DigestTag;
 import io.kestrel.transport.Extracts;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.SendWindow;
 import io.kestrel.transport.Session;
-import io.kestrel.transport.TagBatch;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.DemandDecoder;
 
@@ -20,17 +17,15 @@ import io.kestrel.transport.wire.DemandDecoder;
  * {@link SubscriberSession} decides when, and how much.
  */
 final class SupplySender implements SendWindow.Source {
-    /** A shorter turn would waste too much of the link on the half chunk that it repeats on average. */
-    private static final int MIN_CHUNKS = 6;
 
-    /** For a relay that is so busy that it shares digests. Each turn wakes the reader, and draws a status from it. */
+    /** For a relay that is busy. Each turn wakes the reader, and draws a status from it. */
     private static final int LONG_TURN_BYTES = 4 * SubscriberSession.TURN_BYTES;
 
     private final Feed feed;
     private final Session session;
     private final SendWindow sendWindow;
     private final boolean isPeer;
-    private final boolean takesChunks;
+
     private int flow;
     /** The ID of the history whose bytes the reader expects. */
     private long history;
@@ -54,9 +49,6 @@ final class SupplySender implements SendWindow.Source {
         this.sendWindow = sendWindow;
         this.isPeer = session.grant().role() == Grant.Role.NODE;
         this.strides = feed.strides.ticket(session.grant());
-        this.takesChunks = feed.digests != null
-                && session.datagramBytes() == feed.wire.datagramBytes()
-                && MIN_CHUNKS * feed.supplyBytes <= SubscriberSession.TURN_BYTES;
     }
 
     int flow() {
@@ -101,11 +93,7 @@ final class SupplySender implements SendWindow.Source {
 
     /** Sends one turn's new bytes from before {@code end}, and returns how many went. */
     int advance(long end, int maxBytes) {
-        long position = sendWindow.sent();
-        boolean isLong = takesChunks && feed.digests.covers(position, position + SubscriberSession.TURN_BYTES);
-        long fullEnd = position + (isLong ? LONG_TURN_BYTES : SubscriberSession.TURN_BYTES);
-        // A full turn ends with a chunk, so that the next repeats nothing.
-        int turnBytes = (int) Math.min(maxBytes, (takesChunks ? feed.digests.chunkStart(fullEnd) : fullEnd) - position);
+        int turnBytes = Math.min(maxBytes, feed.isBusy() ? LONG_TURN_BYTES : SubscriberSession.TURN_BYTES);
         return isFiltered ? advanceFiltered(end, turnBytes) : sendWindow.advance(end, turnBytes, this);
     }
 
@@ -136,10 +124,7 @@ final class SupplySender implements SendWindow.Source {
             return sendFiltered(position, maxBytes);
         }
         CommitTimes.Sample committed = feed.commitTimes.covering(position);
-        int chunkedBytes = sendChunks(position, Math.min(position + maxBytes, committed.end), committed.timeNs);
-        if (chunkedBytes > 0) {
-            return chunkedBytes;
-        }
+
         Wire wire = beginSupply(position, false, committed.timeNs);
         int room = wire.roomWithin(session.datagramBytes());
         // Repairs and probes of the path go one datagram at a time, as the window counts them so.
@@ -175,43 +160,6 @@ final class SupplySender implements SendWindow.Source {
     /** In this order, because the replicated state knows of a revocation before anything after it is published. */
     private boolean mayHave(long end) {
         return end <= feed.terms.commit() && !feed.subscriberSessions.isRevoked(session.grant());
-    }
-
-    /**
-     * Sends new bytes as whole chunks, whose digests all readers share, and returns how far that got beyond {@code position}; or 0 if it cannot.
-     * The first chunk may repeat what the reader has, because a short datagram would make the kernel send the rest as a second message.
-     */
-    private int sendChunks(long position, long limit, long committedNs) {
-        if (!takesChunks || position != sendWindow.sent()) {
-            return 0;
-        }
-        ChunkDigests digests = feed.digests;
-        long start = digests.chunkStart(position);
-        long end = digests.chunkStart(Math.min(limit, start + (long) TagBatch.CAPACITY * digests.chunkBytes));
-        if (limit - position < (long) MIN_CHUNKS * digests.chunkBytes || !digests.covers(start, end) || !mayHave(end)) {
-            return 0;
-        }
-        Wire wire = beginSupply(start, false, committedNs);
-        feed.supply.hasDigestTag(Wire.flag(true));
-        int trailingAt = wire.extend(DigestTag.DIGEST_BYTES);
-        feed.tags.begin(session.seal());
-        for (long chunk = start; chunk < end; chunk += digests.chunkBytes) {
-            feed.supply.position(chunk);
-            digests.copyDigest(chunk, wire.out(), trailingAt);
-            feed.tags.add(wire);
-        }
-        feed.tags.finish();
-        int tagAt = trailingAt + digests.chunkBytes;
-        for (int datagram = 0; start < end; start += digests.chunkBytes) {
-            feed.supply.position(start);
-            feed.tags.putTag(datagram++, wire.out(), tagAt);
-            if (!feed.terms.copy(start, wire.out(), trailingAt, digests.chunkBytes)
-                    || history != feed.terms.historyId()) {
-                break;
-            }
-            feed.socket.send(session.address(), wire.out(), 0, tagAt + PacketMac.TAG_BYTES);
-        }
-        return (int) Math.max(0, start - position);
     }
 
     /** A filtered reader's turn is measured in what its datagrams hold, which this returns, and not in how much of the stream they cover. */

@@ -76,7 +76,7 @@ public final class Forwarder implements Worker, AutoCloseable {
         this.key = key;
         this.network = network;
         this.socket = network.open(0);
-        this.wire = new Wire(cluster.get().settings().datagramBytes());
+        this.wire = new Wire(host, cluster.get().settings().datagramBytes());
         this.windowBytes = cluster.get().settings().sessionWindowBytes();
         this.inbox = host.memory().openInbox(Cluster.inboxName(relayAddress), TunnelRegion.bytes(windowBytes));
         this.busyNs = host.clock().nanoTime();

@@ -81,7 +81,7 @@ public final class Lane implements Worker, AutoCloseable {
         this.sequencerPipe = sequencerPipe;
         this.coreNetwork = coreNetwork;
         this.presence = new PresenceReceiver(coreNetwork, directory.succession);
-        this.wire = new Wire(node.settings().datagramBytes());
+        this.wire = new Wire(node.host(), node.settings().datagramBytes());
         long address = node.cluster().laneAddress(node.id(), index);
         this.socket = node.open(sequencerPipe.laneNetwork, address);
         sequencerPipe.laneNetwork.prepareForBursts();
@@ -201,7 +201,7 @@ public final class Lane implements Worker, AutoCloseable {
             if (acceptor.answerProbe(from, buffer, offset, length)) {
                 return;
             }
-            mismatches.onRefused(from, buffer, offset, length, nowNs);
+            mismatches.onRefused(wire, from, buffer, offset, length, nowNs);
         }
         boolean understood = type == HelloDecoder.TEMPLATE_ID
                 ? acceptor.onHello(from, nowNs)
@@ -214,12 +214,12 @@ public final class Lane implements Worker, AutoCloseable {
     private PublisherSession senderOf(int type) {
         PublisherSession ended =
                 type == PresenceDecoder.TEMPLATE_ID ? publisherSessions.departed(wire.session()) : null;
-        return ended != null && wire.bears(ended.session.seal()) ? ended : publisherSessions.get(wire.session());
+        return ended != null && wire.authenticate(ended.session.key()) ? ended : publisherSessions.get(wire.session());
     }
 
     private boolean onSessionDatagram(int type, PublisherSession publisherSession) {
-        if (publisherSession == null || !wire.bears(publisherSession.session.seal())) {
-            return false;
+        if (publisherSession == null || !wire.authenticate(publisherSession.session.key())) {
+            return wire.isReplay();
         }
         if (type == ByeDecoder.TEMPLATE_ID) {
             publisherSessions.close(publisherSession);

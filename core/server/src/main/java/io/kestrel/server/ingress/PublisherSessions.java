@@ -266,7 +266,11 @@ final class PublisherSessions implements Acceptor.Sessions {
             }
         }
         sweptNs = nowNs;
-        closeIf(session -> session.silenceNs > Feeds.SESSION_TIMEOUT_NS || session.isReplaced, nowNs);
+        closeIf(
+                session -> session.silenceNs > Feeds.SESSION_TIMEOUT_NS
+                        || session.isReplaced
+                        || session.session.version() < lane.wire.oldestVersion(),
+                nowNs);
         forgetDrained();
         departed.sweep(nowNs);
         String trouble = inbox == null ? null : inbox.trouble();

@@ -14,7 +14,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.AccountDecoder;
@@ -30,7 +30,7 @@ import org.agrona.concurrent.NanoClock;
 public final class ArchiveStatusClient {
     private final MemberDirectory directory;
     private final Key key;
-    private final PacketMac mac;
+    private final SharedKey sharedKey;
     private final Socket socket;
     private final Wire wire;
     private final Consumer<ArchiveStatus> listener;
@@ -60,9 +60,9 @@ public final class ArchiveStatusClient {
         Cluster cluster = directory.cluster();
         this.directory = directory;
         this.key = key;
-        this.mac = mac(key, cluster);
+        this.sharedKey = sharedKey(key, cluster);
         this.socket = network.open(0);
-        this.wire = new Wire(cluster.settings().datagramBytes());
+        this.wire = new Wire(host, cluster.settings().datagramBytes());
         this.listener = listener;
         this.nonce = host.random().nextLong() >>> 2;
         this.answered = new long[MemberList.SLOTS];
@@ -74,11 +74,12 @@ public final class ArchiveStatusClient {
     }
 
     /** The nodes' own depends on {@code segment}, so that none takes in the seals of segments of another size. */
-    static PacketMac mac(Key key, Cluster cluster) {
+    static SharedKey sharedKey(Key key, Cluster cluster) {
         return key.grant().role() == Grant.Role.NODE
                 ? key.roots()
-                        .mac(root -> root.derive("accounts", cluster.settings().segmentBytes()))
-                : new PacketMac(key.write());
+                        .sharedKey(root ->
+                                root.derive("accounts", cluster.settings().segmentBytes()))
+                : new SharedKey(key.write());
     }
 
     /** Asks every node but one, which may be -1. Nothing is sent again. */
@@ -120,10 +121,19 @@ public final class ArchiveStatusClient {
         Cluster cluster = directory.cluster();
         for (int node : storeBefore > 0 ? cluster.memberList().voterIds() : askedIds()) {
             if (node != except) {
-                wire.send(socket, cluster.notaryAddress(node), mac);
+                request(cluster.notaryAddress(node));
             }
         }
         socket.flush();
+    }
+
+    /** A node knows from its peers' greetings whether any is of version 8. */
+    private void request(long address) {
+        if (key.grant().role() == Grant.Role.NODE) {
+            wire.request(socket, address, sharedKey);
+        } else {
+            wire.request(socket, address, sharedKey, clock.nanoTime());
+        }
     }
 
     /** From now on, no answer to an earlier query counts. */
@@ -172,8 +182,8 @@ public final class ArchiveStatusClient {
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         if (wire.open(buffer, offset, length) != AccountDecoder.TEMPLATE_ID
-                || !wire.read(account)
-                || !wire.bears(mac)) {
+                || !wire.authenticate(sharedKey)
+                || !wire.read(account)) {
             return;
         }
         int node = account.node();
@@ -182,6 +192,9 @@ public final class ArchiveStatusClient {
             return;
         }
         answered[slot] = account.nonce();
+        if (key.grant().role() != Grant.Role.NODE) {
+            wire.heedVersions();
+        }
         listener.accept(new ArchiveStatus(
                 node,
                 account.leads() != 0,

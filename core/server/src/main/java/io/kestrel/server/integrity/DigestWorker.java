@@ -22,7 +22,7 @@ import io.kestrel.server.tiering.TailSchedule;
 import io.kestrel.server.tiering.UploadLease;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
@@ -76,7 +76,7 @@ public final class DigestWorker implements Worker {
     private final SegmentDigester digester;
     private final Socket socket;
     private final Wire wire;
-    private final PacketMac peerMac;
+    private final SharedKey peerKey;
     private final ArchiveStatusClient statusClient;
     private final PrefixCheck prefixes;
     private final RangeResponder ranges;
@@ -102,8 +102,8 @@ public final class DigestWorker implements Worker {
         this.digester = parts.digester;
         this.history = parts.storage.history().id();
         this.socket = network.open(node.cluster().notaryAddress(node.id()));
-        this.wire = new Wire(node.settings().datagramBytes());
-        this.peerMac = ArchiveStatusClient.mac(node.key(), node.cluster());
+        this.wire = new Wire(node.host(), node.settings().datagramBytes());
+        this.peerKey = ArchiveStatusClient.sharedKey(node.key(), node.cluster());
         this.statusClient =
                 new ArchiveStatusClient(node.host(), network, node.directory(), node.key(), this::onAccount);
         statusClient.includeStandbys();
@@ -262,9 +262,9 @@ public final class DigestWorker implements Worker {
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
-        if (type == RangeQueryDecoder.TEMPLATE_ID && wire.read(rangeQuery) && wire.bears(peerMac)) {
+        if (type == RangeQueryDecoder.TEMPLATE_ID && wire.authenticate(peerKey) && wire.read(rangeQuery)) {
             if (ranges.answer(rangeQuery, wire)) {
-                wire.send(socket, from, peerMac);
+                wire.reply(socket, from, peerKey);
                 socket.flush();
             }
             return;
@@ -277,16 +277,16 @@ public final class DigestWorker implements Worker {
                 && query.clusterId() == node.cluster().id();
         Grant grant =
                 wellFormed ? Grant.decode(query.keyId(), query.role(), query.firstClient(), query.lastClient()) : null;
-        PacketMac mac = grant == null ? null : macOf(grant);
-        if (mac == null || !wire.bears(mac)) {
+        SharedKey sharedKey = grant == null ? null : keyOf(grant);
+        if (sharedKey == null || !wire.authenticate(sharedKey) || !wire.read(query)) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
 
-        } else if ((!isRecovering() || (mac == peerMac && query.wantsOnlySeal() > 0))
+        } else if ((!isRecovering() || (sharedKey == peerKey && query.wantsOnlySeal() > 0))
                 && !StreamId.differ(query.streamId(), parts.storage.terms.streamId())) {
             takeOrder(grant);
             if (!DiskRereads.isTicket(query.segment())
                     || (grant.mayReadEverything() && parts.rereads.redeem(query.segment()))) {
-                answer(from, mac);
+                answer(from, sharedKey);
             }
         }
     }
@@ -311,12 +311,12 @@ public final class DigestWorker implements Worker {
         }
     }
 
-    private PacketMac macOf(Grant grant) {
+    private SharedKey keyOf(Grant grant) {
         if (grant.role() == Grant.Role.NODE) {
-            return peerMac;
+            return peerKey;
         }
         boolean allowed = grant.maySubscribe() && !parts.storage.replicatedState.isRevoked(grant.keyId());
-        return allowed ? new PacketMac(node.key().issue(grant).write()) : null;
+        return allowed ? new SharedKey(node.key().issue(grant).write()) : null;
     }
 
     /** Peers choose where to copy from by this, so a node that has lost its first files must not claim them. */
@@ -325,12 +325,12 @@ public final class DigestWorker implements Worker {
         return first == Long.MAX_VALUE ? parts.storage.segments.oldest() : first;
     }
 
-    private void answer(long to, PacketMac mac) {
+    private void answer(long to, SharedKey sharedKey) {
         ColdTier tier = parts.tier;
         SegmentDigest imprint = query.segment() > digester.frontier() ? null : digester.get(query.segment());
         boolean isCold =
                 tier != null && query.segment() >= tier.start() && query.segment() < parts.storage.segments.oldest();
-        if (imprint == null && isCold && mac != peerMac) {
+        if (imprint == null && isCold && sharedKey != peerKey) {
             imprint = parts.storedSeals.take(query.segment());
         }
         imprint = imprint == null ? digester.last() : imprint;
@@ -338,13 +338,13 @@ public final class DigestWorker implements Worker {
         imprint = imprint != null && isRecovering() && imprint.end() > parts.writer.durable() ? null : imprint;
         ExpiryOrder order = parts.expiryRule.order();
         ArchiveStatus.Confirmation confirmation = parts.tail.confirmation();
-        LogPrefix prefix = prefixes.upTo(mac == peerMac ? query.prefixEnd() : 0);
+        LogPrefix prefix = prefixes.upTo(sharedKey == peerKey ? query.prefixEnd() : 0);
         wire.begin(account)
                 .prefixEnd(prefix.end())
                 .prefixChecksum(prefix.checksum())
                 .nonce(query.nonce())
                 .asked(query.segment())
-                .oldest(mac == peerMac ? firstHeld() : parts.storage.segments.oldest())
+                .oldest(sharedKey == peerKey ? firstHeld() : parts.storage.segments.oldest())
                 .commit(parts.storage.terms.commit())
                 .agreedEnd(parts.agreedEnd())
                 .expiredEnd(parts.storage.segments.expiry().end())
@@ -376,6 +376,6 @@ public final class DigestWorker implements Worker {
         if (imprint != null) {
             imprint.write(account.buffer(), account.offset() + AccountEncoder.imprintEncodingOffset());
         }
-        wire.send(socket, to, mac);
+        wire.reply(socket, to, sharedKey);
     }
 }

@@ -8,7 +8,7 @@ import io.kestrel.server.retention.LogPrefix;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.StoredRanges;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.RangeDigestDecoder;
@@ -278,7 +278,7 @@ final class RangeVote {
     private final RangeHasher hasher;
     private final PrefixCheck prefixes;
     private final Wire wire;
-    private final PacketMac mac;
+    private final SharedKey sharedKey;
     private final Socket.Listener receiver = this::onDatagram;
     private final RangeQueryEncoder query = new RangeQueryEncoder();
     private final RangeDigestDecoder answer = new RangeDigestDecoder();
@@ -300,8 +300,8 @@ final class RangeVote {
         this.storage = storage;
         this.hasher = new RangeHasher(node, network, storage, storage::loadedEnd);
         this.prefixes = new PrefixCheck(hasher);
-        this.wire = new Wire(node.settings().datagramBytes());
-        this.mac = ArchiveStatusClient.mac(node.key(), node.cluster());
+        this.wire = new Wire(node.host(), node.settings().datagramBytes());
+        this.sharedKey = ArchiveStatusClient.sharedKey(node.key(), node.cluster());
     }
 
     /**
@@ -368,7 +368,7 @@ final class RangeVote {
                 .prefixEnd(tally.hasDiffered ? storage.knownCommit() : 0);
         for (int peer = 0; peer < Membership.SLOTS; peer++) {
             if (isAsked(peer) && tally.findings.get(peer) != Finding.SAME) {
-                wire.send(socket, node.cluster().notaryAddress(peer), mac);
+                wire.request(socket, node.cluster().notaryAddress(peer), sharedKey);
             }
             if (tally.questions == WAITS_MS.length && isAsked(peer) && tally.isUndecided(peer)) {
                 silent.set(peer);
@@ -385,8 +385,8 @@ final class RangeVote {
 
     private void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         if (wire.open(buffer, offset, length) != RangeDigestDecoder.TEMPLATE_ID
+                || !wire.authenticate(sharedKey)
                 || !wire.read(answer)
-                || !wire.bears(mac)
                 || !isAsked(node.members().slotOfId(answer.node()))
                 || answer.node() == node.id()) {
             return;

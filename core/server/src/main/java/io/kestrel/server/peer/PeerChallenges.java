@@ -4,9 +4,13 @@ import io.kestrel.consensus.Membership;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.Encryption;
 import io.kestrel.transport.ReplayWindow;
+import io.kestrel.transport.SharedKey;
+import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -27,6 +31,7 @@ public final class PeerChallenges {
     private final long offset;
     private final long lifeNs;
     private final AtomicLongArray ofPeers;
+    private final AtomicIntegerArray versions = new AtomicIntegerArray(Membership.SLOTS);
 
     PeerChallenges(NodeContext node) {
         this.counters = node.counters();
@@ -66,11 +71,23 @@ public final class PeerChallenges {
     }
 
     /** The challenge that datagrams to that peer echo; 0 until it has sent one. */
-    public long of(int peer) {
+    long of(int peer) {
         return ofPeers.getOpaque(peer);
     }
 
-    void hold(int peer, long challenge) {
+    /** The newest wire version that this node and that peer both speak; 0 until they have greeted each other. */
+    int versionWith(int peer) {
+        return versions.getOpaque(peer);
+    }
+
+    /** Sends that peer the datagram that has been begun, with its challenge. It has the old tag only if the peer needs that. */
+    public void send(Wire wire, Socket socket, int peer, long address, SharedKey key) {
+        int version = versionWith(peer);
+        wire.sendToPeer(socket, address, key, version == 0 ? Encryption.SINCE_VERSION : version, of(peer));
+    }
+
+    void hold(int peer, long challenge, int version) {
+        versions.setOpaque(peer, version);
         ofPeers.setOpaque(peer, challenge);
     }
 }

@@ -13,8 +13,8 @@ import io.kestrel.log.MemberList;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.VersionMismatchLog;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReplayWindow;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.CanvassDecoder;
@@ -24,7 +24,7 @@ import io.kestrel.transport.wire.VoteEncoder;
 import java.util.Arrays;
 
 /**
- * The consensus thread's socket, and the tagged datagrams that it exchanges with the other nodes. Each is numbered, and echoes one of its
+ * The consensus thread's socket, and the encrypted datagrams that it exchanges with the other nodes. Each is numbered, and echoes one of its
  * receiver's {@link PeerChallenges}, so that a replayed one is dropped before any message is read from it.
  */
 public final class PeerChannel {
@@ -32,10 +32,10 @@ public final class PeerChannel {
     public final Socket socket;
     public final Wire wire;
     public final PeerChallenges challenges;
-    public final PacketMac announcementMac;
+    public final SharedKey announcementKey;
     public final VersionMismatchLog mismatches;
     /** Changes with the history. */
-    public PacketMac mac;
+    public SharedKey key;
 
     private final NodeContext node;
 
@@ -45,8 +45,6 @@ public final class PeerChannel {
     private final ReplayWindow[] fromCores;
 
     private final ReplayWindow[] fromReplicators;
-    private final int[] versions;
-    private long number;
 
     public PeerChannel(NodeContext node, Network network) {
         Cluster cluster = node.cluster();
@@ -55,52 +53,47 @@ public final class PeerChannel {
 
         this.network = network;
         this.socket = node.open(network, cluster.peerAddress(node.id()));
-        this.wire = new Wire(node.settings().datagramBytes());
+        this.wire = new Wire(node.host(), node.settings().datagramBytes());
         this.challenges = new PeerChallenges(node);
-        this.announcementMac = mac(node, "announcements", 0);
+        this.announcementKey = key(node, "announcements", 0);
         this.mismatches = new VersionMismatchLog(cluster.nodes(), node.host()::current);
         this.fromCores = new ReplayWindow[Membership.SLOTS];
         this.fromReplicators = new ReplayWindow[Membership.SLOTS];
         Arrays.setAll(fromCores, _ -> new ReplayWindow());
         Arrays.setAll(fromReplicators, _ -> new ReplayWindow());
-        this.versions = new int[Membership.SLOTS];
-        this.number = node.host().random().nextLong();
+        wire.renumber(node.host().random());
     }
 
     /** Nodes that differ in their lists of members, in {@code segment} or in their histories have different keys, so they can never elect together. */
-    public static PacketMac mac(NodeContext node, History history) {
-        return mac(node, "peers", history.id());
+    public static SharedKey key(NodeContext node, History history) {
+        return key(node, "peers", history.id());
     }
 
-    private static PacketMac mac(NodeContext node, String purpose, long history) {
+    private static SharedKey key(NodeContext node, String purpose, long history) {
         Cluster cluster = node.cluster();
         int segmentBytes = cluster.settings().segmentBytes();
         return node.key()
                 .roots()
-                .mac(root -> root.derive(purpose, cluster.id(), cluster.membersChecksum(), segmentBytes, history));
+                .sharedKey(
+                        root -> root.derive(purpose, cluster.id(), cluster.membersChecksum(), segmentBytes, history));
     }
 
     public void enter(History history) {
-        mac = mac(node, history);
+        key = key(node, history);
     }
 
     /** Sends the datagram that has been begun. */
     public void send(int to) {
-        send(node.cluster().peerAddress(to), mac, challenges.of(to));
+        send(to, node.cluster().peerAddress(to), key);
     }
 
-    public void send(long address, PacketMac under, long echo) {
-        wire.send(socket, address, under, number++, echo);
-    }
-
-    /** For the open datagram, which is a fresh greeting from that peer. */
-    void agreeOnVersion(int peer) {
-        versions[peer] = wire.commonVersion();
+    public void send(int to, long address, SharedKey under) {
+        challenges.send(wire, socket, to, address, under);
     }
 
     /** The newest wire version that this node and that peer both speak; 0 until they have greeted each other. */
     public int versionWith(int peer) {
-        return versions[peer];
+        return challenges.versionWith(peer);
     }
 
     public boolean isPeer(int sender) {

@@ -9,7 +9,8 @@ import io.kestrel.log.MemberList;
 import io.kestrel.log.StreamId;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Address;
-import io.kestrel.transport.PacketMac;
+import io.kestrel.transport.Encryption;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.GreetingDecoder;
 import io.kestrel.transport.wire.GreetingEncoder;
@@ -47,7 +48,7 @@ public final class PeerHandshake {
     private final Listener listener;
     private final LongSupplier streamId;
     private final MemberGossip gossip;
-    private final PacketMac mac;
+    private final SharedKey key;
     private final long members;
     private final SettingDigests digests;
     private final long retryNs;
@@ -57,6 +58,7 @@ public final class PeerHandshake {
     private final GreetingDecoder in = new GreetingDecoder();
 
     private final long[] askDueNs;
+    private final int[] unanswered = new int[Membership.SLOTS];
     /** By peer, when the last greeting that was believed came, and the challenge that it echoed. */
     private final long[] heardNs;
 
@@ -78,9 +80,9 @@ public final class PeerHandshake {
         this.peers = peers;
         this.challenges = peers.challenges;
         this.listener = listener;
-        this.mac = node.key()
+        this.key = node.key()
                 .roots()
-                .mac(root -> root.derive("greetings", node.cluster().id()));
+                .sharedKey(root -> root.derive("greetings", node.cluster().id()));
         this.members = node.cluster().membersChecksum();
         this.digests = new SettingDigests(node.settings());
         this.retryNs = tickNs / TRIES_PER_TICK;
@@ -103,7 +105,7 @@ public final class PeerHandshake {
         for (int peer = 0; peer < askDueNs.length; peer++) {
             if (peer != node.slot() && node.members().isMember(peer) && nowNs >= askDueNs[peer]) {
                 askDueNs[peer] = nowNs + retryNs;
-                send(ASK, node.cluster().peerAddress(peer), challenges.of(peer), nowNs);
+                send(ASK, node.cluster().peerAddress(peer), versionToTry(peer), challenges.of(peer), nowNs);
                 if (nowNs - heardNs[peer] > lifeNs) {
                     listener.onDifferences(peer, 0);
                 }
@@ -114,7 +116,7 @@ public final class PeerHandshake {
     /** Takes the open datagram. Returns false if it is malformed or forged. */
     public boolean onDatagram(long from, long nowNs) {
         Wire wire = peers.wire;
-        if (!wire.bears(mac) || !wire.readTrailer() || !wire.read(in)) {
+        if (!wire.authenticate(key) || !wire.readTrailer() || !wire.read(in)) {
             return false;
         }
         int sender = node.members().slotOfId(in.sender());
@@ -126,14 +128,14 @@ public final class PeerHandshake {
         boolean isCurrent = challenges.isCurrent(wire.echo(), nowNs);
         long address = isMember ? node.cluster().peerAddress(sender) : from;
         if (in.step() == ASK) {
-            send(ANSWER, address, in.challenge(), nowNs);
+            send(ANSWER, address, wire.commonVersion(), in.challenge(), nowNs);
             if (isMember && !isCurrent) {
                 // The peer may be a new process, and its confirmation may be lost.
                 askDueNs[sender] = Math.min(askDueNs[sender], nowNs + retryNs);
             }
         } else if (isMember ? peers.isFresh(sender, nowNs) : isCurrent) {
             if (in.step() == ANSWER) {
-                send(CONFIRM, address, in.challenge(), nowNs);
+                send(CONFIRM, address, wire.commonVersion(), in.challenge(), nowNs);
             }
             if (isMember) {
                 onMember(sender, nowNs);
@@ -150,19 +152,32 @@ public final class PeerHandshake {
     /** Takes the open datagram, a list that answers this node's greeting. Returns false if it is malformed or forged. */
     public boolean onMembers(long nowNs) {
         Wire wire = peers.wire;
-        MemberList list =
-                wire.bears(mac) && wire.readTrailer() ? MemberDirectory.readDatagram(wire, new MembersDecoder()) : null;
+        MemberList list = wire.authenticate(key) && wire.readTrailer()
+                ? MemberDirectory.readDatagram(wire, new MembersDecoder())
+                : null;
         if (list != null && challenges.isCurrent(wire.echo(), nowNs)) {
             gossip.onList(list, (int) wire.session(), nowNs);
         }
         return list != null;
     }
 
+    /**
+     * Until the raise, a silent peer is greeted in each form in turn. One that is known to encrypt needs only that form: if it goes
+     * back to version 8, its own greeting shows that.
+     */
+    private int versionToTry(int peer) {
+        int known = challenges.versionWith(peer);
+        boolean isOldFormsTurn = unanswered[peer]++ % 2 == (known == 0 ? 1 : 0);
+        return known < Encryption.SINCE_VERSION && isOldFormsTurn
+                ? peers.wire.oldestVersion()
+                : Encryption.SINCE_VERSION;
+    }
+
     private void tellMembers(long address, long nowNs) {
         MemberList list = StreamId.differ(in.streamId(), streamId.getAsLong()) ? null : gossip.onGreeting(in, nowNs);
         if (list != null) {
             MemberDirectory.beginDatagram(peers.wire, node.id(), list);
-            peers.send(address, mac, in.challenge());
+            peers.wire.sendToPeer(peers.socket, address, key, peers.wire.commonVersion(), in.challenge());
         }
     }
 
@@ -174,6 +189,7 @@ public final class PeerHandshake {
         heardEchoes[sender] = echo;
         heardNs[sender] = nowNs;
         askDueNs[sender] = nowNs + renewalNs;
+        unanswered[sender] = 0;
         if (StreamId.differ(in.streamId(), streamId.getAsLong())) {
             node.greetedBy().remove(in.sender());
             // Without the peer's challenge, nothing else that this node sends it is fresh. The peer does the same.
@@ -188,8 +204,11 @@ public final class PeerHandshake {
             return;
         }
         node.greetedBy().add(in.sender());
-        challenges.hold(sender, in.challenge());
-        peers.agreeOnVersion(sender);
+        challenges.hold(sender, in.challenge(), peers.wire.commonVersion());
+        // A node greets all of its peers, so it need expect version 8 only once it has met that.
+        if (peers.wire.commonVersion() < Encryption.SINCE_VERSION || peers.wire.isFromRaisedCluster()) {
+            peers.wire.heedVersions();
+        }
 
         long differences = digests.readDifferences(peers.wire);
         boolean isNews = listener.onDifferences(sender, differences);
@@ -230,7 +249,7 @@ public final class PeerHandshake {
         return may;
     }
 
-    private void send(byte step, long address, long echo, long nowNs) {
+    private void send(byte step, long address, int version, long echo, long nowNs) {
         Wire wire = peers.wire;
         wire.begin(out)
                 .sender(node.id())
@@ -241,6 +260,6 @@ public final class PeerHandshake {
                 .step(step);
         gossip.describeThisNode(out, nowNs);
         digests.appendTo(wire);
-        peers.send(address, mac, echo);
+        wire.sendToPeer(peers.socket, address, key, version, echo);
     }
 }

@@ -11,7 +11,6 @@ import io.kestrel.log.Counters;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.census.ReaderCensus;
 import io.kestrel.server.disk.DiskScheduler;
-import io.kestrel.server.feed.ChunkDigests;
 import io.kestrel.server.feed.Feed;
 import io.kestrel.server.feed.FeedGroup;
 import io.kestrel.server.feed.RelayFeeds;
@@ -58,20 +57,17 @@ public final class Relay implements AutoCloseable {
      * How a relay sends.
      *
      * @param threads how many feeds serve its readers
-     * @param digestBytesPerSecond while a thread sends more than this, the relay hashes the stream once for all its readers
+     * @param busyBytesPerSecond while a thread sends more than this, it gives its readers longer turns
      */
-    public record Options(int threads, long digestBytesPerSecond) {
-        /**
-         * Two thirds of what a thread can send with full tags. The hash saves the thread a quarter of its time, but costs each
-         * reader twice what it saves. See journal/fan-out-at-scale.md.
-         */
-        private static final long DIGEST_BYTES_PER_SECOND = 750_000_000;
+    public record Options(int threads, long busyBytesPerSecond) {
+        /** About two thirds of what a thread can send. See journal/fan-out-at-scale.md. */
+        private static final long BUSY_BYTES_PER_SECOND = 750_000_000;
 
         /** So many fill a link of 100 Gbit/s at half their capacity. */
         private static final int MAX_DEFAULT_THREADS = 8;
 
         public Options(int threads) {
-            this(threads, DIGEST_BYTES_PER_SECOND);
+            this(threads, BUSY_BYTES_PER_SECOND);
         }
 
         /** Leaves half of the cores to the kernel's network stack, the receiving thread and the host's subscribers. */
@@ -113,6 +109,7 @@ public final class Relay implements AutoCloseable {
             this.readers = new ReaderCensus(host, stream);
             replicatedState = new ReplicatedState(cluster.id(), settings.geometry());
             replicatedState.revokedKeys().followRenewals(Key::serialOf, LongUnaryOperator.identity());
+            replicatedState.version().tellOfEach(host.encryption()::onClusterVersion);
             DiskScheduler scheduler = new DiskScheduler(clock, settings, terms::commit, counters);
             ArchiveReader archive =
                     new ArchiveReader(host, terms, StrideSource.NONE, settings.geometry(), scheduler, null, _ -> -1);
@@ -125,7 +122,7 @@ public final class Relay implements AutoCloseable {
                             .toList()
                     : shuffled;
             FeedGroup group = new FeedGroup(host, settings, List.of(listenAddress), readers);
-            ChunkDigests digests = new ChunkDigests(host.memory(), terms.ring(), settings.datagramBytes());
+
             for (Map.Entry<Network, Socket> bound : sockets.entrySet()) {
 
                 Feed.Station station = new Feed.Station(
@@ -139,7 +136,7 @@ public final class Relay implements AutoCloseable {
                         () -> false,
                         () -> true,
                         null,
-                        digests,
+                        options.busyBytesPerSecond,
                         0,
                         null,
                         null);
@@ -160,13 +157,7 @@ public final class Relay implements AutoCloseable {
             workers.add(archive.addThread(resources.network()));
             workers.addAll(senders);
             workers.add(new RelayReceiver(
-                    host,
-                    settings,
-                    network,
-                    upstream,
-                    terms,
-                    replicatedState,
-                    new RelayFeeds(senders, options.digestBytesPerSecond)));
+                    host, settings, network, upstream, terms, replicatedState, new RelayFeeds(senders)));
         } catch (RuntimeException e) {
             resources.close();
             throw e;

@@ -187,7 +187,7 @@ final class RelayReceiver implements Worker {
         start = position;
         LOG.info("Relaying from position {}", start);
         terms.restartAt(start);
-        feeds.onRestart();
+
         if (upstream.streamOfPlace() != StreamId.UNKNOWN) {
             terms.setStreamId(upstream.streamOfPlace());
             upstream.keepToStream(terms.streamId());
@@ -252,7 +252,7 @@ final class RelayReceiver implements Worker {
             terms.commitTimes().record(known.end(), known.newestNs());
         }
         if (chain.position() > before) {
-            feeds.beforePublishing(before, chain.position(), nowNs);
+
             terms.publish(chain.position());
             feeds.onPublished();
             grewNs = clock.nanoTime();

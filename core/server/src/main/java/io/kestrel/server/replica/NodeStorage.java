@@ -85,6 +85,8 @@ public final class NodeStorage implements AutoCloseable {
         this.chain = new Chain(node.geometry());
         this.replicatedState = new ReplicatedState(node.cluster().id(), node.geometry());
         replicatedState.revokedKeys().followRenewals(Key::serialOf, new RenewalCache(node.key())::renewalOf);
+        replicatedState.version().tellOfEach(node.host().encryption()::onClusterVersion);
+        EncryptionMark.apply(files, node.host().encryption());
         this.markerMac = new AesMarkerMac(node);
         this.guard = coldStore == null
                 ? null

@@ -357,6 +357,6 @@ final class Follower {
                 .flow(flow)
                 .datagramBytes(peers.wire.datagramBytes());
         receiveWindow.writeGaps(peers.wire, nowNs);
-        peers.send(replicatorAddress, peers.mac, peers.challenges.of(leader));
+        peers.send(leader, replicatorAddress, peers.key);
     }
 }

@@ -80,7 +80,7 @@ final class PeerDispatcher implements Socket.Listener {
     public void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
         if (type == Wire.MALFORMED) {
-            peers.mismatches.onRefused(from, buffer, offset, length, nowNs);
+            peers.mismatches.onRefused(wire, from, buffer, offset, length, nowNs);
         }
         boolean understood = roles.whyStopping() != null
                 || switch (type) {
@@ -105,7 +105,7 @@ final class PeerDispatcher implements Socket.Listener {
         int epoch = (int) (wire.session() >>> Integer.SIZE);
         boolean isAnnouncement = type == AnnouncementDecoder.TEMPLATE_ID || type == RevocationsDecoder.TEMPLATE_ID;
         if (!peers.isPeer(sender)
-                || !wire.bears(isAnnouncement ? peers.announcementMac : peers.mac)
+                || !wire.authenticate(isAnnouncement ? peers.announcementKey : peers.key)
                 || !wire.readTrailer()) {
             return false;
         }

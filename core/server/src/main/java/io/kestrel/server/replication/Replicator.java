@@ -11,9 +11,9 @@ import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.runtime.Leadership;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReplayWindow;
 import io.kestrel.transport.SendWindow;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.Worker;
@@ -74,12 +74,12 @@ public final class Replicator implements Worker, SendWindow.Source {
     private volatile Leadership announced;
     private Leadership leadership;
     private History history;
-    private PacketMac mac;
+    private SharedKey key;
     /** The ID of the member that has the slot now, or -1. */
     private int followerId = -1;
 
     private ReplayWindow fromFollower;
-    private long number;
+
     private long incarnation;
     private long echoNs;
 
@@ -114,9 +114,9 @@ public final class Replicator implements Worker, SendWindow.Source {
             }
         };
         this.socket = node.open(network, node.cluster().replicatorAddress(node.id(), follower));
-        this.wire = new Wire(node.settings().datagramBytes());
+        this.wire = new Wire(node.host(), node.settings().datagramBytes());
         this.history = storage.history();
-        this.mac = PeerChannel.mac(node, history);
+        this.key = PeerChannel.key(node, history);
         this.challenges = challenges;
         followSlot();
     }
@@ -156,7 +156,7 @@ public final class Replicator implements Worker, SendWindow.Source {
             leadership = announced;
             if (leadership != null && leadership.history.id() != history.id()) {
                 history = leadership.history;
-                mac = PeerChannel.mac(node, history);
+                key = PeerChannel.key(node, history);
             }
             incarnation = 0;
             echoNs = Long.MIN_VALUE;
@@ -195,7 +195,7 @@ public final class Replicator implements Worker, SendWindow.Source {
                 || node.members().isLeaving(follower)) {
             return 0;
         }
-        wire.send(socket, node.cluster().peerAddress(follower), mac, number++, challenges.of(follower));
+        challenges.send(wire, socket, follower, node.cluster().peerAddress(follower), key);
         toldCommit = commit;
         sentNs = nowNs;
         return bytes;
@@ -217,7 +217,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         }
         followerId = id;
         fromFollower = new ReplayWindow();
-        number = node.host().random().nextLong();
+        wire.renumber(node.host().random());
         return true;
     }
 
@@ -279,7 +279,7 @@ public final class Replicator implements Worker, SendWindow.Source {
         if (type != Wire.MALFORMED && type != WantDecoder.TEMPLATE_ID && wire.isFromLaterVersion()) {
             return;
         }
-        if (type != WantDecoder.TEMPLATE_ID || !wire.bears(mac) || !wire.readTrailer() || !wire.read(want)) {
+        if (type != WantDecoder.TEMPLATE_ID || !wire.authenticate(key) || !wire.readTrailer() || !wire.read(want)) {
             node.counters().increment(Counter.MALFORMED_DATAGRAMS);
         } else if (want.sender() == followerId
                 && challenges.isFresh(wire, fromFollower, nowNs)

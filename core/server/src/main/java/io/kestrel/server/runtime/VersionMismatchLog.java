@@ -2,6 +2,7 @@ package io.kestrel.server.runtime;
 
 import io.kestrel.transport.Address;
 import io.kestrel.transport.VersionRange;
+import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.MessageHeaderDecoder;
 import java.util.Arrays;
 import java.util.List;
@@ -38,13 +39,15 @@ public final class VersionMismatchLog {
     }
 
     /** Takes a datagram that the wire has refused to open. */
-    public void onRefused(long from, DirectBuffer datagram, int offset, int length, long nowNs) {
+    public void onRefused(Wire wire, long from, DirectBuffer datagram, int offset, int length, long nowNs) {
         int sender = 0;
         while (sender < peers.length && resolver.applyAsLong(peers[sender]) != from) {
             sender++;
         }
         VersionRange theirs = nowNs < dueNs[sender] ? null : VersionRange.ofDatagram(datagram, offset, length);
-        if (theirs != null && !theirs.overlaps(VersionRange.CURRENT)) {
+        VersionRange ours =
+                theirs == null ? null : new VersionRange(wire.oldestVersion(), VersionRange.CURRENT.newest());
+        if (theirs != null && !theirs.overlaps(ours)) {
             dueNs[sender] = nowNs + GAP_NS;
             LOG.warn(
                     "Refusing a message of type {} from {}{}: it needs {}, and this build speaks {}; upgrade the older program,"
@@ -53,7 +56,7 @@ public final class VersionMismatchLog {
                     sender < peers.length ? "node " + sender + " at " : "",
                     Address.toString(from),
                     theirs,
-                    VersionRange.CURRENT);
+                    ours);
         }
     }
 }

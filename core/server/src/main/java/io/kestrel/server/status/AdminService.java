@@ -43,17 +43,17 @@ public final class AdminService {
     public boolean onRequest(Authority leader, long from, long nowNs) {
         Wire wire = peers.wire;
         boolean isWhole = wire.read(in)
-                && wire.bodyBytes() >= AdminStateEncoder.BLOCK_LENGTH + OutdatedClient.BYTES
-                && in.kind() < AdminChange.Kind.values().length
-                && in.amount() >= 0;
+                && wire.bodyBytes() >= AdminStateEncoder.BLOCK_LENGTH + OutdatedClient.BYTES + Wire.SALT_BYTES;
         Grant grant = isWhole && in.clusterId() == node.cluster().id()
                 ? Grant.decode(in.keyId(), in.role(), in.firstClient(), in.lastClient())
                 : null;
         return grant != null
                 && grant.mayAdminister()
-                && statusService.ifAuthentic(grant, nowNs, mac -> {
-                    beginAnswer(leader, nowNs);
-                    wire.send(peers.socket, from, mac);
+                && statusService.ifAuthentic(grant, nowNs, key -> {
+                    if (wire.read(in) && in.kind() < AdminChange.Kind.values().length && in.amount() >= 0) {
+                        beginAnswer(leader, nowNs);
+                        wire.reply(peers.socket, from, key);
+                    }
                 });
     }
 
@@ -89,7 +89,7 @@ public final class AdminService {
                 .verdict((short) verdict.ordinal());
         if (in.skippedClients() >= 0) {
             // An answer is never longer than its request.
-            int most = Math.min(wire.room(), wire.bodyBytes() - AdminStateEncoder.BLOCK_LENGTH) / OutdatedClient.BYTES;
+            int most = wire.roomInAnswerTo(wire.receivedBytes()) / OutdatedClient.BYTES;
             node.outdatedClients()
                     .page(in.skippedClients(), most, nowNs)
                     .forEach(client -> client.write(wire.out(), wire.extend(OutdatedClient.BYTES)));

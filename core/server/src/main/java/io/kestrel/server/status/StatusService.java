@@ -10,9 +10,9 @@ import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
-import io.kestrel.transport.PacketMac;
 import io.kestrel.transport.ReadLimit;
 import io.kestrel.transport.Rejection;
+import io.kestrel.transport.SharedKey;
 import io.kestrel.transport.TokenBucket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.WriteLimit;
@@ -58,7 +58,8 @@ public final class StatusService {
         long lagNs(int slot, long nowNs);
     }
 
-    private record Waiting(long from, long nonce, PacketMac mac, long sinceNs, int bodyBytes, long stampNs) {}
+    private record Waiting(
+            long from, long nonce, SharedKey sharedKey, int version, long sinceNs, int requestBytes, long stampNs) {}
 
     private final NodeContext node;
     private final PeerChannel peers;
@@ -96,18 +97,25 @@ public final class StatusService {
                                 inquiry.isWriteLimited(), inquiry.firstWriteTopic(), inquiry.lastWriteTopic()))
                 : null;
         if (grant != null && replicatedState.isRevokedForGood(grant.keyId())) {
-            return ifTagged(grant, nowNs, mac -> {
+            return ifTagged(grant, nowNs, sharedKey -> {
                 peers.wire.begin(new RejectEncoder()).session(inquiry.nonce()).reason(Rejection.REVOKED.ordinal());
-                peers.wire.send(peers.socket, from, mac);
+                peers.wire.reply(peers.socket, from, sharedKey);
             });
         }
-        return ifAuthentic(grant, nowNs, mac -> {
+        return ifAuthentic(grant, nowNs, sharedKey -> {
             if (inquiry.membersVersion() < node.directory().committed().version()) {
                 // The asker asks again at once, and then knows every node.
                 node.directory().beginDatagram(peers.wire, inquiry.nonce());
-                peers.wire.send(peers.socket, from, mac);
+                peers.wire.reply(peers.socket, from, sharedKey);
             } else if (waiting.size() < MAX_WAITING) {
-                waiting.add(new Waiting(from, inquiry.nonce(), mac, nowNs, peers.wire.bodyBytes(), inquiry.stampNs()));
+                waiting.add(new Waiting(
+                        from,
+                        inquiry.nonce(),
+                        sharedKey,
+                        peers.wire.commonVersion(),
+                        nowNs,
+                        peers.wire.receivedBytes(),
+                        inquiry.stampNs()));
             }
         });
     }
@@ -119,15 +127,16 @@ public final class StatusService {
     public boolean onChangeMembers(MemberAdmin admin, long from, long nowNs) {
         Wire wire = peers.wire;
         ChangeMembersDecoder in = new ChangeMembersDecoder();
-        boolean isWhole = wire.read(in)
-                && wire.restBytes() >= MemberList.MAX_BYTES
-                && in.kind() < MemberChange.Kind.values().length;
+        boolean isWhole = wire.read(in) && wire.restBytes() >= MemberList.MAX_BYTES;
         Grant grant = isWhole && in.clusterId() == node.cluster().id()
                 ? Grant.decode(in.keyId(), in.role(), in.firstClient(), in.lastClient())
                 : null;
         return grant != null
                 && grant.mayAdminister()
-                && ifAuthentic(grant, nowNs, mac -> {
+                && ifAuthentic(grant, nowNs, sharedKey -> {
+                    if (!wire.read(in) || in.kind() >= MemberChange.Kind.values().length) {
+                        return;
+                    }
                     String endpoint = wire.in().getStringWithoutLengthAscii(wire.restOffset(), in.endpointBytes());
                     MemberChange change =
                             new MemberChange(MemberChange.Kind.values()[in.kind()], in.member(), endpoint);
@@ -144,7 +153,7 @@ public final class StatusService {
                             .beginDatagram(wire, in.nonce())
                             .challenge(peers.challenges.issue(nowNs))
                             .verdict((byte) verdict.ordinal());
-                    wire.send(peers.socket, from, mac);
+                    wire.reply(peers.socket, from, sharedKey);
                 });
     }
 
@@ -158,19 +167,19 @@ public final class StatusService {
     }
 
     /** Acts on the open datagram if it bears that key's tag, unless too many have been checked lately. Returns false if it is forged. */
-    boolean ifAuthentic(Grant grant, long nowNs, Consumer<PacketMac> action) {
+    boolean ifAuthentic(Grant grant, long nowNs, Consumer<SharedKey> action) {
         return grant != null && !replicatedState.isRevoked(grant.keyId()) && ifTagged(grant, nowNs, action);
     }
 
-    private boolean ifTagged(Grant grant, long nowNs, Consumer<PacketMac> action) {
+    private boolean ifTagged(Grant grant, long nowNs, Consumer<SharedKey> action) {
         if (checks.available(nowNs) == 0) {
             return true;
         }
         checks.spend(1);
-        PacketMac mac = new PacketMac(node.key().issue(grant).write());
-        boolean isAuthentic = peers.wire.bears(mac);
+        SharedKey sharedKey = new SharedKey(node.key().issue(grant).write());
+        boolean isAuthentic = peers.wire.authenticate(sharedKey);
         if (isAuthentic) {
-            action.accept(mac);
+            action.accept(sharedKey);
         }
         return isAuthentic;
     }
@@ -220,10 +229,10 @@ public final class StatusService {
             out.lagMs(peer, Math.clamp(TimeUnit.NANOSECONDS.toMillis(lagNs.applyAsLong(peer)), 0, Integer.MAX_VALUE));
         }
         // An answer is never longer than its inquiry, so the smallest MTU leaves out the last counters.
-        int roomBytes = Math.min(wire.room(), asker.bodyBytes - StateEncoder.BLOCK_LENGTH);
+        int roomBytes = wire.roomInAnswerTo(asker.requestBytes);
         state.counters().values().stream()
                 .limit(roomBytes / Long.BYTES)
                 .forEach(value -> wire.out().putLong(wire.extend(Long.BYTES), value));
-        wire.send(peers.socket, asker.from, asker.mac);
+        wire.send(peers.socket, asker.from, asker.sharedKey, asker.version);
     }
 }

@@ -158,9 +158,9 @@ public final class Fabric {
     }
 
     void send(Datagram datagram) {
-        byte[] bytes = datagram.bytes();
-        // A datagram ends in a tag over all of it.
-        world.absorb(ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES) ^ datagram.to());
+        byte[] bytes = datagram.onWire();
+        // These bytes are in a tag over the whole datagram, whether or not a salt follows that.
+        world.absorb(ByteBuffer.wrap(bytes).getLong(bytes.length - 2 * Long.BYTES) ^ datagram.to());
         tap.accept(datagram);
         int from = Machine.indexOf(datagram.from());
         // A host's link to itself stands for its interface, as what it sends to itself takes no link.
@@ -168,7 +168,7 @@ public final class Fabric {
         if (Address.isMulticast(datagram.to())) {
             long onceNs = ownWaitNs.getAsLong();
             for (SimSocket member : groups.getOrDefault(datagram.to(), List.of())) {
-                Datagram copy = new Datagram(datagram.from(), member.address(), bytes);
+                Datagram copy = new Datagram(datagram.from(), member.address(), datagram.bytes(), bytes);
                 if (passesMulticast.test(copy)) {
                     route(copy, from, () -> onceNs);
                 }
@@ -220,7 +220,7 @@ public final class Fabric {
 
     private static Datagram corrupt(RandomStream random, Datagram datagram) {
         int length = datagram.bytes().length;
-        byte[] bytes = Arrays.copyOf(datagram.bytes(), random.nextInt(4) == 0 ? 1 + random.nextInt(length) : length);
+        byte[] bytes = Arrays.copyOf(datagram.onWire(), random.nextInt(4) == 0 ? 1 + random.nextInt(length) : length);
         int reach = random.nextBoolean() ? Math.min(64, bytes.length) : bytes.length;
         bytes[random.nextInt(reach)] ^= (byte) (1 << random.nextInt(8));
         return new Datagram(datagram.from(), datagram.to(), bytes);

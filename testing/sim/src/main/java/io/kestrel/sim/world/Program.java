@@ -42,7 +42,8 @@ public final class Program {
                 memory,
                 this::newNetwork,
                 address -> address,
-                Address::parse);
+                Address::parse,
+                world.ciphers.newEncryption(stream("salts")));
     }
 
     public Machine machine() {

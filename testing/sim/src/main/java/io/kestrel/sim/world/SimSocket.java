@@ -35,7 +35,7 @@ final class SimSocket implements Socket {
         for (; count < BATCH_DATAGRAMS && hasInput() && (ready || !network.selects); count++) {
             Datagram datagram = inbox.remove();
             fabric.readTap.accept(datagram);
-            view.wrap(datagram.bytes());
+            view.wrap(datagram.onWire());
             listener.onDatagram(datagram.from(), view, 0, view.capacity());
         }
         return count;
@@ -45,7 +45,7 @@ final class SimSocket implements Socket {
     public void send(long to, DirectBuffer buffer, int offset, int length) {
         byte[] bytes = new byte[length];
         buffer.getBytes(offset, bytes);
-        outbox.add(new Datagram(address, to, bytes));
+        outbox.add(new Datagram(address, to, network.program.world.ciphers.plainTextOf(bytes, buffer), bytes));
     }
 
     @Override

@@ -26,6 +26,8 @@ public final class World {
     private static final long MAX_OVERRUN_NS = 50 * MS;
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
+    public final CipherAudit ciphers = new CipherAudit();
+
     private final long seed;
     private final Map<String, Integer> streamsByName = new HashMap<>();
     private final RandomStream script;

@@ -1,0 +1,144 @@
+package io.kestrel.transport.os;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.management.ThreadMXBean;
+import io.kestrel.transport.AesGcm;
+import io.kestrel.transport.JdkAesGcm;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The JDK's cipher, and OpenSSL's if this host has it. */
+class AesGcmTest {
+    private static final String KEY = "feffe9928665731c6d6a8f9467308308";
+    private static final String PLAIN = "d9313225f88406e5a55909c5aff5269a86a7a9531534f7da2e4c303d8a318a72"
+            + "1c3c0c95956809532fcf0e2449a6b525b16aedf5aa0de657ba637b39";
+    private static final String ENCRYPTED = "42831ec2217774244b7221b784d0d49ce3aa212f2c02a4e035c17e2329aca12e"
+            + "21d514b25466931c7d8f6a5aac84aa051ba30b396a0aac973d58e091";
+    private static final String ZERO_KEY_AND_NONCE = "00000000000000000000000000000000, 000000000000000000000000";
+
+    private final UnsafeBuffer in = direct(1 << 16);
+    private final UnsafeBuffer out = direct(1 << 16);
+
+    /** Test cases 1 to 4 of McGrew and Viega's specification of GCM: key, nonce, associated data, plain text, result. */
+    @ParameterizedTest
+    @CsvSource({
+        ZERO_KEY_AND_NONCE + ", '', '', 58e2fccefa7e3061367f1d57a4e7455a",
+        ZERO_KEY_AND_NONCE + ", '', 00000000000000000000000000000000,"
+                + "0388dace60b6a392f328c2b971b2fe78ab6e47d42cec13bdf53a67b21257bddf",
+        KEY + ", cafebabefacedbaddecaf888, ''," + PLAIN + "1aafd255," + ENCRYPTED
+                + "473f59854d5c2af327cd64a62cf35abd2ba6fab4",
+        KEY + ", cafebabefacedbaddecaf888, feedfacedeadbeeffeedfacedeadbeefabaddad2," + PLAIN + "," + ENCRYPTED
+                + "5bc94fbc3221a5db94fae95ae7121a47"
+    })
+    void publishedVectorsHoldAndNoneWithABitChangedIsAccepted(
+            String key, String nonceHex, String clear, String plain, String result) {
+        ByteBuffer nonce = ByteBuffer.wrap(hex(nonceHex));
+        int clearBytes = hex(clear).length;
+        int length = hex(clear + plain).length;
+        for (AesGcm cipher : List.of(new JdkAesGcm(), Libcrypto.newCipher())) {
+            cipher.setKey(hex(key));
+            in.putBytes(0, hex(clear + plain));
+
+            cipher.encrypt(nonce.getInt(0), nonce.getLong(4), in, clearBytes, length, out);
+            assertThat(bytesOf(out, clearBytes, length + AesGcm.TAG_BYTES)).isEqualTo(hex(result));
+
+            for (int bit = 0; bit < hex(clear + result).length * Byte.SIZE; bit++) {
+                byte[] altered = hex(clear + result);
+                altered[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+                assertThat(cipher.decrypt(
+                                nonce.getInt(0),
+                                nonce.getLong(4),
+                                new UnsafeBuffer(altered),
+                                0,
+                                clearBytes,
+                                length,
+                                out))
+                        .isFalse();
+            }
+            in.putBytes(3, hex(clear + result));
+            assertThat(cipher.decrypt(nonce.getInt(0), nonce.getLong(4), in, 3, clearBytes, length, out))
+                    .isTrue();
+            assertThat(bytesOf(out, clearBytes, length)).isEqualTo(hex(plain));
+        }
+    }
+
+    @Test
+    void bothLibrariesGiveTheSameBytesAtEveryLengthAndAfterEveryChangeOfKey() {
+        assumeTrue(Libcrypto.versionInUse().isPresent());
+        SplittableRandom random = new SplittableRandom(1);
+        AesGcm jdk = new JdkAesGcm();
+        AesGcm openSsl = Libcrypto.newCipher();
+        for (int i = 0; i < 1600; i++) {
+            byte[] message = new byte[24 + (i < 1550 ? i : random.nextInt(65_000))];
+            random.nextBytes(message);
+            if (i % 7 == 0) {
+                jdk.setKey(Arrays.copyOf(message, AesGcm.KEY_BYTES));
+                openSsl.setKey(Arrays.copyOf(message, AesGcm.KEY_BYTES));
+            }
+            in.putBytes(0, message);
+            int end = message.length + AesGcm.TAG_BYTES;
+
+            jdk.encrypt(i, -i, in, 24, message.length, out);
+            byte[] expected = bytesOf(out, 24, end);
+            out.setMemory(0, end, (byte) 0);
+            openSsl.encrypt(i, -i, in, 24, message.length, out);
+
+            assertThat(bytesOf(out, 24, end)).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void openSslAllocatesNothingForAMessage() {
+        assumeTrue(Libcrypto.versionInUse().isPresent());
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        AesGcm cipher = Libcrypto.newCipher();
+        cipher.setKey(hex(KEY));
+        long allocatedBytes = 0;
+        for (int round = 0; round < 2; round++) {
+            long before = threads.getCurrentThreadAllocatedBytes();
+            for (int i = 0; i < 10_000; i++) {
+                cipher.encrypt(round, i, in, 24, 1400, out);
+                boolean _ = cipher.decrypt(round, i, out, 0, 24, 1400, in);
+            }
+            allocatedBytes = threads.getCurrentThreadAllocatedBytes() - before;
+        }
+
+        assertThat(allocatedBytes).isLessThan(10_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, 24, 24", "0, 25, 24", "0, -1, 24", "0, 24, 49", "25, 24, 24", "0, 24, 2147483647"})
+    void rangeOutsideABufferNeverReachesOpenSsl(int offset, int clearBytes, int length) {
+        assumeTrue(Libcrypto.versionInUse().isPresent());
+        AesGcm cipher = Libcrypto.newCipher();
+        cipher.setKey(hex(KEY));
+
+        assertThatIndexOutOfBoundsException()
+                .isThrownBy(() -> cipher.decrypt(0, 0, direct(64), offset, clearBytes, length, direct(64)));
+    }
+
+    private static byte[] hex(String digits) {
+        return HexFormat.of().parseHex(digits);
+    }
+
+    private static UnsafeBuffer direct(int bytes) {
+        return new UnsafeBuffer(ByteBuffer.allocateDirect(bytes));
+    }
+
+    private static byte[] bytesOf(UnsafeBuffer buffer, int from, int to) {
+        byte[] bytes = new byte[to - from];
+        buffer.getBytes(from, bytes);
+        return bytes;
+    }
+}
