@@ -31,9 +31,25 @@ or at a peer, and whichever release wrote it. It only says where to look. A hit 
 | Pinning a stride until its asker returns | Dead or distant clients would hold all 64. Each search keeps a copy of its one message instead, so every read makes progress whatever replaces the stride. |
 | Parking the retry in the leader, with answers out of order | The leader would hold payloads, and the client would match answers by number. With `LOOKING_UP` each request still has one answer, in order, and the leader keeps nothing that matters. |
 | Indexing only when a retry asks | The first retry in a segment then waits for half of it: about 30 ms at 1 GB/s, of the 50 that are allowed. This is what a restarted node does. |
-| An elevator over the waiting reads | Not needed so far. Those who lag hit the strides that others have read, and catch up with them. |
+| Dropping `ClientRecord.recent`, so that this is the only index | It would raise the highest rate by 22%. But a twin compares nearly every message with one that is not yet committed, and a fail-over would wait for look-ups. That needs a table of the log's tail, which is what `recent` is. |
 
 These were weighed by arithmetic, not built.
+
+## The order of the reads
+
+The first version read in the order of asking, on the guess that those who lag would hit what others had read, and catch up. On real processes at 800,000 messages a second, 3,274 searches took
+about as many reads. Gateways that start 64 strides apart stay that far apart. `ResentJournalsTest` shows it: 200 gateways resend parts of 300 strides, and the disk reads 200 a second.
+
+| order | strides read, with one key; with a key each and 10 ms away | done after | a harsher outage than the test's: normal after (5.8 s without retries) |
+|---|---|---|---|
+| as asked, keys in turn | 1,201; 1,200 | 38%; 72% in 6 s | 13.8 s |
+| an elevator (C-SCAN), and one read in four by turn | 1,201; 1,200 | 58%; 59% in 6 s | |
+| **oldest stride first, and one read in four by turn** | 706; 828 | 3.5 s; 4.2 s | 9.0 s |
+| the same, one in eight or sixteen | 702; 632 | 3.5 s; 3.2 s | 9.3 s |
+| oldest first, but reading ahead last | | | 9.6 s |
+| newest first | | | over 15 s |
+
+The elevator was the favourite, and lost. Probably it moves on while its passengers are a round trip away, and so leaves them behind. A smaller share for the turns gains little, and makes another key wait longer.
 
 ## Twins
 
@@ -57,4 +73,5 @@ All in the simulator, in ms. "Normal" is when the last message was slow, counted
 
 - [hang-881](bugs/hang-881-a-look-up-for-each-twin.md) was thought to need a new answer and a new client. It went with the first version, and the old client: the lost answers of 400 twins lie in the same few strides.
 - Slow peers were first given the 2 s that peers who lack a message get, after their own 3. That made 5, and the retry timed out instead of being called missing.
+- A fetch from the peers of a stride that expired meanwhile took its 8 s, and other retries were called missing for it. It now ends with the expiry.
 - The test of turns among keys had all its retries in three strides. One read now answered them all, and it no longer showed anything. Each retry now has a stride of its own.

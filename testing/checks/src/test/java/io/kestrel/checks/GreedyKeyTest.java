@@ -25,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One key takes all that it can of something that others need too. */
 class GreedyKeyTest {
@@ -142,8 +144,9 @@ class GreedyKeyTest {
                 .isInstanceOf(Outcome.Sequenced.class);
     }
 
-    @Test
-    void keyWithManyOldRetriesDoesNotMakeAnothersWaitForThemAll() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keyWithManyOldRetriesDoesNotMakeAnothersWaitForThemAll(boolean isOlderThanTheirs) {
         int crowdSize = 300;
         Rig rig = new Rig(Long.MAX_VALUE, 2 * crowdSize, 2 * Rig.SEGMENT_BYTES);
         Key wide = rig.key(Grant.Role.PUBLISH, 100, 999);
@@ -156,6 +159,8 @@ class GreedyKeyTest {
                         .awaitOpen()
                         .publish(1))
                 .toList();
+        honest.publish(strideBytes / Sender.PAYLOAD_BYTES + 1);
+        long retried = isOlderThanTheirs ? 1 : honest.publisher.lastSequenced();
         honest.publish(10 * Rig.SEGMENT_BYTES / Sender.PAYLOAD_BYTES);
         rig.drives.forEach(drive -> drive.slowReadsBy(20 * MS));
         crowd.forEach(sender -> assertThat(sender.offerAs(1)).isTrue());
@@ -163,7 +168,7 @@ class GreedyKeyTest {
         Counters counters = rig.nodes[rig.leader()].counters();
         long readBefore = counters.get(Counter.REPLAY_BYTES_READ);
 
-        assertThat(honest.publishAs(1).failures).isEmpty();
+        assertThat(honest.publishAs(retried).failures).isEmpty();
 
         assertThat((counters.get(Counter.REPLAY_BYTES_READ) - readBefore) / strideBytes)
                 .isBetween(1L, crowdSize / 10L);

@@ -829,6 +829,23 @@ class MissingOrExpiredTest {
     }
 
     @Test
+    void retryThatExpiresWhileItIsFetchedFromThePeersMakesNoOtherRetryMissing() {
+        cluster = new Disaster(1, 3, false);
+        cluster.sites.forEach(site -> restart(site, (site.id == 0 ? 12L : 100L) * SEGMENT, true));
+        letTheFirstNodeLead();
+        publish();
+        Disaster.Writer writer = cluster.writer(1).retry(1, "other bytes");
+        cluster.sites.subList(1, 3).forEach(site -> site.hold("disk-reader", 3 * SECOND));
+        writer.sendAs(200, "other bytes");
+        cluster.writer(2).publish(3000);
+        cluster.world.runFor(4 * SECOND);
+
+        writer.retry(2900, "other bytes");
+
+        assertThat(writer.failures).containsExactly(Failure.CONFLICT, Failure.EXPIRED, Failure.CONFLICT);
+    }
+
+    @Test
     void clientsTakeTurnsAtThePeers() {
         cluster = new Disaster(1, 3, false);
         cluster.sites.forEach(site -> restart(site, (site.id == 0 ? 12L : 1000L) * SEGMENT, true));

@@ -9,13 +9,13 @@ import io.kestrel.server.replay.ArchiveReader;
 import io.kestrel.server.replay.ReadRequest;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.ExpiredEnd;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,7 +26,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Indexes each stride soon after it is committed, and runs every {@link NumberSearch}. A stride is read once for all the searches
- * that wait for it. Keys take turns at the reads (round robin), a key's oldest search goes first, and reading ahead comes last.
+ * that wait for it.
+ *
+ * <p>The oldest stride that is wanted is read first. Clients that retry long runs thus catch up with each other, and share one sweep.
+ * So that nobody starves, some reads go to the keys in turn (round robin), each for its oldest search; at the peers, all do.
  */
 public final class LookupWorker implements Worker {
     /** A small part of the time for which the term buffers hold a stride at the highest rates. */
@@ -35,6 +38,9 @@ public final class LookupWorker implements Worker {
     private static final long READERS_PATIENCE_NS = TimeUnit.MINUTES.toNanos(1);
     /** In the place of a key's ID. */
     private static final long READERS_TURN = -1;
+
+    /** One read in this many goes to the key whose turn it is. */
+    private static final int READS_PER_TURN = 4;
 
     private static final int MAX_COLD_READS = LoadedStrides.SLOTS / 4;
     /** Copies of messages stay with their searches, as a distant client may ask again only after the stride has been replaced. */
@@ -65,6 +71,7 @@ public final class LookupWorker implements Worker {
     private final List<Read> reads = new ArrayList<>();
     private final Queue<NumberSearch> holdingCopies = new ArrayDeque<>();
     private int foundBytes;
+    private long readsStarted;
 
     private long historyId;
     private long streamId;
@@ -151,7 +158,9 @@ public final class LookupWorker implements Worker {
         int work = indexNextStride() + takeSubmitted() + takeFinishedReads(nowNs);
         if (!waitingByKey.isEmpty()) {
             dropEnded(nowNs);
-            work += startReads(false, nowNs) + startReads(true, nowNs);
+            while (startRead(nowNs)) {
+                work++;
+            }
         }
         return work;
     }
@@ -197,7 +206,7 @@ public final class LookupWorker implements Worker {
                 count++;
             }
         }
-        PeerStrides.Fetched fetched = peers.poll(nowNs);
+        PeerStrides.Fetched fetched = peers.poll(peers.isIdle() ? 0 : ExpiredEnd.certain(archive.expiredEnd()), nowNs);
         if (fetched != null) {
             onRead(fetched.stride(), fetched.start(), fetched.bytes());
             count++;
@@ -250,16 +259,9 @@ public final class LookupWorker implements Worker {
         busySinceNs = isBusy ? Math.min(busySinceNs, nowNs) : Long.MAX_VALUE;
     }
 
-    private int startReads(boolean ahead, long nowNs) {
-        int count = 0;
-        for (Long served; (served = startRead(ahead, nowNs)) != null; count++) {
-            waitingByKey.putLast(served, waitingByKey.get(served));
-        }
-        return count;
-    }
-
-    /** Returns the key for which it has started one, or null. Each tier has its own limit, so a slow one holds up no other. */
-    private Long startRead(boolean ahead, long nowNs) {
+    /** Starts one read, if any is wanted and may start. Each tier has its own limit, so a slow one holds up no other. */
+    private boolean startRead(long nowNs) {
+        boolean isKeysTurn = readsStarted % READS_PER_TURN == 0;
         long oldest = archive.oldest();
         long oldestOnDisk = archive.oldestOnDisk();
         int cold = 0;
@@ -267,25 +269,39 @@ public final class LookupWorker implements Worker {
             cold += read.stride.start < oldestOnDisk ? 1 : 0;
         }
         boolean diskHasRoom = reads.size() - cold < DiskScheduler.MAX_READS && reads.size() < LoadedStrides.SLOTS / 2;
-        for (Map.Entry<Long, List<NumberSearch>> turn : waitingByKey.entrySet()) {
-            for (NumberSearch search : turn.getValue()) {
-                long wanted = search.wanted;
-                if (search.readsAhead() != ahead) {
-                    continue;
-                }
-                if (wanted < oldest) {
-                    if (search.isAtPeers() && peers.isIdle()) {
-                        peers.fetch(wanted == NumberSearch.PEERS_START ? null : strides.claim(wanted), nowNs);
-                        return turn.getKey();
+        NumberSearch lowest = null;
+        for (List<NumberSearch> waiting : waitingByKey.values()) {
+            for (NumberSearch search : waiting) {
+                boolean hasRoom = search.wanted < oldest
+                        ? search.isAtPeers() && peers.isIdle()
+                        : search.wanted < oldestOnDisk ? cold < MAX_COLD_READS : diskHasRoom;
+                boolean hasTurn = (isKeysTurn || search.wanted < oldest) && !search.readsAhead();
+                if (hasRoom
+                        && (hasTurn || lowest == null || search.wanted < lowest.wanted)
+                        && !isBeingRead(search.wanted)) {
+                    if (hasTurn) {
+                        waitingByKey.putLast(search.keyId, waiting);
+                        read(search.wanted, oldest, nowNs);
+                        return true;
                     }
-                } else if ((wanted < oldestOnDisk ? cold < MAX_COLD_READS : diskHasRoom) && !isBeingRead(wanted)) {
-                    LoadedStride stride = strides.claim(wanted);
-                    reads.add(new Read(stride, archive.readForLookUp(wanted, stride.buffer, network)));
-                    return turn.getKey();
+                    lowest = search;
                 }
             }
         }
-        return null;
+        if (lowest != null) {
+            read(lowest.wanted, oldest, nowNs);
+        }
+        return lowest != null;
+    }
+
+    private void read(long start, long oldest, long nowNs) {
+        readsStarted++;
+        LoadedStride stride = start == NumberSearch.PEERS_START ? null : strides.claim(start);
+        if (start < oldest) {
+            peers.fetch(stride, nowNs);
+        } else {
+            reads.add(new Read(stride, archive.readForLookUp(start, stride.buffer, network)));
+        }
     }
 
     private boolean isBeingRead(long start) {

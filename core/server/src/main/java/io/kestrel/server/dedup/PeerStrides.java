@@ -103,8 +103,8 @@ final class PeerStrides {
         }
     }
 
-    /** Null unless a fetch has just ended. */
-    Fetched poll(long nowNs) {
+    /** Null unless a fetch has just ended. One of a stride before {@code expiredEnd} ends at once, and is not held against the peers. */
+    Fetched poll(long expiredEnd, long nowNs) {
         if (isIdle()) {
             if (isConnected && nowNs >= deadlineNs) {
                 isConnected = false;
@@ -117,10 +117,11 @@ final class PeerStrides {
             return null;
         }
         boolean hasArrived = into == null ? pollStart(nowNs) : pollStride(nowNs);
-        if (!hasArrived && nowNs < deadlineNs) {
+        boolean hasExpired = into != null && into.start < expiredEnd;
+        if (!hasArrived && !hasExpired && nowNs < deadlineNs) {
             return null;
         }
-        failedUntilNs = hasArrived ? Long.MIN_VALUE : nowNs + SLOW_NS;
+        failedUntilNs = hasArrived || hasExpired ? Long.MIN_VALUE : nowNs + SLOW_NS;
         slowFromNs = Long.MAX_VALUE;
         deadlineNs = nowNs + LINGER_NS;
         return into == null
