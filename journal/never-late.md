@@ -43,7 +43,8 @@ A reader that polls once a tick has no recent answer, as it asked a tick ago. So
 - A client of 0.2.0 never sets the flag, and so gets no offer that it would misread. With a feed of 0.2.0, a reader still gets its proof by polling until there is nothing to do.
 - Such offers pile up, ten a second, and one call takes only a batch from a socket. A poll reads on while it finds them.
 - They do not count as answers, as they would hide a cut on the way to the source.
-- A live reader gets none, nor does one that has more to read. The cost is one byte in a demand, and two in an offer.
+- A live reader gets none, nor does one that has more to read. The cost is one byte in a demand.
+- The age first had two bytes of its own in every offer. `FullLinkTest.publishersKeepTheirRate...` then missed its limit by 0.3% on the default seed, and passed without them. So it goes in `spreadUs`, as a negative number.
 
 **A limit that was found on the way.** The test of the pile was first written with single polls 8 s apart, and then 7 s. Both passed with a node, and failed with a relay. By reading, the relay's ticket lapses: it lasts 15 s, its renewal is due after 5, and asking and
 reading take a tick each. Single polls cannot then finish a new handshake. That is not changed here, so a caller whose ticks are seconds apart must still poll until there is nothing to do. The test uses 4 s.

@@ -202,7 +202,7 @@
     <field name="sent" id="4" type="int64"/>
     <field name="serial" id="5" type="int64"/>
     <field name="flow" id="6" type="int32"/>
-    <field name="spreadUs" id="7" type="int32"/>
+    <field name="spreadUs" id="7" type="int32" description="Negative in an offer that was not asked for: the echoed demand came so long before bootTimeNs"/>
     <field name="flags" id="8" type="int8"/>
     <field name="knownCommit" id="9" type="int64"/>
     <field name="timeNs" id="10" type="int64"/>
@@ -214,7 +214,6 @@
     <field name="bootTimeNs" id="20" type="int64" description="As timeNs, by the clock that counts sleep, which committedNs goes by"/>
     <field name="streamId" id="15" type="int64"/>
     <field name="commitProof" id="16" type="int64" description="From a current node, the nodes' keyed code for the commit; otherwise 0"/>
-    <field name="echoAgeMs" id="17" type="int16" sinceVersion="9" description="In an offer that was not asked for, how long before bootTimeNs the echoed demand came; otherwise 0"/>
   </sbe:message>
   <sbe:message name="Supply" id="24" description="Followed by committed bytes of the stream">
     <field name="session" id="1" type="int64"/>

@@ -216,7 +216,7 @@ final class FeedSource {
 
     void onOffer(OfferDecoder offer, long socketEmptyNs, long nowNs, long bootNs) {
         serial = offer.serial();
-        long echoAgeNs = TimeUnit.MILLISECONDS.toNanos(Math.max(0, offer.echoAgeMs()));
+        long echoAgeNs = TimeUnit.MICROSECONDS.toNanos(Math.max(0, -offer.spreadUs()));
         // An offer that was not asked for does not show that the source still hears this reader.
         if (echoAgeNs == 0) {
             heardNs = nowNs;

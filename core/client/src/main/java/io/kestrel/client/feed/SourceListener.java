@@ -199,7 +199,7 @@ final class SourceListener implements Socket.Listener {
         if (history == null || !source.clock.canDate(offer.echoNs(), bootNs - readNs)) {
             return;
         }
-        hasReadUnaskedOffer |= offer.echoAgeMs() > 0;
+        hasReadUnaskedOffer |= offer.spreadUs() < 0;
         for (int at = 0; at < pathBytes; at += Integer.BYTES) {
             source.relays[at / Integer.BYTES] = wire.in().getInt(wire.restOffset() + at);
         }
@@ -220,7 +220,8 @@ final class SourceListener implements Socket.Listener {
                 source.onStuck(monitor.needed(), nowNs);
             }
             monitor.judge().onCommit();
-            monitor.spreadNs = TimeUnit.MICROSECONDS.toNanos(offer.spreadUs());
+            monitor.spreadNs =
+                    offer.spreadUs() < 0 ? monitor.spreadNs : TimeUnit.MICROSECONDS.toNanos(offer.spreadUs());
             statusSender.leastRoundTripNs = statusSender.isStandby || isRelay ? source.leastRoundTripNs : 0;
             flow.window.setRoundTrip(isFarFromSource() ? Math.max(source.roundTripNs, source.leastRoundTripNs) : 0);
             flow.window.delayNaks(monitor.spreadNs > 0 ? random.nextLong(monitor.spreadNs) : 0);

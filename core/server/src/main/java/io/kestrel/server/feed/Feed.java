@@ -460,7 +460,8 @@ public final class Feed implements Worker {
                 .serial(feedGroup.nextOfferSerial())
                 .streamId(terms.streamId())
                 .flow(subscriberSession.sender.flow())
-                .spreadUs(subscriberSessions.spreadUs())
+                .spreadUs(
+                        echoAgeNs > 0 ? (int) -TimeUnit.NANOSECONDS.toMicros(echoAgeNs) : subscriberSessions.spreadUs())
                 .flags((byte) flags)
                 .knownCommit(knownCommit)
                 .timeNs(timeNs)
@@ -468,7 +469,6 @@ public final class Feed implements Worker {
                 .currentForMs((short) Math.min(Short.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(currentForNs)))
                 .confirmedAgoMs((short) (isConfirmed ? Math.ceilDiv(timeNs - confirmedNs, MILLISECOND_NS) : -1))
                 .echoNs(echoNs)
-                .echoAgeMs((short) (echoAgeNs / MILLISECOND_NS))
                 .expiredSegments(ExpiredEnd.inSegments(
                         archive.expiredEnd(), reader.geometry().segmentBytes()));
         for (int relay : relays) {
