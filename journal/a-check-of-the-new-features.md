@@ -15,7 +15,7 @@ It then scripted each suspicion in the simulator. Every fix below has a test tha
 | The guide's service put 1,315 `time` events in the stream in 80 s, for one timer that fired. | The leader kept every time that had ever been requested, though it was replaced or withdrawn. | It keeps one request for each gateway. The same run has 3. | `StreamEventsTest.timeThatWasReplacedOrWithdrawn...` |
 | A filtered replay on a narrow path took 34 s, where the whole stream took 0.18 s. | See below. | 0.20 s. | `FilteredReadingTest.filteredReaderBehindANarrowPath...` |
 
-The first two refuted the sentence in [the assumptions](../docs/assumptions.md#no-forgery-of-the-only-copy) that a forgery is served only if the peers are silent or lack the message.
+The first two refuted the sentence in [the assumptions](../docs/internals/assumptions.md#no-forgery-of-the-only-copy) that a forgery is served only if the peers are silent or lack the message.
 
 ## Filtered readers on narrow paths
 

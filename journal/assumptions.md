@@ -2,7 +2,7 @@
 
 **Problem.** Nine known issues were said to be beyond any system, because two runs look the same from inside. Such a claim ends all work on a bug, and
 [two earlier ones were wrong](copied-folders.md). So an independent check asked two questions of each. Is there evidence in reach that tells the runs apart?
-Is there a behaviour that is safe in both runs and keeps the promises? What stood is in [docs/assumptions.md](../docs/assumptions.md).
+Is there a behaviour that is safe in both runs and keeps the promises? What stood is in [docs/assumptions.md](../docs/internals/assumptions.md).
 
 ## wrong-29 was refuted
 

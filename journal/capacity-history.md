@@ -1,6 +1,6 @@
 # Capacity of the read side, build by build
 
-The runs up to a87bf1b. [docs/capacity.md](../docs/capacity.md) has the latest figure for each case.
+The runs up to a87bf1b. [docs/capacity.md](../docs/internals/capacity.md) has the latest figure for each case.
 
 The full target is 2,000 subscribers at 2M msg/s. The stream is then 275 MB/s, and 2,000 copies are 550 GB/s, so no
 run here is that target. Each says how many subscribers were fed, at what rate, over how many sockets and hosts.
@@ -35,7 +35,7 @@ peak stream with nothing to spare. A binary tree over 40 hosts has 38 inner rela
 
 **Leave room on the links.** A subscriber whose host has no live relay fetches a copy of its own over UDP, so a host
 whose relay dies wants 50 copies until that is restarted. Run two relays on each such host. So does one that
-is lapped. A node gives all who trail [only what its link can spare](../docs/flow-control.md), so they catch up only if that is
+is lapped. A node gives all who trail [only what its link can spare](../docs/internals/flow-control.md), so they catch up only if that is
 more than a copy of the stream for each.
 
 ## The cases

@@ -35,7 +35,7 @@ The three changes were not measured apart.
 - A reading that only one voter has is capped by the others' upper bounds. A new leader waits for its clock to pass the log's last reading, and does not run on from it.
 
 Binding votes to epochs was expected to cost a gap whenever two leaders fail in quick succession. It does not, as a later epoch than the log's counts too. The price is the second exception in
-[docs/clocks.md](../docs/clocks.md#how-exact-it-is). A gap also arises if every process stops within 100 ms of an election, before the file has the new epoch.
+[docs/clocks.md](../docs/internals/clocks.md#how-exact-it-is). A gap also arises if every process stops within 100 ms of an election, before the file has the new epoch.
 
 With a leaping clock, 2 s is a result and not a theorem. Let one node be down, another reboot, and the third lead. In one run 300 ms pass; in the other the leader's clock leaps by 300 ms. No node can tell them apart,
 and that can be repeated. So the true bound is for each reboot or election, and the documents say so.

@@ -1,6 +1,6 @@
 # An independent check of the cold tier
 
-A reader who had written none of it tried to break [store ownership](store-ownership.md), [lists of stores](../docs/cold-stores.md), [signed indexes](signed-cold-indexes.md) and [accepted losses](what-a-loss-may-destroy.md).
+A reader who had written none of it tried to break [store ownership](store-ownership.md), [lists of stores](../docs/internals/cold-stores.md), [signed indexes](signed-cold-indexes.md) and [accepted losses](what-a-loss-may-destroy.md).
 The method was to read the code for places where two new features meet, and then to script an operator who gets there.
 
 ## Found and mended

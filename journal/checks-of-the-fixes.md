@@ -126,7 +126,7 @@ So all the fixes together cost about 0.3 ms at the median, a quarter more, and 0
 
 ## Formats
 
-The wire version is 6, so [an upgrade](../docs/upgrading.md#from-a-release-before-020) stops the cluster, and there is no way back. Folders, stores and keys of 9013643 and 20dc3a8 still open. Datagrams between nodes are 16 bytes longer, a fence is 48 bytes, a checkpoint has a date and each client's time, the log has a record for twins,
+The wire version is 6, so [an upgrade](../CHANGELOG.md#upgrade-from-wire-version-6) stops the cluster, and there is no way back. Folders, stores and keys of 9013643 and 20dc3a8 still open. Datagrams between nodes are 16 bytes longer, a fence is 48 bytes, a checkpoint has a date and each client's time, the log has a record for twins,
 and the store and the data folder have a few more small files. A retry of an expired number, and an unsent message whose number the caller chose, are now *unknown*.
 A SoupBinTCP publisher's Login Accepted now gives a name to resume with, and not its client ID. The Java client has `Kestrel.resume` and `Gateway.resumeCode` for the same.
 

@@ -88,4 +88,4 @@ Each seed was repeated once on eight other cores, and broke no promise.
 ## What remains
 
 - **A tie.** If one sound and one forged copy are all that exist, and neither has hashes, neither is served or replicated. Nothing shows which is true. The operator ends it by removing the forged copy.
-- **An only copy**, which is [an assumption](../docs/assumptions.md#no-forgery-of-the-only-copy). That includes a copy whose peers are silent for 0.45 s, and batches that no peer has in that epoch.
+- **An only copy**, which is [an assumption](../docs/internals/assumptions.md#no-forgery-of-the-only-copy). That includes a copy whose peers are silent for 0.45 s, and batches that no peer has in that epoch.

@@ -2,7 +2,7 @@
 
 **Problem.** Orders crossed the network in the clear, under a tag of our own that nobody outside had reviewed ([datagram-tags.md](datagram-tags.md)). That rules out a cloud or a second site.
 AES-GCM mends both, but it brings a rule that the old tag did not have: one key and one nonce, used twice, give the key away. All nodes share one key, tools have no session, and disks are restored from backups.
-[docs/wire.md](../docs/wire.md#encryption) has the result, and [choosing-a-cipher.md](choosing-a-cipher.md) the costs.
+[docs/wire.md](../docs/internals/wire.md#encryption) has the result, and [choosing-a-cipher.md](choosing-a-cipher.md) the costs.
 
 ## Nonces
 

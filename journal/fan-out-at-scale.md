@@ -1,7 +1,7 @@
 # Fan-out at scale: why the benchmark missed by a hundred times
 
 **Problem.** Every large case of `bench/fan-out` delivered hundreds of milliseconds or seconds late, and `wide` and `deep` seemed to have regressed since release 6fb37ca6.
-[The manual](../docs/capacity.md) has today's figures, and [a later entry](tail-of-deliveries.md) found a second cause.
+[The manual](../docs/internals/capacity.md) has today's figures, and [a later entry](tail-of-deliveries.md) found a second cause.
 
 **Method.** Unless stated, each figure is one run of 4 s on a virtual machine with 32 hardware threads of an EPYC without AVX-512, which ran nothing else. There were three sittings, A, B and C, on three such
 machines. In B the host took 0.4 to 2.6 cores' worth of time from the runs. Compare figures only within a sitting. For each thread the kernel's `schedstat` gave the time that it ran, and the time that it waited for a core.

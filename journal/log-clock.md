@@ -10,7 +10,7 @@ The premise had been that no monotonic clock outlasts a restart. That is true on
 
 ## What was built
 
-The leader counts by `CLOCK_BOOTTIME`; [docs/clocks.md](../docs/clocks.md) has the rules. Where time may have passed unseen, it is left out, which only ever keeps messages longer.
+The leader counts by `CLOCK_BOOTTIME`; [docs/clocks.md](../docs/internals/clocks.md) has the rules. Where time may have passed unseen, it is left out, which only ever keeps messages longer.
 
 | part | what it gains by itself |
 |---|---|

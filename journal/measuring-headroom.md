@@ -2,7 +2,7 @@
 
 Ingress, the disk's writer, the collector, the threads and the change of leader were all reworked at once, and each was timed alone, often on a busy machine.
 This is an independent check of their sum against 4f80e83c, the build before them, on 2027-01-08. It cannot say what each change gains by itself; their own entries do.
-[docs/performance.md](../docs/performance.md) has the method and the commands. Every run is listed.
+[docs/performance.md](../docs/internals/performance.md) has the method and the commands. Every run is listed.
 
 *Steal* is the time for which the host withheld the machine's cores during one run, start and warm-up included, from `/proc/stat`.
 No run had a violation or an unanswered message, or an election without a fault. Latencies are in µs.

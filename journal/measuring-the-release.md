@@ -2,7 +2,7 @@
 
 An independent check timed the release on 2027-01-08, after the last work on speed. *New* is 6f7fc306 in the first sitting. After that it is adc10343, which took out
 [the writer's wait and the pool of spare files](the-disks-tail.md). Later fixes were not timed. Beside it ran 35d6b7eb, from before that work, the previous release 6fb37ca6,
-the baseline ca1a275, the floor and Aeron Cluster. [docs/performance.md](../docs/performance.md) has the method and the flags.
+the baseline ca1a275, the floor and Aeron Cluster. [docs/performance.md](../docs/internals/performance.md) has the method and the flags.
 
 Each sitting had a fresh 32-core EPYC virtual machine, in which 16 processes first wrote 6 GiB of memory each, for at most 45 s. The cases took turns in three rounds, the second in reverse order within each half.
 Every run is listed. Times are in ms, and steal is in core-seconds over the whole run. The notes name every election, violation and unanswered message.
@@ -193,5 +193,5 @@ In a run marked †, the host withheld more than one core-second.
 | peak, on fresh files | `--set disk_budget=8GiB --warmup 4s` | 1.3 to 1.7 † / 2.9 to 4.8 † |
 | 100k a second, on disk | `--rate 100000` | 0.73 to 0.85 / 1.6 to 1.8; the leader used 6.3 to 7.0 cores |
 | peak on five nodes, on tmpfs | `--nodes 5` | 0.81 to 1.2 † / 5.1 to 13 † |
-| 1M a second on tmpfs, from order to a [service's](../docs/services.md) result | `--rate 1000000 --service-copies 2` | 0.70 to 1.5 † / 2.3 to 7.8 |
+| 1M a second on tmpfs, from order to a [service's](../docs/programming.md#services) result | `--rate 1000000 --service-copies 2` | 0.70 to 1.5 † / 2.3 to 7.8 |
 | the same, with snapshots and a copy's death | also `--snapshot-every 2s --fault 3s:kill-service` | 2.0 to 5.1 / 10 to **232**, all † |

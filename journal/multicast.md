@@ -28,7 +28,7 @@ When all members lose everything, the group slows down with them, so each repair
 Reading the code found a stall. A sole member that paused held the group's position until that had left memory, and was then sent nothing more. The group now skips to the commit position.
 
 **What is left.** An outage of multicast costs a copy for each relay for at least a second. Repairs to the
-group do not shrink any window until their budget is spent. Nothing has run on a real switch. [The manual](../docs/multicast.md) has the figures.
+group do not shrink any window until their budget is spent. Nothing has run on a real switch. [The manual](../docs/internals/multicast.md) has the figures.
 
 ## A recovering node went on sending beacons
 

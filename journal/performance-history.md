@@ -1,6 +1,6 @@
 # Performance, build by build
 
-Every round of measurements of publishing, newest first. [docs/performance.md](../docs/performance.md) has the present figures, and [a later entry](measuring-the-release.md) has the runs behind them.
+Every round of measurements of publishing, newest first. [docs/performance.md](../docs/internals/performance.md) has the present figures, and [a later entry](measuring-the-release.md) has the runs behind them.
 
 The peak is 2M messages a second of 120 bytes, from 400 gateways on 400 UDP sockets (Zipf, Poisson, open loop), with a
 1,500-byte MTU, real syncs, keys and sealing on, 4 subscribers, and every answer checked. Latency runs from when a

@@ -18,7 +18,7 @@ at its position, once and in order.
 | procedure | what was seen |
 |---|---|
 | restart every node | every message acknowledged; the longest wait for an answer was 19 to 44 ms in four drills |
-| [replace a dead leader's host](../docs/members.md), at a new address | every message acknowledged; the longest wait, with the fail-over, was 215 ms in one drill on four busy cores |
+| [replace a dead leader's host](../docs/runbook.md#change-the-members), at a new address | every message acknowledged; the longest wait, with the fail-over, was 215 ms in one drill on four busy cores |
 | five voters, and three again | every message acknowledged; the longest wait was 61 ms in that drill |
 | two standbys and an empty host take over from an idle site | a new leader after 18 s, with every message in place |
 | power loss | it waited for the third node, and went on with that, with an empty one (one drill), or with `--trust-disk` |

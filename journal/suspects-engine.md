@@ -15,6 +15,6 @@
 | Two services take each other's outputs. | Run. | True: they answered each other without end. A stated limit, which `inputs` avoids. |
 | No input can be skipped. | Simulated, by `ServiceLimitsTest`. | True. A stated limit. |
 | A failed download hides older snapshots; a slow handler causes a false alert; the advice after a loss is wrong. | Simulated. | [crash-671](bugs/crash-671-a-failed-download-hid-older-snapshots.md), [other-672](bugs/other-672-a-slow-handler-was-blamed-on-the-cluster.md), [other-673](bugs/other-673-a-service-got-a-gateways-advice.md) |
-| ResetSeqNumFlag discards reports; an old resend is entered; `fix-store` grows. | Run. | All true: a cancellation was never reported, an order of 2020 was entered, and each took 630 bytes. Stated limits in [fix.md](../docs/fix.md#limits). |
+| ResetSeqNumFlag discards reports; an old resend is entered; `fix-store` grows. | Run. | All true: a cancellation was never reported, an order of 2020 was entered, and each took 630 bytes. Stated limits in [fix.md](../examples/fix.md#limits). |
 | A broker can put false fills on another's topic. | Run. | Held: the copy of a fill got into the stream, but was not reported. |
 | After a new `format`, the old stream's snapshots outrank the new ones. | Run, with a folder and with a store. | A copy that finds an old one refuses to start, and so writes none. One that starts while the store is away was not tried. |

@@ -29,7 +29,7 @@ Most were taken out together, and the failures were not traced one by one.
 
 It refuted two in the simulator: [loss-603](bugs/loss-603-voters-ignore-a-standby-that-knows-more.md) and [wrong-604](bugs/wrong-604-slow-peers-pass-for-absent-ones.md). These are by reading:
 
-- Wall clocks could show that a majority's boot clocks run fast. But slow wall clocks would then fill the disks, so [the assumption](../docs/assumptions.md#boot-clocks) stays, and now has its test.
+- Wall clocks could show that a majority's boot clocks run fast. But slow wall clocks would then fill the disks, so [the assumption](../docs/internals/assumptions.md#boot-clocks) stays, and now has its test.
 - A node could see that NFS caches names, which hides a roll call's answer. And a node with no leader gives none.
 - Running relays and clients know of an earlier loss, a hypervisor's generation ID shows a resumed snapshot, and parity would show a flipped word at rest.
 - A removed node on its old folder cannot be told from a power loss, but that assumption lacks its section and test.

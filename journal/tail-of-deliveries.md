@@ -1,7 +1,7 @@
 # The tail of deliveries to a crowd
 
 **Problem.** [After the last work on fan-out](fan-out-at-scale.md), the delivery p99 was 99 ms for 100 subscribers at 2M messages a second (`deep`), 187 ms for 2,000 at 100k (`wide`), and 58 ms for 200 over UDP (`crowd`).
-At 11.5 ns a delivery each case should need 2 or 3 cores, so something seemed to stall. [The manual](../docs/capacity.md) has today's figures.
+At 11.5 ns a delivery each case should need 2 or 3 cores, so something seemed to stall. [The manual](../docs/internals/capacity.md) has today's figures.
 
 **Method.** Each figure is one run of 4 s, with the data on tmpfs, on a virtual machine with 32 hardware threads of an EPYC that ran nothing else. There were three sittings, D, E and F, on three such machines, so compare figures across sittings with care.
 `deep` here means `deep-few-sockets`. A trial build printed the p99 of each 100 ms and of each thread, and the kernel's `schedstat` gave each thread's wait for a core. A fault in that script lost all runs of `wide` and `deep` in sitting D.

@@ -133,7 +133,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "The p99 of requests on {{ $labels.instance }} is {{ $value | humanizeDuration }}. Find the stage as docs/latency.md describes."
+          summary: "The p99 of requests on {{ $labels.instance }} is {{ $value | humanizeDuration }}. Find the stage as docs/internals/latency.md describes."
           runbook: "docs/runbook.md#slow-acknowledgments"
 
       - alert: KestrelPublishersHeldBack

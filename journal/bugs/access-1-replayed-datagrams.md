@@ -10,7 +10,7 @@ message that was never committed.
 which covered some of its fields, and started afresh with each process.
 
 **Fix.** One rule beneath all messages, as in IPsec: a datagram counts once, and only if it echoes a recent challenge of the process that receives it
-([wire.md](../../docs/wire.md#between-nodes)). Nothing is stored, so a restart, a wipe and a new `format` are the same case. New peer keys for each `format`
+([wire.md](../../docs/internals/wire.md#between-nodes)). Nothing is stored, so a restart, a wipe and a new `format` are the same case. New peer keys for each `format`
 were considered, and would add nothing: no datagram outlives its receiver's process. The expiry is needed because a datagram that was lost is no duplicate.
 A follower also takes `Replicate`, `Match` and `TakeOver` only from its leader, and the answers to a notary's queries expire too.
 A fresh heartbeat from a second leader of one epoch still stops a node. That takes the nodes' key, and is a broken invariant.

@@ -6,7 +6,7 @@
 
 **Cause.** Nobody had tried. No file in a data folder or the cold store needs the key's secret to be read, and the cluster's ID is not among what the other secrets are derived from.
 
-**Fix.** [A procedure](../../docs/changing-keys.md#change-the-nodes-key-at-once-with-an-outage) with the verbs that exist, which `key revoke` now names. Nodes with different keys ignore each other, so a change that is half done stops service at worst.
+**Fix.** [A procedure](../../docs/internals/operations.md#change-the-nodes-key-at-once-with-an-outage) with the verbs that exist, which `key revoke` now names. Nodes with different keys ignore each other, so a change that is half done stops service at worst.
 
 **Test.** `KeysIT.nodesKeyCanBeChangedWithoutLosingAMessageAndNoOldKeyWorksThen`. It follows the procedure, so it passes on earlier builds too.
 

@@ -7,7 +7,7 @@ and deleted all its segments, though the third node had what it lacked. After tw
 
 **Cause.** `Matching` took the leader's oldest position for the cluster's, and `Segments.reset` deleted every file.
 
-**Fix.** One rule: committed bytes go only on proof ([archive.md](../../docs/archive.md#what-is-deleted)).
+**Fix.** One rule: committed bytes go only on proof ([archive.md](../../docs/internals/archive.md#what-is-deleted)).
 
 - A follower goes by every peer's account, and keeps its log if any can supply the rest. It waits six timeouts for a peer that is silent, and 3 s for one that supplies nothing.
 - `Segments.reset` sets files aside, for every caller. `Retention` and the janitor release them on proof, and the janitor uploads what the store lacks.

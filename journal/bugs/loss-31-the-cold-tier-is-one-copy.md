@@ -6,7 +6,7 @@
 
 **Cause.** The cold tier is one store, and holds each segment once.
 
-**Fix.** `cold_store` may be a list of stores, which the nodes scrub and mend from each other. A single store is scrubbed too, but then only a node's disk can mend it. [The manual](../../docs/cold-stores.md) describes the result.
+**Fix.** `cold_store` may be a list of stores, which the nodes scrub and mend from each other. A single store is scrubbed too, but then only a node's disk can mend it. [The manual](../../docs/internals/cold-stores.md) describes the result.
 
 ## Where the list sits
 

@@ -11,4 +11,4 @@ We first meant to withhold the list from clients. But a subscriber also takes li
 
 **Test.** `DrillBesideClusterTest.snapshotsOfVolumes...`, and `founderGetsANewAddress...` for the step that must still work.
 
-**Cost.** `added` must be up to date when a founder gets a new address. A snapshot whose `ballot` was last written by 0.2.0 has no checksum, and no program can recognise it: that release put no founder's address in a folder, and does not need `added` in a founder's cluster file. So it equals the real folder at an upgrade after a reboot, which must start. It falls under [the assumption](../../docs/assumptions.md#no-unannounced-rollback) that a backup is announced.
+**Cost.** `added` must be up to date when a founder gets a new address. A snapshot whose `ballot` was last written by 0.2.0 has no checksum, and no program can recognise it: that release put no founder's address in a folder, and does not need `added` in a founder's cluster file. So it equals the real folder at an upgrade after a reboot, which must start. It falls under [the assumption](../../docs/internals/assumptions.md#no-unannounced-rollback) that a backup is announced.

@@ -20,7 +20,7 @@ The tests of a rollback that nobody sees now stop their relay first, as it gave 
 A voter now saves it in `committed`, once every voter that answers has lacked it for as long as marking would take. The next commit that it records takes the proof back, so one that a cluster has passed over stops no later restart.
 `RollbackBesideReaderTest.proofThatCameWhileAVoterWasDown...` and its three tests of a `savedProof` show that. It costs 16 bytes in that file, and restarting no longer gets the voters past a proof: they need a latest folder, or an accepted loss.
 
-**Gateways.** They do not stop the voters, which is now [an assumption](../../docs/assumptions.md#no-unannounced-rollback). [They end loudly instead](../a-gateway-that-was-told-more.md). What follows is why.
+**Gateways.** They do not stop the voters, which is now [an assumption](../../docs/internals/assumptions.md#no-unannounced-rollback). [They end loudly instead](../a-gateway-that-was-told-more.md). What follows is why.
 
 - **Gateways hold no proof.** Nor do readers of shared memory or of a relay, though their relay does. An acknowledgment has no room for one, so this was tried in the simulator, and not kept:
   a lane sent a proof, as an optional answer at its sweep every 100 ms, to each gateway that had been acknowledged since the last, and the gateway repeated it in every `Hello`. That took 50 lines, and stopped the voters in only 4 of 10 timings.

@@ -10,7 +10,7 @@
 
 **Tried first.** Looking only after a pause of 10 ms. A deletion between two closer writes then still stopped the cluster, on all ten seeds of the second test.
 
-**What no look can cover.** A deletion during the very write that a power loss tears destroys that disk's only copy of the block, as deleting the segment would. That is damage to a disk, which [the fault model](../../docs/assumptions.md) allows on a minority.
+**What no look can cover.** A deletion during the very write that a power loss tears destroys that disk's only copy of the block, as deleting the segment would. That is damage to a disk, which [the fault model](../../docs/internals/assumptions.md) allows on a minority.
 There it loses nothing, even with another node behind, as the third test shows. So no promise is left broken.
 
 **Cost.** One `statx` has moved from beside each such write to before it, so an acknowledgment waits for it. The number of calls is as it was.

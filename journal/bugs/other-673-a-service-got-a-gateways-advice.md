@@ -6,7 +6,7 @@
 
 **Cause.** It passed the publisher's reason on.
 
-**Fix.** The error gives the steps of [services.md](../../docs/services.md).
+**Fix.** The error gives the steps of [services.md](../../docs/programming.md#services).
 
 **Test.** `ServiceLimitsTest.copyThatHasNothingToPublishStopsAtAnAcceptedLoss`.
 

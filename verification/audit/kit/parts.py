@@ -1,4 +1,4 @@
-"""A part is what a filtered reader must get. This is the kit's own reading of docs/topics-and-events.md."""
+"""A part is what a filtered reader must get. This is the kit's own reading of docs/programming.md#topics."""
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 

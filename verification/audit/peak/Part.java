@@ -15,7 +15,7 @@ record Part(long topic, int client, boolean events) {
         return events ? filter.withEvents() : filter;
     }
 
-    /** The check's own reading of docs/topics-and-events.md, which does not rely on {@link Filter}. */
+    /** The check's own reading of docs/programming.md#topics, which does not rely on {@link Filter}. */
     boolean has(Rows stream, int row) {
         if (stream.kind(row) != Rows.Kind.MESSAGE) {
             return events;

@@ -27,7 +27,7 @@ SETTINGS: dict[str, Any] = {
     "spin": None,
     "disk_budget": "10GiB",
 }
-# The lighter half of the gateways, with a tenth of the messages. docs/forwarding.md says to keep the busiest direct.
+# The lighter half of the gateways, with a tenth of the messages. The manual says to keep the busiest direct.
 FORWARDED_CLIENTS = range(GATEWAYS // 2 + 1, GATEWAYS + 1)
 # TallyModel.java repeats these. They send a thirtieth of the messages.
 SERVICE_CLIENT, SERVICE_INPUTS = 900, (40, 49)

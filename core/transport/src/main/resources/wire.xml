@@ -2,7 +2,7 @@
 <!--
   Every datagram is the header, one of these blocks, any trailing bytes, and a 16-byte tag.
   Once a version is released its fields never move: a later field goes at the end of its block, with sinceVersion.
-  docs/wire.md has the rules for growth, and the numbers that are reserved.
+  docs/internals/wire.md has the rules for growth, and the numbers that are reserved.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.kestrel.transport.wire"
                    id="19283" version="9" byteOrder="littleEndian">

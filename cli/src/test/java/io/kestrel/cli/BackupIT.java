@@ -19,7 +19,7 @@ import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The procedures of docs/backup.md, with real processes. {@code BackupTest} and {@code StoredTailTest} have the rarer cases. */
+/** The procedures of docs/recovery.md, with real processes. {@code BackupTest} and {@code StoredTailTest} have the rarer cases. */
 class BackupIT {
     @TempDir
     Path folder;

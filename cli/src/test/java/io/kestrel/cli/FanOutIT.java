@@ -10,7 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The cases of docs/capacity.md in small. A run succeeds only if every subscriber got exactly what was acknowledged. */
+/** The cases of docs/internals/capacity.md in small. A run succeeds only if every subscriber got exactly what was acknowledged. */
 @Heavy
 class FanOutIT {
     private static final String SMALL = "--json --warmup 1s --gateways 10 --set segment=1MiB --set disk_budget=256MiB"

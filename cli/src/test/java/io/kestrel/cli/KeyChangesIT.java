@@ -28,7 +28,7 @@ import org.agrona.IoUtil;
 import org.assertj.core.api.AutoCloseableSoftAssertions;
 import org.junit.jupiter.api.Test;
 
-/** The procedures of docs/changing-keys.md, with real processes under load. */
+/** The procedures of docs/runbook.md#change-the-nodes-key, with real processes under load. */
 class KeyChangesIT {
     @Test
     void capWorksAtOnceAndHoldsUnderALeaderThatWasDownWhenItWasSet() {

@@ -28,7 +28,7 @@ class ReferenceIT {
                 # Settings
 
                 Settings go under `[settings]` in the cluster file, or after `--set` in `kestrel init`, `dev` and `bench`. To change one, edit the file on every host and
-                restart the nodes one at a time, as [the runbook](runbook.md) describes. Write sizes and durations in quotes, such as `"64MiB"` and `"30d"`.
+                restart the nodes one at a time, as [the runbook](runbook.md#restart-every-node) describes. Write sizes and durations in quotes, such as `"64MiB"` and `"30d"`.
 
                 %s
 
@@ -65,7 +65,7 @@ class ReferenceIT {
                 # Metrics
 
                 Every node and relay serves these at `/metrics`, over TCP at its own address, for Prometheus. Counters start from 0 at each restart.
-                A metric that does not apply to a process stays at 0. [monitoring.md](monitoring.md) has the alerts and the dashboard.
+                A metric that does not apply to a process stays at 0. [Monitoring](deployment.md#monitoring) has the alerts and the dashboard.
 
                 | metric | type | only on | meaning |
                 |---|---|---|---|

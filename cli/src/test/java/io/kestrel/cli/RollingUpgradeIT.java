@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** The procedures of docs/upgrading.md under load, between this build and the one that verification/next-release makes of it. The gateways are of this build. */
+/** The procedures of docs/runbook.md#upgrade under load, between this build and the one that verification/next-release makes of it. The gateways are of this build. */
 @AsInProduction
 class RollingUpgradeIT extends TwoReleases {
     @Test

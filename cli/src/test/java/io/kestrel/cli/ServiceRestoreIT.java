@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A service goes through the backup and restore of docs/backup.md, with clusters of real processes. */
+/** A service goes through the backup and restore of docs/recovery.md, with clusters of real processes. */
 class ServiceRestoreIT {
     private static final int SERVICE = 900;
     private static final int TRADER = 1;

@@ -34,7 +34,7 @@ import picocli.CommandLine.Parameters;
             "",
             "A step checks that the one before has reached every node, and rewrites",
             "node.key. Copy that to each node in turn, and restart it. Without a step, this",
-            "only says how far the change has got. See docs/changing-keys.md.",
+            "only says how far the change has got. See docs/runbook.md#change-the-nodes-key.",
             "",
             "Example:",
             "  kestrel key rotate start"

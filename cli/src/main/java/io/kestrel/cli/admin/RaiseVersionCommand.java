@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
         footer = {
             "",
             "Without --yes it only lists the nodes, relays and clients that still run the",
-            "earlier release. See docs/upgrading.md.",
+            "earlier release. See docs/runbook.md#upgrade.",
             "",
             "Example:",
             "  kestrel raise-version --yes"

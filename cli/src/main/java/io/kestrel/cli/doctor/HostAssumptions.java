@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * Holds a host against the assumptions in docs/assumptions.md. A running node cannot notice these faults, so
+ * Holds a host against the assumptions in docs/internals/assumptions.md. A running node cannot notice these faults, so
  * {@code doctor} looks for what would make them likely.
  *
  * @param root where {@code /proc} and {@code /sys} are mounted

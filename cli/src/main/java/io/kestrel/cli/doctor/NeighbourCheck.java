@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * Checks the size of the ARP table, which can cut a node off from hosts that are well. See "The kernel's limits" in docs/deployment.md.
+ * Checks the size of the ARP table, which can cut a node off from hosts that are well. See "The kernel's limits" in docs/internals/operations.md.
  *
  * @param proc where {@code /proc} is mounted
  */

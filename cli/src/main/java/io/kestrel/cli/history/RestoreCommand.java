@@ -40,7 +40,7 @@ import picocli.CommandLine.Option;
             "",
             "Run it for each node, into an empty folder. If it is interrupted, run it again.",
             "The nodes then wait until one is started with --accept-loss, which gives up",
-            "whatever came after the backup. See docs/backup.md.",
+            "whatever came after the backup. See docs/recovery.md.",
             "",
             "Example:",
             "  kestrel restore --from /mnt/backups/orders --id 0 --data /data/kestrel"

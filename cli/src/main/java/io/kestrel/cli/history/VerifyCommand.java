@@ -93,7 +93,7 @@ public final class VerifyCommand implements Runnable {
             }
             throw new KestrelException(
                     "The first bad position is " + finding.position() + ": " + finding.getMessage()
-                            + "; see \"When verify fails\" in docs/archive.md.",
+                            + "; see \"When verify fails\" in docs/internals/archive.md.",
                     finding);
         }
     }

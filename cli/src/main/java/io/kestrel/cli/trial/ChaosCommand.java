@@ -155,7 +155,7 @@ public final class ChaosCommand implements Callable<Integer> {
         for (NetworkInterface link : Collections.list(NetworkInterface.getNetworkInterfaces())) {
             if (link.isUp() && !link.isLoopback()) {
                 throw new UsageException("--multicast could reach other hosts through " + link.getName()
-                        + "; run it in a network namespace, as docs/multicast.md shows.");
+                        + "; run it in a network namespace, as docs/internals/multicast.md shows.");
             }
         }
     }
@@ -187,7 +187,7 @@ public final class ChaosCommand implements Callable<Integer> {
         }
         if (multicast && sum.counts().getOrDefault("paths: multicast bytes sent", 0L) == 0) {
             throw new KestrelException(
-                    "Nothing went by multicast; route the group to loopback, as docs/multicast.md shows.");
+                    "Nothing went by multicast; route the group to loopback, as docs/internals/multicast.md shows.");
         }
     }
 

@@ -239,7 +239,7 @@ public final class Recovery {
             if (fetch(file, segment, terms, lookAhead) && seal != null && !matches(seal, terms.ring())) {
                 LOG.warn(
                         "The segment at position {} is not the one that was sealed, so the log ends there. If no node has another"
-                                + " copy, the seal at byte {} of {} may be what is wrong; docs/recovery.md says what to do",
+                                + " copy, the seal at byte {} of {} may be what is wrong; docs/internals/recovery-cases.md says what to do",
                         segment,
                         catalog.offset(segment),
                         catalog.name(segment));

@@ -8,7 +8,7 @@ import org.agrona.concurrent.NanoClock;
  * One node's view of the log's clock, which counts elapsed time and never reads a wall clock. The leader {@linkplain LeaderClock
  * runs it} and writes its readings in the log. While the hosts' boot clocks are sound, the difference of two readings does not exceed
  * the real time between them, and a change of leader either loses at most {@link #TOLERANCE_NS} or marks a gap. There are two
- * exceptions, which docs/clocks.md bounds: a boot clock that leaps, and the records of a leader that never committed anything.
+ * exceptions, which docs/internals/clocks.md bounds: a boot clock that leaps, and the records of a leader that never committed anything.
  *
  * <p>Every node keeps the clock running as an offset from its own boot clock, so that no time is lost when the leader changes or a
  * process restarts. A reboot voids the offset. If too few nodes still have one, the next leader starts a new <i>timeline</i> from

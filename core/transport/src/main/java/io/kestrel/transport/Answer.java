@@ -6,7 +6,7 @@ import java.util.Arrays;
 /**
  * What a lane writes into a pipe: a kind, how many consecutive requests it answers, and a value. All but the first two
  * kinds are sent only once everything that they rest on is committed.
- * Each kind has its code on the wire; docs/wire.md lists those that are reserved.
+ * Each kind has its code on the wire; docs/internals/wire.md lists those that are reserved.
  */
 public enum Answer {
     /** Unasked: this node leads the epoch in the value. */

@@ -19,7 +19,7 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Protects a {@link Wire}'s datagrams, and verifies those that it receives. docs/wire.md defines the forms:
+ * Protects a {@link Wire}'s datagrams, and verifies those that it receives. docs/internals/wire.md defines the forms:
  *
  * <ul>
  *   <li>Under a {@link SessionKey}, a datagram is encrypted with AES-GCM after its header and first word.

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PacketMacTest {
-    /** An independent check computed these from docs/security.md, with Python's integers and OpenSSL's AES. */
+    /** An independent check computed these from docs/internals/security.md, with Python's integers and OpenSSL's AES. */
     @ParameterizedTest
     @CsvSource({
         "0, a837c53901d3395020358fe89df30958",
@@ -119,7 +119,7 @@ class PacketMacTest {
         return List.of(scratch.tagWord(0), scratch.tagWord(1));
     }
 
-    /** The steps of docs/security.md, with no thought of speed. */
+    /** The steps of docs/internals/security.md, with no thought of speed. */
     private static List<Long> definedTag(byte[] key, byte[] datagram) throws GeneralSecurityException {
         Cipher aes = Cipher.getInstance("AES/ECB/NoPadding");
         aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"));

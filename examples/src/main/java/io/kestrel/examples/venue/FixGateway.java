@@ -26,7 +26,7 @@ import quickfix.mina.message.FIXMessageDecoder;
 
 /**
  * The venue's FIX 4.4 gateway. Each {@link FixSession} is one session of QuickFIX/J, and one client ID. {@link FixOrderEntry} publishes what comes in, and
- * {@link FixReports} answers from the engine's results. See docs/fix.md.
+ * {@link FixReports} answers from the engine's results. See examples/fix.md.
  */
 public final class FixGateway {
     static final String SYMBOL = "KES";

@@ -54,7 +54,7 @@ final class StreamCopy {
             throw lastNumber == 0
                     ? e
                     : new KestrelException(e.getMessage() + " If the stream no longer has what follows " + path
-                            + ", reconcile with the counterparty, as docs/fix.md describes.");
+                            + ", reconcile with the counterparty, as examples/fix.md describes.");
         }
         streamId = subscription.streamId();
     }

@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * A test that breaks an assumption of docs/assumptions.md, and so shows that a promise needs it. Like a {@link KnownIssue}, the test
+ * A test that breaks an assumption of docs/internals/assumptions.md, and so shows that a promise needs it. Like a {@link KnownIssue}, the test
  * is expected to fail, and a pass fails the build.
  */
 @Target(ElementType.METHOD)

@@ -48,7 +48,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Datagrams and requests with valid seals and hostile contents, amid real traffic. Each input gets a fresh simulated
- * cluster, so a finding repeats. docs/security.md has the command that fuzzes for real.
+ * cluster, so a finding repeats. verification/promises.md has the command that fuzzes for real.
  */
 class DatagramFuzzTest {
     private static final int HONEST = 1;

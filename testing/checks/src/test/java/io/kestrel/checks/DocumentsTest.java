@@ -23,6 +23,8 @@ class DocumentsTest {
     private static final Pattern FENCED_CODE = Pattern.compile("(?ms)^```.*?^```");
     private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.+)$");
     private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?!\\w+:)([^)\\s]+)\\)");
+    private static final Pattern PAGE_PATH =
+            Pattern.compile("\\b((?:docs|examples|journal|verification)/[\\w/-]+\\.md(?:#[\\w-]+)?)");
     private static final Pattern CODE_SPAN = Pattern.compile("`([^`]+)`");
     private static final Pattern WORD = Pattern.compile("(\\w+)");
     private static final Pattern VOID_METHOD = Pattern.compile("\\bvoid (\\w+)\\(");
@@ -52,6 +54,16 @@ class DocumentsTest {
                 .allMatch(link -> resolves(new Mention(ROOT.resolve("README.md"), link)));
     }
 
+    /** Help, log messages, comments and scripts name pages by their path from the root. */
+    @Test
+    void everyPageThatCodeOrAScriptNamesExists() {
+        List<Mention> named = find(PAGE_PATH, filesUnder(ROOT).stream().filter(DocumentsTest::isCodeOrScript));
+
+        assertThat(named).isNotEmpty();
+        assertThat(named.stream().filter(page -> !resolves(new Mention(ROOT.resolve("README.md"), page.text()))))
+                .isEmpty();
+    }
+
     /** The journal is history, so it may name tests that are gone. */
     @Test
     void everyTestThatIsNamedOutsideTheJournalExists() {
@@ -70,6 +82,7 @@ class DocumentsTest {
     void everyPageOfTheManualAndTheJournalIsInItsIndex() {
         assertThat(Stream.of(
                                 unlisted("docs", "README.md"),
+                                unlisted("docs/internals", "docs/internals/README.md"),
                                 unlisted("journal", "journal/README.md"),
                                 unlisted("journal/bugs", "journal/bugs/README.md"))
                         .flatMap(List::stream))
@@ -166,6 +179,12 @@ class DocumentsTest {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Scripts have no extension. Nor have the fuzzers' inputs, which are not text. */
+    private static boolean isCodeOrScript(Path file) {
+        String name = file.getFileName().toString();
+        return name.contains(".") ? name.matches(".*\\.(java|py|yml|xml|cfg|service|pml)") : Files.isExecutable(file);
     }
 
     private static Stream<Path> pages() {

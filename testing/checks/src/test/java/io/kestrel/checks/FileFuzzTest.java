@@ -24,7 +24,7 @@ import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Everything that parses a file. docs/security.md has the command that fuzzes for real. */
+/** Everything that parses a file. verification/promises.md has the command that fuzzes for real. */
 class FileFuzzTest {
     private static final Geometry GEOMETRY = Geometry.of(4096);
 

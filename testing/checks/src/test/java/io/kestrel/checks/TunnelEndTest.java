@@ -140,7 +140,7 @@ class TunnelEndTest {
         assertThat(leaderCount(Counter.SESSIONS_EXPELLED)).isZero();
     }
 
-    /** Adds a request to the tunnels of a new gateway with an admin key, as a hostile relay could. docs/files.md has the layout. */
+    /** Adds a request to the tunnels of a new gateway with an admin key, as a hostile relay could. docs/internals/files.md has the layout. */
     private void inventRevocationOf(Key key) {
         Sender admin = sender(Grant.Role.ADMIN, 1);
         admin.program.pause();

@@ -68,7 +68,7 @@ class WholeVenueTest extends RelayFixture {
         return Stream.generate(rig.fabric::addMachine).limit(count).toList();
     }
 
-    /** As docs/capacity.md advises, it names two inner relays. */
+    /** As docs/deployment.md advises, it names two inner relays. */
     private Program startHostRelay(Machine host) {
         int index = hosts.indexOf(host);
         return startRelay(

@@ -16,7 +16,7 @@ import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Protects a datagram as the holder of a secret could, with any packet number. It follows docs/wire.md and not the product's code,
+ * Protects a datagram as the holder of a secret could, with any packet number. It follows docs/internals/wire.md and not the product's code,
  * so the tests that use it also hold the two together. A <em>draft</em> is a header, a block and any trailing bytes.
  */
 public final class Counterfeit {

@@ -40,13 +40,13 @@ public record SettingHelp(String name, String defaultValue, String limits, Strin
             case "max_sessions" ->
                 "How many publishers' connections, and how many subscribers, one node or relay admits. A process whose heap cannot hold them refuses to start, and names the heap that it needs.";
             case "key_rates" ->
-                "[Caps](flow-control.md) on the payload bytes a second that the leader takes from single keys, by ID: `\"0123456789abcdef=10MB, fedcba9876543210=500KB\"`.";
+                "[Caps](runbook.md#cap-a-key) on the payload bytes a second that the leader takes from single keys, by ID: `\"0123456789abcdef=10MB, fedcba9876543210=500KB\"`.";
             case "behind_after" ->
                 "How long a live subscriber's next message may wait before the subscriber is told that it has fallen behind. Each subscriber goes by its own cluster file.";
             case "gateway_timeout" ->
                 "How long the leader must hear nothing from a gateway before the stream reports it as silent. Gateways learn it from the nodes.";
             case "retention" ->
-                "A segment is deleted once all of it is older than this. A shorter value [takes effect after a wait](archive.md).";
+                "A segment is deleted once all of it is older than this. A shorter value [takes effect after a wait](recovery.md#retention).";
             case "disk_budget" ->
                 "How much of its disk a node's segments may fill. It must hold six segments, and two more than `spare_segments`.";
             case "expire_by_size" ->
@@ -59,7 +59,7 @@ public record SettingHelp(String name, String defaultValue, String limits, Strin
             case "scrub_per_second" ->
                 "How fast a node re-reads its segments and term buffers to find damage, if its disk has nothing more urgent to do; 0 turns that off. The first round after a start goes at 128 MiB a second or more, and a restart keeps the place.";
             case "cold_store" ->
-                "Where full segments are kept: an existing folder that every node sees, `s3://BUCKET/PREFIX`, or [a list](cold-stores.md) of up to four of those. Each store keeps every segment. Reads start with the first, so put the nearest there.";
+                "Where full segments are kept: an existing folder that every node sees, `s3://BUCKET/PREFIX`, or [a list](recovery.md#the-cold-tier) of up to four of those. Each store keeps every segment. Reads start with the first, so put the nearest there.";
             case "cold_endpoint" ->
                 "The URL of an S3-compatible service other than Amazon's. Give one for every bucket, or a list as long as `cold_store`, with `\"\"` where none is needed.";
             case "cold_profile" ->
@@ -69,11 +69,11 @@ public record SettingHelp(String name, String defaultValue, String limits, Strin
             case "cold_scrub_per_second" ->
                 "How fast the nodes together read each cold store to find damage. With 0, they only compare listings.";
             case "multicast" ->
-                "A multicast address and port, such as 239.192.0.1:7500, through which a follower sends its relays one copy of the stream. The nodes use eight addresses from that one upward. Any host in the subnet can then read the stream.";
+                "A multicast address and port, such as 239.192.0.1:7500, through which a follower sends its relays one copy of the stream. The nodes use eight addresses from that one upward. Below cluster version 9, any host in the subnet can then read the stream.";
             case "shared_memory" ->
                 "The folder under which a host keeps its shared memory: an absolute path on a tmpfs.";
             case "publish_relay" ->
-                "For gateways only: the HOST:PORT of a relay on their own host, through which they [publish](forwarding.md) while it runs. Each host's copy of the file names its own relay.";
+                "For gateways only: the HOST:PORT of a relay on their own host, through which they [publish](deployment.md#publish-through-a-relay) while it runs. Each host's copy of the file names its own relay.";
             case "loss" -> "The share of datagrams that each process drops instead of sending, such as `\"1%\"`.";
             case "duplication" -> "The share of datagrams that each process sends twice.";
             case "reordering" -> "The share of datagrams that each process holds back, so that later ones pass them.";

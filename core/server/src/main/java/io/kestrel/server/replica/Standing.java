@@ -69,7 +69,7 @@ record Standing(
                 "--from-backup changes nothing, as this host has seen the node bring its folder up to date; leave the flag out"),
         LATE_BACKUP(
                 "The node has already run on this backup without --from-backup. If the others have too, stop them all before any is"
-                        + " started with the flag, and accept the loss: what was published since has used lost positions again, and docs/recovery.md says how to give that up"),
+                        + " started with the flag, and accept the loss: what was published since has used lost positions again, and docs/internals/recovery-cases.md says how to give that up"),
         TRUSTED("Trusting this disk on the operator's word: if it is not current, sequenced messages may be lost"),
         CANNOT_TRUST_EMPTY("An empty disk cannot be trusted; start without --trust-disk to copy from the peers."),
         CANNOT_TRUST_LOST("This disk is known to lack what the node once had, so it cannot be trusted; start"

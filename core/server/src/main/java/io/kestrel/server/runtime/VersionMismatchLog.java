@@ -51,7 +51,7 @@ public final class VersionMismatchLog {
             dueNs[sender] = nowNs + GAP_NS;
             LOG.warn(
                     "Refusing a message of type {} from {}{}: it needs {}, and this build speaks {}; upgrade the older program,"
-                            + " as docs/upgrading.md describes",
+                            + " as docs/runbook.md#upgrade describes",
                     new MessageHeaderDecoder().wrap(datagram, offset).templateId(),
                     sender < peers.length ? "node " + sender + " at " : "",
                     Address.toString(from),

@@ -25,7 +25,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * Works out from the whole stream which outputs {@link HashingService} owes, and compares those that its copies publish. Filtering, timers and trailers
- * are written here a second time on purpose, from docs/services.md, so that the library is not judged by itself.
+ * are written here a second time on purpose, from docs/programming.md#services, so that the library is not judged by itself.
  */
 public final class ServiceAudit implements Subscriber.Handler, Context, AutoCloseable {
     private static final long NAP_NS = TimeUnit.MILLISECONDS.toNanos(1);

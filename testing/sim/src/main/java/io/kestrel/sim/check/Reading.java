@@ -116,7 +116,7 @@ public final class Reading implements Subscriber.Handler {
 
     /**
      * Subscribers start only at places that exist, so the one reason to give up is a place that nodes may let go. That place has expired, unless a
-     * node that the reader cannot use still keeps it; then it is missing, as docs/archive.md says.
+     * node that the reader cannot use still keeps it; then it is missing, as docs/internals/archive.md says.
      */
     public void onError(KestrelException error, boolean located, long position, boolean isTiedToANodeThatKeepsLess) {
         long needed = located ? position : chronicle.keptFrom();
