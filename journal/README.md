@@ -3,6 +3,38 @@
 Each entry records one decision: the problem, what was tried and measured, and why the choice fell as it did. An entry describes the code of its day.
 [docs/](../README.md#documents) describes the present code. The notes on single bugs are in [bugs/](bugs/README.md), and the open ones are the [known issues](../docs/known-issues.md).
 
+## Twenty decisions that explain the system
+
+Read these first, in this order. Each figure is from its entry, and so from the build and the host of that day. [All entries](#elections-replication-and-fail-over) follow, by subject.
+
+| | the problem | the choice | the figure |
+|---|---|---|---|
+| **Ordering a message** | | | |
+| 1. [One sequencer](feeding-the-sequencer.md) | Several threads must receive, and the log has one end. | Lanes receive and answer, and hand their requests to one thread that orders them. | A p50 of 1.2 to 1.3 ms at the peak, against 2.4 to 2.7 with one thread for answers. A lock was no slower, but not safe across a change of leader. |
+| 2. [Sessions are pipes](sessions-as-pipes.md) | Loss, order and size must be solved for UDP and shared memory alike. | A reliable byte pipe each way, with one answer for each request, in order. | An answer takes 16 bytes for a run of messages, and a session 320 KiB. |
+| 3. [Strides and checkpoints](strides-and-checkpoints.md) | Recovery, replay and repair must start in the middle of 16 TB. | No index files. No batch crosses a multiple of 1 MiB, and each segment opens with a checkpoint. | A seek reads about 24 strides of 16 TB. |
+| 4. [Whole blocks](whole-blocks.md) | Writing and syncing were two thirds of the median latency. | A long write stops at a block's end, so it needs no second copy against torn blocks. | The disk takes 734 to 922 µs of the median, against 902 to 1,039. |
+| 5. [An index for retries](an-index-for-retries.md) | After an outage, each old retry read a segment, which kept the outage going. | An index in memory names the stride, and one read serves all who wait for it. | One retry from each of 400 gateways reads 2 MB, where it read 283 (simulated). |
+| **Surviving failures** | | | |
+| 6. [Death notices](death-notices.md) | 32 ms of a fail-over's 41 were the election timeout. | One idle thread alone owns a TCP socket, so the kernel resets it before it frees the process's memory. | The notice takes 0.7 ms, against 203 for an ordinary socket. |
+| 7. [Standing](standing.md) | A restored disk looks like an honest crash. | A node counts only after a witness in shared memory, its peers or a unanimous election has shown its disk to be current. | The price: with one of three hosts dead and one rebooted, the cluster waits. |
+| 8. [Admission numbers](admission-numbers.md) | A replaced host came back, was trusted, and helped elect a leader that lacked acknowledged messages. | Each return of a node gets a number that a majority saves, and votes carry the numbers. | One small synced write for each admission, and 40 bytes in a heartbeat. |
+| 9. [Accepting a loss](accepting-a-loss.md) | When most disks were gone, the stream went on without a word. | Stop and say so. An operator starts a new history, whose positions lie beyond all old ones. | Three trials had silently lost 16,741, 36,045 and 78,905 messages. |
+| 10. [Members and standbys](members.md) | A new address was an outage, and a second site had only full segments. | The list of members is in the log, and changes by one voter at a time. Standbys copy without a vote. | A recovery at another site had lost 54,080 of 120,000 messages. |
+| **Sharing what is scarce** | | | |
+| 11. [Credit and fair queueing](credit-and-fair-queueing.md) | Seven mechanisms throttled publishers, and large messages got up to 86 times the share of small ones. | One window limits commits by their delay, and one fair queue shares it by bytes. | Light gateways beside runaways have a p99 of 12 to 28 ms, against seconds at first (simulated). |
+| 12. [The link's scheduler](link-scheduler.md) | Readers on a full link took the publishers' p99 from 2.6 to 42 ms. | Strict priority, at a rate that is learned from delay. | 2.0 ms. A configured rate that was a fifth too high gave 21 s. |
+| 13. [The disk's scheduler](disk-scheduler.md) | Four replays took the publishers' p99 from 19 ms to 1.5 s. | Writes never wait. Reads get a window that shrinks when writes slow down. | An overloaded disk gives the log about 90% of its time, against 22% (simulated). |
+| 14. [Multicast to relays](multicast.md) | Each relay takes 2.4 Gbit/s of a node's link at the peak. | Sessions stay, and one multicast datagram counts as sent in each session that is level. | 40 relays cost 1.11 copies of the stream (simulated). |
+| **Keeping and protecting the stream** | | | |
+| 15. [Seals](seals.md) | Whoever rewrites a segment can rewrite its checksums. | Every node hashes each segment into one chain, and the nodes compare. | 0.3 of a core at the peak, off the messages' path. |
+| 16. [The cold tier](cold-tier.md) | Thirty days are 16 to 622 TB. | One node uploads, the store is the only record, and each stride is compressed by itself. | Synthetic orders shrink by 5 to 6 times, for about two cores. |
+| 17. [The log's clock](log-clock.md) | Wrong wall clocks expired young messages, whatever rule was added. | Age is counted by boot clocks, in the log. Time that nobody saw pass is left out. | About 600 lines of special cases went, and two losses with them. |
+| 18. [Encrypted datagrams](encrypted-datagrams.md) | Orders crossed the network in the clear. AES-GCM forbids a repeated nonce, and disks get restored. | Keys take a random salt, and the whole packet number travels and names the key. | A key protects at most 2²³ datagrams, so a replicator changes its own every 20 s at the peak. |
+| **Building on it, and testing it** | | | |
+| 19. [The service library](the-service-library.md) | An order book of 47 lines needed 177 of plumbing. | Every copy of an engine publishes every output, and the stream keeps the first. | The plumbing is one statement, and a copy's death needs no fail-over. |
+| 20. [The simulator](simulator.md), and [the model](model.md) | The hard cases need several faults within milliseconds. | The real code runs in one thread under a seed, and Spin tries every order of the protocol's steps. | 40,000 seeds took 272 s. The model confirmed a hole in a fix that had been argued by hand. |
+
 ## Elections, replication and fail-over
 
 - [How long a leader may be silent](election-timeout.md)
@@ -44,6 +76,7 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Suspected bugs in members and accepted losses](suspects-identity.md)
 - [Catching up across a long link](long-paths.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [Starting at the newest version, and leaving version 7](founding-version.md)
 - [Caps and the nodes' key, changed without a stop](changing-keys.md)
 - [What an accepted loss may destroy, or bring back](what-a-loss-may-destroy.md)
 - [Each founding is a stream with an ID](stream-id.md)
@@ -154,12 +187,15 @@ Each entry records one decision: the problem, what was tried and measured, and w
 - [Encrypted datagrams](encrypted-datagrams.md)
 - [Choosing a cipher](choosing-a-cipher.md)
 - [What a revoked key may still read](revoked-readers.md)
+- [A key writes only its own topics](keys-write-their-own-topics.md)
+- [`key revoke` fails closed](revocation-fails-closed.md)
 
 ## SoupBinTCP
 
 - [SoupBinTCP: logins, acknowledgments and memory](soupbintcp.md)
 - [SoupBinTCP logins take over by compare-and-set](soupbintcp-take-over.md)
 - [SoupBinTCP readers: number 0, Debug packets, and each message's time](soupbintcp-readers.md)
+- [Nothing is dropped without a word](nothing-dropped-without-a-word.md): oversize messages, and a 403 before a deletion
 
 ## Operations and documents
 
