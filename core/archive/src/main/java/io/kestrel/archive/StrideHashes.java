@@ -83,13 +83,20 @@ public final class StrideHashes {
     /** Whether the stride at that offset is known not to be the one that was committed. */
     boolean contradicts(long stride, DirectBuffer buffer, int offset) {
         SegmentHashes known = get(geometry.segmentStart(stride));
-        if (known == null) {
-            return false;
-        }
+        return known != null && !matches(known, stride, buffer, offset);
+    }
+
+    /** Whether that stride is known to be the one that was committed. */
+    boolean vouchesFor(long stride, DirectBuffer buffer) {
+        SegmentHashes known = get(geometry.segmentStart(stride));
+        return known != null && matches(known, stride, buffer, 0);
+    }
+
+    private boolean matches(SegmentHashes known, long stride, DirectBuffer buffer, int offset) {
         Tools tools = takeTools();
         long hash = tools.mac.of(stride, buffer, offset, geometry.strideBytes());
         idleTools.push(tools);
-        return hash != known.of(index(stride));
+        return hash == known.of(index(stride));
     }
 
     /** How often hashes have been given up. What was computed before the last time is not taken. */

@@ -40,7 +40,7 @@ public final class StrideSet implements Iterable<Long> {
     }
 
     /** Null if that stride is not in the set. */
-    synchronized Run runOf(long stride) {
+    public synchronized Run runOf(long stride) {
         Map.Entry<Long, Long> run = runAt(stride);
         return run == null ? null : new Run(run.getKey(), run.getValue());
     }

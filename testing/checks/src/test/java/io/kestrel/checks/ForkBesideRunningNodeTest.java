@@ -3,13 +3,19 @@ package io.kestrel.checks;
 import static io.kestrel.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.Segments;
 import io.kestrel.checks.Disaster.Site;
+import io.kestrel.log.Counter;
+import io.kestrel.log.From;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.sim.world.Folder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two nodes return on a fork while the third, which has the last true copy, is paused. All times are virtual. */
@@ -53,6 +59,63 @@ class ForkBesideRunningNodeTest extends ForkScenario {
         meetTheFork();
 
         requireTheSurvivorToRestoreTheStream();
+    }
+
+    /**
+     * The fork's stride has the right positions, checksums and epoch. Each case would cost the survivor a whole
+     * segment.
+     */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "1, true", "3, true"})
+    void rotIsNotRepairedFromTheForkButLaterFromTheTrueStream(int rottenStrides, boolean hasLostItsHashes) {
+        fork(false, 2 * TRUE_MESSAGES, TRUE_EPOCH, LAST_EPOCH);
+        List<Folder> current = folders();
+        Folder folder = survivor.drive.folder();
+        String name = Segments.name(5L * Disaster.SEGMENT_BYTES);
+        int strideBytes = cluster.cluster.settings().geometry().strideBytes();
+        for (int stride = 0; stride < rottenStrides; stride++) {
+            folder.flipBit(name, stride * strideBytes + strideBytes / 2, 0);
+        }
+        byte[] rotten = folder.syncedBytes(name).clone();
+        if (hasLostItsHashes) {
+            survivor.kill();
+            folder.names().stream().filter(file -> file.endsWith(".hashes")).forEach(folder::lose);
+            survivor.start();
+        }
+
+        meetTheFork();
+
+        assertThat(survivor.counter(Counter.DAMAGED_STRIDES)).isPositive();
+        assertThat(folder.syncedBytes(name)).isEqualTo(rotten);
+        others.forEach(site -> site.comeBackWith(current.get(site.id)));
+        cluster.sites.forEach(Site::start);
+        byte[] sound = current.get(survivor.id).syncedBytes(name);
+        cluster.await("the segment is repaired", () -> Arrays.equals(folder.syncedBytes(name), sound));
+    }
+
+    /**
+     * A segment with lasting damage and no keyed hashes is put to the peers stride by stride, once a reader asks for
+     * it.
+     */
+    @Test
+    void forkDoesNotOutvoteTheSoundStridesOfASegmentThatCannotBeProven() {
+        fork(false, 2 * TRUE_MESSAGES, TRUE_EPOCH, LAST_EPOCH);
+        long segment = 5L * Disaster.SEGMENT_BYTES;
+        Folder folder = survivor.drive.folder();
+        survivor.kill();
+        cluster.sites.forEach(
+                site -> site.drive.folder().flipBit(Segments.name(segment), Disaster.SEGMENT_BYTES - 100, 0));
+        folder.names().stream().filter(file -> file.endsWith(".hashes")).forEach(folder::lose);
+        survivor.start();
+        cluster.world.runFor(SECOND);
+
+        meetTheFork();
+        From start = From.position(writer.acknowledged.ceilingKey(segment));
+        cluster.new Reader(cluster.outside, start, List.of(cluster.cluster.feedAddress(survivor.id)));
+        cluster.world.runFor(10 * SECOND);
+
+        assertThat(cluster.trace).anyMatch(line -> line.contains("has other bytes between positions " + segment));
+        assertThat(survivor.counter(Counter.FORGED_SEGMENTS)).isZero();
     }
 
     /** Leaves all three running on the true stream. */

@@ -5,6 +5,7 @@ import io.kestrel.archive.Disk;
 import io.kestrel.archive.HintFile;
 import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.RecordType;
+import io.kestrel.archive.RepairCheck;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.StrideSet;
@@ -45,6 +46,7 @@ public final class Scrubber {
     private final Runnable rewriteTail;
     private final TermBuffers terms;
     private final DigestVerifier digestVerifier;
+    private final RepairCheck repairCheck;
     private final StreamReader reader;
     private final Geometry geometry;
     private final Ring ring;
@@ -101,6 +103,7 @@ public final class Scrubber {
         this.rewriteTail = rewriteTail;
         this.terms = terms;
         this.digestVerifier = digestVerifier;
+        this.repairCheck = new RepairCheck(segments, terms, host.memory());
         this.geometry = segments.geometry();
         this.reader = reader;
         this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
@@ -285,10 +288,13 @@ public final class Scrubber {
                 upstream.distrust(stride, nowNs);
                 return;
             }
-            if (stride + geometry.strideBytes() <= reader.commit()) {
+            if (stride + geometry.strideBytes() > reader.commit()) {
+                segments.damaged().remove(stride);
+            } else if (repairCheck.isOfThisLog(stride, ring.buffer())) {
                 segments.repair(stride, ring.buffer(), resets);
             } else {
-                segments.damaged().remove(stride);
+                onUnproven(nowNs);
+                return;
             }
         } else if (nowNs < deadlineNs && segments.damaged().contains(stride)) {
             return;
@@ -296,6 +302,23 @@ public final class Scrubber {
             segments.damage().onDamageEverywhere(stride);
         }
         fetchNext(nowNs);
+    }
+
+    /**
+     * Either the source has a fork, or the next stride is damaged too. A run of damage is then repaired from its end.
+     */
+    private void onUnproven(long nowNs) {
+        long next = stride + geometry.strideBytes();
+        // The reader reports any damage that it finds.
+        reader.read(next, scrubbed);
+        StrideSet.Run run = segments.damaged().runOf(next);
+        if (run != null) {
+            fetch(run.end() - geometry.strideBytes(), nowNs);
+        } else if (nowNs < deadlineNs) {
+            upstream.distrust(stride, nowNs);
+        } else {
+            fetchNext(nowNs);
+        }
     }
 
     /** A stride that no peer can supply stays damaged until one can, or until it expires like any other. */
@@ -311,6 +334,10 @@ public final class Scrubber {
             upstream = null;
             return;
         }
+        fetch(next, nowNs);
+    }
+
+    private void fetch(long next, long nowNs) {
         stride = next;
         resets = segments.resets();
         deadlineNs = nowNs + PATIENCE_NS;

@@ -1,5 +1,7 @@
 package io.kestrel.server.tiering;
 
+import io.kestrel.archive.DigestCatalog;
+import io.kestrel.archive.RepairCheck;
 import io.kestrel.archive.Segments;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.cold.ColdReader;
@@ -16,6 +18,8 @@ public final class RepairFromCold {
     private final Segments segments;
     private final ColdReader cold;
     private final Salvage salvage;
+    private final DigestCatalog catalog;
+    private final RepairCheck repairCheck;
     private final StreamReader reader;
     private final UnsafeBuffer stride;
     private final ColdJob repairing;
@@ -29,6 +33,8 @@ public final class RepairFromCold {
         this.segments = parts.segments();
         this.cold = parts.newColdReader(node);
         this.salvage = new Salvage(node, parts, parts.store());
+        this.catalog = segments.catalog(memory);
+        this.repairCheck = new RepairCheck(segments, parts.terms(), memory);
         this.reader = parts.readers().apply(network);
         this.stride = memory.allocate(node.geometry().strideBytes());
         this.repairing = new ColdJob(node, parts.tier(), this::repair);
@@ -58,8 +64,12 @@ public final class RepairFromCold {
         long segment = node.geometry().segmentStart(next);
         Index index = cold.index(segment);
         repaired = index == null ? segment + node.geometry().segmentBytes() - 1 : next;
-        boolean isRead = (index != null && cold.read(next, stride)) || salvage.readSigned(next, stride);
-        if (isRead && reader.verifies(next, stride, stride.capacity())) {
+        boolean isInObject = index != null && cold.read(next, stride);
+        // An object is held to this node's own seal, if it has one. A signature may as well be a fork's.
+        boolean isAsSealed = isInObject && index.imprint().equals(catalog.get(segment));
+        if ((isInObject || salvage.readSigned(next, stride))
+                && reader.verifies(next, stride, stride.capacity())
+                && (isAsSealed || repairCheck.isOfThisLog(next, stride))) {
             repaired = next;
             segments.repair(next, stride, resets);
         }
