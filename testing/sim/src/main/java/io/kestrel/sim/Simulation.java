@@ -118,6 +118,7 @@ public final class Simulation {
         aftermath.requireEvents();
         requireSealed.run();
         aftermath.requireRest();
+        Forks.playInSomeRuns(venue);
     }
 
     /** No clock runs fast, so that a message's true age still bounds what a reader may be told. */

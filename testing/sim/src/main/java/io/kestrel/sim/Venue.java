@@ -88,6 +88,7 @@ final class Venue {
     private final RandomStream keys;
     private final RandomStream audits;
     private BiConsumer<Moment, Member> aim;
+    private boolean hasEnded;
 
     /** Formats and starts the nodes and relays. */
     Venue(World world, Plan plan) {
@@ -289,7 +290,16 @@ final class Venue {
         readers.forEach(reader -> world.note("%s", reader));
     }
 
+    /** Ends every process, and the audits. */
+    void end() {
+        hasEnded = true;
+        fabric.machines().forEach(Machine::losePower);
+    }
+
     private void audit() {
+        if (hasEnded) {
+            return;
+        }
         chronicle.audit(audits);
         members.forEach(Member::checkHealing);
         gateways.removeIf(gateway -> !gateway.isAlive());
