@@ -4,6 +4,7 @@ import io.kestrel.log.Batch;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.Invariant;
 import io.kestrel.log.Memory;
 import io.kestrel.log.Ring;
 import io.kestrel.log.concurrent.PaddedLong;
@@ -141,6 +142,7 @@ public final class DiskWriter implements AutoCloseable {
     public void extendTo(long end, long commit) {
         long start = target.get();
         sampler.onAppended(start == NOTHING ? end : start, end, 0, clock.nanoTime());
+        Invariant.requireAtLeast(end, start, "only a truncation shortens what is to be written");
         committed.setRelease(commit);
         target.setRelease(end);
     }
@@ -413,6 +415,8 @@ public final class DiskWriter implements AutoCloseable {
         }
         long backlogStrides = Math.max(written - durable.get(), target.get() - written) / geometry.strideBytes();
         syncStage.reach(written);
+        Invariant.requireAtLeast(written, durable.get(), "a sync never takes the durable position back");
+        Invariant.requireAtMost(written, fileSegment + geometry.segmentBytes(), "a sync covers only its own file");
         durable.set(written);
         written = NOTHING;
         syncedBlocksEnd = writtenBlocksEnd;

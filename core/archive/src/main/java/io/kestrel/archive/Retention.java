@@ -2,6 +2,7 @@ package io.kestrel.archive;
 
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.Invariant;
 import io.kestrel.log.Memory;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -258,6 +259,7 @@ public final class Retention {
         segments.expiry().record();
         boolean isBlocked = damagedStart.blocksUploads(next, dueEnd, nowNs);
         if (expires) {
+            Invariant.requireAtMost(next, settled, "only what is committed and durable expires");
             segments.expireBefore(next, resets);
             recycledNs.add(nowNs);
             letGoEnd = next;

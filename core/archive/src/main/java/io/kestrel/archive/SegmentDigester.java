@@ -3,6 +3,7 @@ package io.kestrel.archive;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.Invariant;
 import io.kestrel.log.Memory;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -164,6 +165,7 @@ public final class SegmentDigester {
     private boolean extend(long durable) {
         if (digest != null) {
             SegmentDigest own = new SegmentDigest(segment, hashedEnd, last == null ? Hash.ORIGIN : last.head(), digest);
+            Invariant.requireEqual(last == null ? 0 : last.end(), segment, "each seal is chained to the one before it");
             onHashed(segment, digest);
             record(own);
             return true;

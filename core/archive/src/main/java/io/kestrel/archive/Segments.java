@@ -1,7 +1,9 @@
 package io.kestrel.archive;
 
+import io.kestrel.log.Batch;
 import io.kestrel.log.Counters;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.Invariant;
 import io.kestrel.log.Memory;
 import java.util.HexFormat;
 import java.util.List;
@@ -228,6 +230,8 @@ public final class Segments implements StrideSource {
 
     /** Puts verified, committed bytes in the place of a damaged stride. */
     public synchronized void repair(long stride, UnsafeBuffer bytes, int expectedResets) {
+        Invariant.requireEqual(
+                new Batch().wrap(bytes, 0).position(), stride, "a repair puts bytes at their own position");
         if (resets == expectedResets && stride >= oldest) {
             try {
                 if (!files.hasRoomFor(geometry.segmentStart(stride))) {
@@ -251,6 +255,7 @@ public final class Segments implements StrideSource {
     /** Gives up everything before that segment, for which the caller must have proof. */
     public synchronized void expireBefore(long segment, int expectedResets) {
         if (resets == expectedResets && segment > oldest) {
+            Invariant.requireEqual(segment, geometry.segmentStart(segment), "the log starts with a whole segment");
             startFile.write(segment);
             moveStartTo(segment);
         }
@@ -261,8 +266,9 @@ public final class Segments implements StrideSource {
      * disk passes only what is before {@code excusedEnd}, so that an audit of the folder still misses the rest.
      */
     public synchronized void skipMissingBefore(long segment, long excusedEnd, int expectedResets) {
-        long first = Math.min(segment, firstFile());
-        expireBefore(Math.min(first, excusedEnd), expectedResets);
+        // Either position may be a peer's word.
+        long first = geometry.segmentStart(Math.min(segment, firstFile()));
+        expireBefore(geometry.segmentStart(Math.min(first, excusedEnd)), expectedResets);
         if (resets == expectedResets && first > oldest) {
             LOG.warn(
                     "No node that answers has positions {} to {}, which have not expired; run `kestrel verify`",
@@ -292,6 +298,7 @@ public final class Segments implements StrideSource {
     }
 
     private void moveStartTo(long segment) {
+        Invariant.requireAtLeast(segment, oldest, "expiry never moves the log's start back");
         oldest = segment;
         damage.forgetBefore(segment);
     }

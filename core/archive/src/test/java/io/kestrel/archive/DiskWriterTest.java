@@ -2,9 +2,11 @@ package io.kestrel.archive;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.log.Batch;
 import io.kestrel.log.Counter;
+import io.kestrel.log.Invariant;
 import io.kestrel.log.Ring;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,6 +72,29 @@ class DiskWriterTest {
     void backlogThatIsCommittedTakesOneSyncWhereAnUncommittedOneTakesMany(@TempDir Path first, @TempDir Path second) {
         assertThat(syncsForASegment(first, false)).isEqualTo(9);
         assertThat(syncsForASegment(second, true)).isEqualTo(2);
+    }
+
+    @Test
+    void logThatShrinksWithoutATruncationStopsTheNode() {
+        long first = archive.append();
+        archive.append();
+
+        assertThatThrownBy(() -> writer.extendTo(first, 0))
+                .isInstanceOf(Invariant.BrokenException.class)
+                .hasMessage(
+                        "A bug has broken the rule that only a truncation shortens what is to be written: %d against %d.",
+                        first, archive.end());
+    }
+
+    @Test
+    void startInsideASegmentIsABugUnlessItIsAPeersWord() {
+        Segments segments = archive.segments;
+
+        segments.skipMissingBefore(Archive.SEGMENT / 2, Archive.SEGMENT / 4, segments.resets());
+
+        assertThatThrownBy(() -> segments.expireBefore(Archive.SEGMENT / 2, segments.resets()))
+                .isInstanceOf(Invariant.BrokenException.class);
+        assertThat(segments.oldest()).isZero();
     }
 
     @Test

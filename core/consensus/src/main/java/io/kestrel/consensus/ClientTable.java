@@ -4,6 +4,7 @@ import io.kestrel.log.Appender;
 import io.kestrel.log.Batch;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.Invariant;
 import io.kestrel.log.Section;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -163,7 +164,9 @@ public final class ClientTable implements LogState {
         holder.write(appender.buffer(), payload);
         (old == null ? Holder.NOBODY : old.holder()).write(appender.buffer(), payload + Holder.BYTES);
         appender.buffer().putLong(payload + Holder.FENCE_READING, time.lastNs());
+        long lastSeq = old == null ? 0 : old.lastSeq;
         ClientRecord client = setHolder(id, generation, holder);
+        Invariant.requireEqual(client.lastSeq, lastSeq, "a new holder goes on from its client's last number");
         fenceListener.accept(client);
         return client;
     }

@@ -385,6 +385,11 @@ public final class Election {
     }
 
     private void begin(Phase next, long nowNs) {
+        if (epoch() == Integer.MAX_VALUE) {
+            // Only a faulty peer can have named the last epoch, and none follows it.
+            timer.postpone(nowNs);
+            return;
+        }
         if (next == Phase.CANDIDATE) {
             counters.increment(Counter.ELECTIONS_STARTED);
             voter.onLogMayGrow();

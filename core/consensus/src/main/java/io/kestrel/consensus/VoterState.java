@@ -1,6 +1,7 @@
 package io.kestrel.consensus;
 
 import io.kestrel.log.DiskState;
+import io.kestrel.log.Invariant;
 import java.util.random.RandomGenerator;
 
 /**
@@ -154,7 +155,17 @@ public final class VoterState {
         }
     }
 
+    /** Within a history the epoch only rises, and a vote is never changed, but to one that no incarnation can use. */
     void save(HardState next) {
+        Ballot was = state.ballot();
+        Ballot now = next.ballot();
+        if (next.history().id() == state.history().id()) {
+            Invariant.requireAtLeast(now.epoch(), was.epoch(), "a node's epoch never falls");
+            boolean isVoid = now.votedFor() != Ballot.NOBODY && now.votedIncarnation() == 0;
+            if (now.epoch() == was.epoch() && was.votedFor() != Ballot.NOBODY && !isVoid) {
+                Invariant.requireEqual(now.votedFor(), was.votedFor(), "a node votes once in an epoch");
+            }
+        }
         state = next;
         saved = false;
         member.save(next);

@@ -1,9 +1,11 @@
 package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.log.DiskState;
 import io.kestrel.log.History;
+import io.kestrel.log.Invariant;
 import io.kestrel.log.MemberList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,29 @@ class ElectionTest {
                 0 saves epoch 5, vote for 0
                 0 leads epoch 5
                 """);
+    }
+
+    @Test
+    void ballotThatBreaksAnEarlierPromiseIsNotSaved() {
+        VoterState voter =
+                hall.seat(true, LOG, new Ballot(5, 1, 7), false).election.voter();
+
+        for (Ballot broken : List.of(Ballot.blank(4), Ballot.blank(5), new Ballot(5, 2, 7))) {
+            assertThatThrownBy(() -> voter.save(voter.state().with(broken)))
+                    .isInstanceOf(Invariant.BrokenException.class);
+        }
+        assertThat(voter.state().ballot()).isEqualTo(new Ballot(5, 1, 7));
+    }
+
+    @Test
+    void peerThatNamesTheLastEpochBreaksNoInvariant() {
+        Hall.Seat first = hall.seat(true, LOG);
+        Hall.Seat second = hall.seat(true, LOG);
+        List.of(first, second).forEach(seat -> seat.election.onEpoch(Integer.MAX_VALUE, hall.nowNs));
+        hall.settle();
+
+        assertThat(hall.timeOut(first)).isEmpty();
+        assertThat(first.election.epoch()).isEqualTo(Integer.MAX_VALUE);
     }
 
     @Test

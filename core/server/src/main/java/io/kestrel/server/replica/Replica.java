@@ -15,6 +15,7 @@ import io.kestrel.log.DiskState;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.History;
+import io.kestrel.log.Invariant;
 import io.kestrel.log.MarkerMac;
 import io.kestrel.log.Memory;
 import io.kestrel.log.TermBuffers;
@@ -26,6 +27,10 @@ import org.slf4j.LoggerFactory;
  * This node's copy of the log: its term buffers, what is derived from them, and how far they are durable and
  * committed. It belongs to the consensus thread. Nothing is published to readers, and the witness gives no standing, until the node
  * is in good standing.
+ *
+ * <p>Its positions keep this order, which it checks as they move: {@code published <= commit <= end}, and {@code floor
+ * <= durable <= end}, where the floor is the start of what memory holds. Only a truncation or a fresh copy moves one
+ * back.
  */
 public final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
@@ -180,7 +185,10 @@ public final class Replica {
             }
         }
         if (saved || writer.durable() != durable) {
-            durable = writer.durable();
+            long synced = writer.durable();
+            Invariant.requireAtLeast(synced, durable, "only a truncation takes the durable position back");
+            Invariant.requireAtMost(synced, end(), "nothing beyond the log's end is durable");
+            durable = synced;
             testify();
         }
         return saved;
@@ -314,6 +322,7 @@ public final class Replica {
     }
 
     public void onAppended() {
+        Invariant.requireAtMost(terms.floor(), durable, "memory keeps all that is not yet durable");
         writer.extendTo(end(), commit());
         wakeWriter.run();
     }
@@ -322,11 +331,13 @@ public final class Replica {
     public void commitTo(long position) {
 
         replicatedState.onCommit(Math.min(position, end()));
+        Invariant.requireAtMost(commit(), end(), "the log holds all that it knows to be committed");
         storage.setKnownCommit(commit());
 
         // A fresh copy knows of no revocation until it has its first checkpoint.
         long end = mayServe() && replicatedState.epochs().last() != 0 ? dater.date() : 0;
         if (end > published) {
+            Invariant.requireAtMost(end, commit(), "readers are given only what is committed");
             if (published == 0) {
                 terms.setStreamId(replicatedState.streamId());
             }
@@ -355,6 +366,7 @@ public final class Replica {
         for (long at = position; at < end; at = batch.end()) {
             replicatedState.undo(batchAt(at));
         }
+        Invariant.requireEqual(end(), position, "a truncation ends the log where it was meant to");
         if (replicatedState.clients().takeForgottenTwins()) {
             long segment = Math.max(terms.floor(), geometry.segmentStart(position));
             requireIntact(segment, position);

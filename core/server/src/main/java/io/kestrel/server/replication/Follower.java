@@ -4,6 +4,7 @@ import io.kestrel.consensus.CrashVector;
 import io.kestrel.consensus.Election;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Counter;
+import io.kestrel.log.Invariant;
 import io.kestrel.log.Ring;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.ColdTierCheck;
@@ -321,6 +322,10 @@ final class Follower {
         reportOwed = false;
         if (replica.isSettled()) {
             toldDurable = stage == Stage.MATCHING ? 0 : acknowledgeable();
+            Invariant.requireEqual(
+                    replica.savedState().ballot().epoch(),
+                    epoch,
+                    "a follower acknowledges only in the epoch that it has saved");
             toldAdmission = admission.latestNumber();
         }
         peers.wire

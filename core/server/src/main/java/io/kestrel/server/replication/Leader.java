@@ -13,6 +13,7 @@ import io.kestrel.log.Appender;
 import io.kestrel.log.Bottleneck;
 import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.Counter;
+import io.kestrel.log.Invariant;
 import io.kestrel.log.MemberList;
 import io.kestrel.log.StreamId;
 import io.kestrel.server.ingress.ConnectedKeys;
@@ -231,7 +232,8 @@ final class Leader implements StatusService.ReadIndex {
                 sender,
                 report.incarnation(),
                 admissions.showsStanding(report),
-                report.durable(),
+                // A log that is longer than this one is no copy of it, as when this node has come back on a fork.
+                report.durable() <= replica.end() ? report.durable() : 0,
                 report.echoNs(),
                 nowNs);
         if (progress.incarnation() != earlierIncarnation) {
@@ -292,6 +294,7 @@ final class Leader implements StatusService.ReadIndex {
     private void openEpoch(long nowNs) {
         isOpen = true;
         LogEnd inherited = new LogEnd(replica.replicatedState.epochs().last(), replica.end());
+        Invariant.requireAtMost(inherited.epoch(), leadership.epoch - 1L, "a leader's epoch is new to its log");
         appendMarkerIfNeeded();
         leadership.onAppended(replica.end());
         beat(nowNs);
@@ -387,6 +390,12 @@ final class Leader implements StatusService.ReadIndex {
         if (commit == previous) {
             return 0;
         }
+        Invariant.requireAtMost(commit, replica.end(), "a leader commits only what it has appended");
+        Invariant.requireAtLeast(commit, replica.commit(), "a leader keeps what its predecessors committed");
+        Invariant.requireEqual(
+                replica.replicatedState.epochs().before(commit),
+                leadership.epoch,
+                "a leader commits by counting only a batch of its own epoch");
         replica.dater.beforeCommit(commit);
         leadership.onCommitted(commit);
         sequencer.onCommit(previous, commit, nowNs);

@@ -1,6 +1,7 @@
 package io.kestrel.server.runtime;
 
 import io.kestrel.log.History;
+import io.kestrel.log.Invariant;
 import io.kestrel.transport.Request;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -60,10 +61,12 @@ public final class Leadership {
     }
 
     public void onAppended(long end) {
+        Invariant.requireAtLeast(end, positions.getPlain(END), "a leader never cuts its log");
         positions.setRelease(END, end);
     }
 
     public void onCommitted(long commit) {
+        Invariant.requireAtLeast(commit, positions.getPlain(COMMIT), "a leader never takes a commit back");
         positions.setRelease(COMMIT, commit);
     }
 }
