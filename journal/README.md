@@ -98,6 +98,8 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Which file the next write goes into](spare-segments.md)
 - [One scheduler for a node's disk](disk-scheduler.md)
 - [Seals: one hash chain, the same on every node](seals.md)
+- [Telling a fork by its bytes](telling-a-fork-by-its-bytes.md)
+- [Invariants that are checked in production](invariants-in-production.md)
 - [What sealing cost the peak](cost-of-sealing.md)
 
 ## The cold tier

@@ -10,3 +10,5 @@
 One left to try: have each account state its sender's epoch, and take a differing seal only from the epoch in which this log joined.
 
 **Test.** `OldCopiesTest.runningNodeTakesNoOrderFromPeersThatReturnOnOldCopies`, which is expected to fail, and its control.
+
+**Fixed** by [telling a fork by its bytes](../telling-a-fork-by-its-bytes.md), and that test now passes. The loss needed no order: with the same epochs, the scrub overwrote the true segments.

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.status.NodeState;
 import io.kestrel.client.status.StatusClient;
 import io.kestrel.log.Counter;
+import io.kestrel.log.Invariant;
 import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
@@ -16,6 +18,7 @@ import io.kestrel.transport.Network;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Request;
 import io.kestrel.transport.Secret;
+import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ByeEncoder;
 import io.kestrel.transport.wire.CanvassEncoder;
 import io.kestrel.transport.wire.ChallengeEncoder;
@@ -135,13 +138,18 @@ class DatagramFuzzTest {
         requireService();
     }
 
-    /** The nodes' key is trusted, so a lie may stop a node; but only by a broken invariant, with its message. */
+    /**
+     * The nodes' key is trusted, so a lie may stop a node; but only with a message, and never as if by a bug of its
+     * own.
+     */
     @FuzzTest(maxDuration = "2m")
     void lyingPeerStopsANodeOnlyByABrokenInvariant(FuzzedDataProvider data) {
         Mischief mischief = serve(data);
         Forger forger = new Forger(rig).overhearPeers();
         long staleBefore = staleDatagrams();
-        Arrays.stream(rig.programs).forEach(program -> program.mayDieOf(IllegalStateException.class::isInstance));
+        Arrays.stream(rig.programs)
+                .forEach(program -> program.mayDieOf(failure ->
+                        failure instanceof IllegalStateException && !(failure instanceof Invariant.BrokenException)));
         while (mischief.goesOn()) {
             honest.offer();
             int to = data.consumeInt(0, Rig.NODES - 1);
@@ -183,6 +191,30 @@ class DatagramFuzzTest {
         forger.sendAsPeer(to, own.cluster.peerAddress(to));
 
         own.await("it has taken the epoch", () -> own.nodes[to].state().epoch() >= epoch);
+    }
+
+    @Test
+    void reportsOfMoreThanTheLeadersLogCommitNothing() {
+        Rig own = new Rig();
+        Forger forger = new Forger(own).overhearPeers();
+        int to = own.leader();
+        NodeState before = own.nodes[to].state();
+
+        for (int sender : List.of((to + 1) % Rig.NODES, (to + 2) % Rig.NODES)) {
+            forger.wire
+                    .begin(new ReportEncoder())
+                    .sender(sender)
+                    .epoch(before.epoch())
+                    .incarnation(1)
+                    .admission(Long.MAX_VALUE)
+                    .standing(Wire.flag(true))
+                    .echoNs(Long.MAX_VALUE / 2)
+                    .durable(before.durable() + Rig.SEGMENT_BYTES);
+            forger.sendAsPeer(to, own.cluster.peerAddress(to));
+        }
+        own.world.runFor(10 * World.MS);
+
+        assertThat(own.nodes[to].state().commit()).isEqualTo(before.commit());
     }
 
     /** Data has a sender's address and numbers of its own. */

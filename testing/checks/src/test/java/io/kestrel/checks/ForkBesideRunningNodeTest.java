@@ -12,6 +12,7 @@ import io.kestrel.sim.world.Folder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -28,9 +29,11 @@ class ForkBesideRunningNodeTest extends ForkScenario {
     /** The epoch in which the survivor is paused. */
     private static final int LAST_EPOCH = 14;
 
+    private boolean hasColdTier;
     private Site survivor;
     private List<Site> others;
     private List<Folder> forked;
+    private Map<String, byte[]> forkedObjects;
 
     /**
      * The fork's messages have the true ones' epoch or another, and its last epoch is before, at or after the
@@ -74,13 +77,16 @@ class ForkBesideRunningNodeTest extends ForkScenario {
         String name = Segments.name(5L * Disaster.SEGMENT_BYTES);
         int strideBytes = cluster.cluster.settings().geometry().strideBytes();
         for (int stride = 0; stride < rottenStrides; stride++) {
-            folder.flipBit(name, stride * strideBytes + strideBytes / 2, 0);
+            int offset = stride * strideBytes + strideBytes / 2;
+            // On every node, so that the rot lasts until the fork comes.
+            cluster.sites.forEach(site -> site.drive.folder().flipBit(name, offset, 0));
         }
         byte[] rotten = folder.syncedBytes(name).clone();
         if (hasLostItsHashes) {
             survivor.kill();
             folder.names().stream().filter(file -> file.endsWith(".hashes")).forEach(folder::lose);
             survivor.start();
+            cluster.world.runFor(SECOND);
         }
 
         meetTheFork();
@@ -118,16 +124,40 @@ class ForkBesideRunningNodeTest extends ForkScenario {
         assertThat(survivor.counter(Counter.FORGED_SEGMENTS)).isZero();
     }
 
+    /** The fork has the nodes' key, so its objects are signed. */
+    @Test
+    void nodeThatHasLostItsSealsDoesNotRepairRotFromTheForksObjects() {
+        hasColdTier = true;
+        fork(false, 2 * TRUE_MESSAGES, TRUE_EPOCH, LAST_EPOCH);
+        Folder folder = survivor.drive.folder();
+        String name = Segments.name(survivor.state().oldest() + Disaster.SEGMENT_BYTES);
+        cluster.sites.forEach(Site::kill);
+        folder.flipBit(name, Disaster.SEGMENT_BYTES / 8, 0);
+        byte[] rotten = folder.syncedBytes(name).clone();
+        folder.names().stream().filter(file -> file.endsWith(".imprints")).forEach(folder::lose);
+        replaceObjects(forkedObjects);
+
+        survivor.start();
+        cluster.world.runFor(10 * SECOND);
+
+        assertThat(survivor.counter(Counter.DAMAGED_STRIDES)).isPositive();
+        assertThat(folder.syncedBytes(name)).isEqualTo(rotten);
+    }
+
     /** Leaves all three running on the true stream. */
     private void fork(boolean survivorLeads, int messages, int firstEpoch, int lastEpoch) {
-        begin(1, false);
+        begin(1, hasColdTier);
         writer.program.kill();
         List<Folder> old = folders();
+        Map<String, byte[]> oldObjects = Map.copyOf(cluster.bucket.objects());
         startAllOn(old);
         reachEpoch(firstEpoch);
         cluster.writer(5).publish(messages).program.kill();
         reachEpoch(lastEpoch);
         forked = folders();
+        forkedObjects = Map.copyOf(cluster.bucket.objects());
+        cluster.sites.forEach(Site::kill);
+        replaceObjects(oldObjects);
 
         cluster.forgetStream();
         startAllOn(old);
@@ -168,6 +198,11 @@ class ForkBesideRunningNodeTest extends ForkScenario {
         }
         assertThat(leader().state().epoch()).isEqualTo(epoch);
         cluster.world.runFor(SECOND);
+    }
+
+    private void replaceObjects(Map<String, byte[]> objects) {
+        cluster.bucket.objects().clear();
+        cluster.bucket.objects().putAll(objects);
     }
 
     private List<Folder> folders() {

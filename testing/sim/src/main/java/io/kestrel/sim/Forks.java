@@ -14,6 +14,7 @@ import io.kestrel.sim.check.Vault;
 import io.kestrel.sim.world.Folder;
 import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.RandomStream;
+import io.kestrel.sim.world.Violation;
 import io.kestrel.sim.world.Weather;
 import io.kestrel.sim.world.World;
 import java.util.ArrayList;
@@ -123,6 +124,8 @@ final class Forks {
             copies.get(i).requireKept(vault, survivors.get(i));
             if (survivors.get(i).count(Counter.RESETS) > 0) {
                 world.mark(Mark.FORK_MADE_A_SURVIVOR_SET_ITS_LOG_ASIDE);
+            } else if (survivors.get(i).count(Counter.FORGED_SEGMENTS) > 0) {
+                throw new Violation("%s has met a fork, and takes its own bytes for forged", survivors.get(i));
             }
         }
     }
