@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import static io.kestrel.cli.OtherRelease.PREVIOUS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Via;
 import io.kestrel.log.ClusterVersion;
@@ -116,6 +117,30 @@ class PreviousReleaseIT {
             assertThat(List.of(oldReader, oldAtNewRelay, newAtOldRelay))
                     .allMatch(it -> it.json().size() == 3);
             assertThat(cluster.replay()).hasSize(4);
+        }
+    }
+
+    @Test
+    void oldRetriesOfEitherReleasesClientAreFoundByEitherReleasesNodes() {
+        try (ProcessCluster cluster = foundedByPreviousRelease()) {
+            PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
+            String lines = Archives.lines(1, 8);
+            Supplier<List<JsonNode>> send = () -> cluster.pub(lines, "--client=1", "--seq=1", "--via=udp")
+                    .succeeds()
+                    .json()
+                    .stream()
+                    .map(line -> line.get("position"))
+                    .toList();
+            List<JsonNode> positions = send.get();
+
+            assertThat(send.get()).isEqualTo(positions);
+            KeyChangesIT.restart(cluster, 0);
+            Run reader = cluster.run("sub", "--json", "--via=udp", "--client=1", "--seq=2", "--to-end");
+            assertThat(reader.succeeds().json().getFirst().get("position")).isEqualTo(positions.get(1));
+            List.of(1, 2).forEach(id -> KeyChangesIT.restart(cluster, id));
+            assertThat(PREVIOUS.in(cluster, send)).isEqualTo(positions);
+            assertThat(send.get()).isEqualTo(positions);
+            assertThat(cluster.metric(cluster.leader(), "kestrel_archive_lookups_total")).isPositive();
         }
     }
 

@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -164,6 +165,33 @@ class RetryLookupsTest {
         lookups.forget();
 
         messages.reversed().stream().filter(m -> m.position < 10L * SEGMENT).forEach(this::assertFound);
+    }
+
+    @Test
+    void copyThatIsMadeWhileAnotherThreadReplacesTheStrideIsWholeOrIsNotUsed() throws InterruptedException {
+        write(1, 2L * STRIDE);
+        Message wanted = messages.getFirst();
+        LoadedStride stride = new LoadedStride(GEOMETRY, new HostMemory(Path.of("unused")));
+        Thread filler = Thread.ofPlatform().start(() -> {
+            for (int i = 0; i < 100_000; i++) {
+                stride.empty();
+                stride.start = i % 2 * (long) STRIDE;
+                log.copy(stride.start, stride.buffer, 0, STRIDE);
+                stride.bytes = STRIDE;
+                stride.hashMessages(new Int2IntHashMap(NumberIndex.UNSAID));
+                stride.share();
+            }
+        });
+        FirstCopy copy = new FirstCopy();
+        int wrong = 0;
+
+        while (filler.isAlive()) {
+            boolean isUsed = stride.copyShared(0, wanted.client, wanted.seq, copy);
+            wrong += isUsed && (copy.position != wanted.position || Frame.seq(copy.frame, 0) != wanted.seq) ? 1 : 0;
+        }
+
+        filler.join();
+        assertThat(wrong).isZero();
     }
 
     private void assertFound(Message message) {
