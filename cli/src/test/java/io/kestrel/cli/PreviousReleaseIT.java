@@ -125,12 +125,10 @@ class PreviousReleaseIT {
         try (ProcessCluster cluster = foundedByPreviousRelease()) {
             PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
             String lines = Archives.lines(1, 8);
-            Supplier<List<JsonNode>> send = () -> cluster.pub(lines, "--client=1", "--seq=1", "--via=udp")
-                    .succeeds()
-                    .json()
-                    .stream()
-                    .map(line -> line.get("position"))
-                    .toList();
+            Supplier<List<JsonNode>> send =
+                    () -> cluster.pub(lines, "--client=1", "--seq=1", "--via=udp").succeeds().json().stream()
+                            .map(line -> line.get("position"))
+                            .toList();
             List<JsonNode> positions = send.get();
 
             assertThat(send.get()).isEqualTo(positions);
@@ -140,7 +138,8 @@ class PreviousReleaseIT {
             List.of(1, 2).forEach(id -> KeyChangesIT.restart(cluster, id));
             assertThat(PREVIOUS.in(cluster, send)).isEqualTo(positions);
             assertThat(send.get()).isEqualTo(positions);
-            assertThat(cluster.metric(cluster.leader(), "kestrel_archive_lookups_total")).isPositive();
+            assertThat(cluster.metric(cluster.leader(), "kestrel_archive_lookups_total"))
+                    .isPositive();
         }
     }
 

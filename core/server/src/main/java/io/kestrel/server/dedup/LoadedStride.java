@@ -108,7 +108,7 @@ final class LoadedStride {
             return false;
         }
         int frameBytes = Math.min(Frame.bytes(Frame.payloadBytes(buffer, offset)), buffer.capacity() - offset);
-        into.frame.putBytes(0, buffer, offset, frameBytes);
+        into.copyFrame(buffer, offset, frameBytes);
         into.position = start + offset;
         into.author = table.getInt(place + AUTHOR);
         return true;
