@@ -31,7 +31,7 @@ replicator at the peak changes its key every 20 s, so the path is never cold. In
 | option | verdict |
 |---|---|
 | Encrypt from the raise on | Every session must switch, or shake hands again, at one moment, under load. |
-| **Encrypt whenever both ends can, and refuse the rest from the raise on** | Built. Nothing is stored, so a node can still go back, and the raise changes nothing for new programs. Only a multicast group waits for the raise. |
+| **Encrypt whenever both ends can, and refuse the rest from the raise on** | Built. Nothing is stored, so a node can still go back, and the raise changes nothing for new programs. A multicast group is readable only while an older relay is in it. |
 
 A first plan opened every exchange under the old tag, which would have kept that tag for good. A second fell back to it after silence, which lets anyone who can delay a datagram read a tool's request. So the copy that silence draws is blank, and only an authentic answer brings full ones.
 

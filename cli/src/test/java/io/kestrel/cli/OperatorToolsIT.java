@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.Gateway;
 import io.kestrel.client.Kestrel;
 import io.kestrel.client.Via;
+import io.kestrel.transport.os.Libcrypto;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +48,24 @@ class OperatorToolsIT {
     }
 
     @Test
+    void programsWithOnlyTheJdksCipherWorkWithTheOthersAndDoctorSaysWhichIsInUse() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            cluster.environment.put(Libcrypto.VARIABLE, "/no/such/libcrypto.so");
+            KeyChangesIT.restart(cluster, 0);
+
+            cluster.pub("an order\n", "--client=1", "--via=udp").succeeds();
+            Run doctor = cluster.run("doctor", "--data", cluster.data(0));
+            doctor.exitCode();
+            cluster.environment.remove(Libcrypto.VARIABLE);
+
+            assertThat(cluster.replay("--node=0", "--via=udp"))
+                    .map(Entry::payload)
+                    .containsExactly("an order");
+            assertThat(doctor.stdout()).contains("AES-GCM from the JDK", "install OpenSSL");
+        }
+    }
+
+    @Test
     void doctorNamesARemedyForEachThingThatIsWrong() {
         try (ProcessCluster cluster =
                 ProcessCluster.planned(3, "shared_memory=/no/such/folder", "disk_budget=1000TB")) {
@@ -65,6 +84,7 @@ class OperatorToolsIT {
                             "neighbours",
                             "addresses",
                             "cores",
+                            "cipher",
                             "shared memory",
                             "free space",
                             "memory errors",

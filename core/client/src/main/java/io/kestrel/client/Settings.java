@@ -38,7 +38,7 @@ import java.util.stream.Collectors;
  * @param impairment trouble that every process injects into its links, for tests
  * @param behindAfterNs how long a live subscriber's next message may wait before it is told that it has fallen behind
  * @param multicast the first of the nodes' multicast groups, as an address with a port, or 0. With it, a follower sends one copy of the stream for any number of
- *     relays. It is off because many networks drop multicast, and because whoever can join a group can read it. Turn it on in a subnet of the venue's own
+ *     relays. It is off because many networks drop multicast, and because any relay in a group could forge it for the others. Turn it on in a subnet
  *     that has many relays. See journal/multicast.md.
  * @param gatewayTimeoutNs how long the leader must hear nothing from a gateway before the stream reports it as silent
  * @param catchUpPriority whether publishers give way to a voter's catch-up where a disk or link cannot carry both

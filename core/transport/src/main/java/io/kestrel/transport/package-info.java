@@ -1,2 +1,2 @@
-/** Moves byte ranges over UDP: sealed datagrams, handshakes, gap repair, and flow and congestion control. */
+/** Moves byte ranges over UDP: encrypted datagrams, handshakes, gap repair, and flow and congestion control. */
 package io.kestrel.transport;

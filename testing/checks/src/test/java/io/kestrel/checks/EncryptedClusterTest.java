@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.Counter;
+import io.kestrel.server.relay.Relay;
 import io.kestrel.sim.Counterfeit;
 import io.kestrel.sim.world.Datagram;
 import io.kestrel.sim.world.Folder;
@@ -35,7 +36,9 @@ import io.kestrel.transport.wire.RejectEncoder;
 import io.kestrel.transport.wire.SupplyDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +48,7 @@ class EncryptedClusterTest {
 
     private final Rig rig = new Rig(Rig.settings(Long.MAX_VALUE, 16, Rig.SEGMENT_BYTES, 1 << 30).toBuilder()
             .impairment(Impairment.foundingAt(OLD))
+            .multicast(Address.of(0xEFC0_0001, 7500))
             .build());
     private final List<Datagram> recording = new ArrayList<>();
 
@@ -71,7 +75,7 @@ class EncryptedClusterTest {
     @Test
     void olderReaderIsServedUntilTheRaiseAndIsSentNothingOnceItsNodeHasTheRecord() {
         Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
-        OlderReader reader = new OlderReader(rig.follower());
+        OlderReader reader = new OlderReader(rig.follower(), Grant.Role.ADMIN);
         sender.publish(5);
         rig.world.runFor(100 * MS);
         long beforeRaise = rig.nodes[rig.leader()].state().commit();
@@ -93,10 +97,47 @@ class EncryptedClusterTest {
         }
         rig.start(0);
 
-        OlderReader reader = new OlderReader(0);
+        OlderReader reader = new OlderReader(0, Grant.Role.ADMIN);
         rig.world.runFor(SECOND);
 
         assertThat(reader.handshake.isChallenged() || reader.session != null).isFalse();
+    }
+
+    @Test
+    void multicastIsEncryptedExceptWhileAnOlderRelayIsInTheGroupBeforeTheRaise() {
+        Sender sender = new Sender(rig, rig.outside, 1).awaitOpen();
+        Program program = rig.fabric.addMachine().start("relay");
+        Relay relay = new Relay(
+                program.host(),
+                rig.cluster,
+                rig.key(Grant.Role.RELAY, 0),
+                program.machine().address(7600),
+                List.of());
+        relay.workers().forEach(program::run);
+        assertThat(multicastOfNextMessages(sender, relay)).noneMatch(EncryptedClusterTest::hasOldTag);
+
+        IntStream.range(0, Rig.NODES).forEach(node -> new OlderReader(node, Grant.Role.RELAY));
+        assertThat(multicastOfNextMessages(sender, relay)).allMatch(EncryptedClusterTest::hasOldTag);
+
+        rig.raiseVersion();
+        assertThat(multicastOfNextMessages(sender, relay)).noneMatch(EncryptedClusterTest::hasOldTag);
+        assertThat(program.host().encryption().isRequired()).isTrue();
+    }
+
+    private List<Datagram> multicastOfNextMessages(Sender sender, Relay relay) {
+        rig.world.runFor(SECOND);
+        recording.clear();
+        long before = multicastBytes();
+        sender.publish(5);
+        rig.await("the relay has them", () -> relay.commit() > Collections.max(sender.positions.values()));
+        assertThat(multicastBytes()).isGreaterThan(before);
+        return recording.stream().filter(it -> Address.isMulticast(it.to())).toList();
+    }
+
+    private long multicastBytes() {
+        return Arrays.stream(rig.nodes)
+                .mapToLong(node -> node.counters().get(Counter.MULTICAST_BYTES_SENT))
+                .sum();
     }
 
     @Test
@@ -191,12 +232,12 @@ class EncryptedClusterTest {
         Session session;
         long received;
 
-        OlderReader(int node) {
+        OlderReader(int node, Grant.Role role) {
             Program program = rig.outside.start("older reader");
             Network network = program.host().networks().get();
             Socket socket = network.open(0);
             Wire wire = new Wire(program.host().encryption(), Wire.USUAL_DATAGRAM_BYTES, new VersionRange(OLD, OLD));
-            Key key = rig.key(Grant.Role.ADMIN, 0);
+            Key key = rig.key(role, 0);
             SupplyDecoder supply = new SupplyDecoder();
             handshake = new Handshake(5, key, key.read(), rig.cluster.feedAddress(node), wire, socket);
             handshake.start(program.host().clock().nanoTime());

@@ -73,6 +73,7 @@ final class MulticastSender {
 
     private Secret key;
     private SessionKey groupKey;
+    private int olderMembers;
     private long keyId;
     private long history;
     private long streamId;
@@ -91,11 +92,13 @@ final class MulticastSender {
 
     Member add(SubscriberSession reader, SendWindow window) {
         members.add(new Member(reader, window));
+        olderMembers += reader.session.key().encrypts() ? 0 : 1;
         return members.getLast();
     }
 
     void remove(Member member) {
         members.remove(member);
+        olderMembers -= member.reader.session.key().encrypts() ? 0 : 1;
     }
 
     boolean hasMembers() {
@@ -275,7 +278,12 @@ final class MulticastSender {
     private boolean isKeyOutdated() {
         return history != feed.terms.historyId()
                 || streamId != feed.terms.streamId()
-                || (!groupKey.encrypts() && wire.oldestVersion() >= Encryption.SINCE_VERSION);
+                || groupKey.encrypts() != (groupVersion() >= Encryption.SINCE_VERSION);
+    }
+
+    /** Until the raise, one older relay keeps the whole group unencrypted, as the link may not carry a copy for each such relay. */
+    private int groupVersion() {
+        return olderMembers > 0 ? wire.oldestVersion() : Encryption.SINCE_VERSION;
     }
 
     /** A turn calls this after the commit position was read, so a revoked relay has no key to anything that follows its revocation. */
@@ -293,8 +301,7 @@ final class MulticastSender {
         history = feed.terms.historyId();
         streamId = feed.terms.streamId();
         key = Secret.random(random);
-        // Until the raise, relays of version 8 may be in the group.
-        groupKey = SessionKey.ofGroupSender(wire, key, wire.oldestVersion());
+        groupKey = SessionKey.ofGroupSender(wire, key, groupVersion());
         keyId = random.nextLong() | 1;
         sent = 0;
         invitedKeyIds.clear();
