@@ -414,6 +414,7 @@ public final class DiskWriter implements AutoCloseable {
             return;
         }
         long backlogStrides = Math.max(written - durable.get(), target.get() - written) / geometry.strideBytes();
+        boolean isLimit = target.get() - durable.get() >= geometry.strideBytes();
         syncStage.reach(written);
         Invariant.requireAtLeast(written, durable.get(), "a sync never takes the durable position back");
         Invariant.requireAtMost(written, fileSegment + geometry.segmentBytes(), "a sync covers only its own file");
@@ -425,7 +426,7 @@ public final class DiskWriter implements AutoCloseable {
         long latencyNs = clock.nanoTime() - startedNs;
         hasJustSynced = true;
         counters.add(Counter.SYNC_NS, latencyNs);
-        if (backlogStrides > 0) {
+        if (isLimit) {
             counters.add(Counter.DISK_LIMITED_NS, latencyNs);
         }
         listener.onSync(latencyNs, backlogStrides, startedNs + latencyNs);
