@@ -124,6 +124,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Timestamps within a second of the majority's clocks](majority-clock.md)
 - [Timestamps when every wall clock steps](stepped-clocks.md)
 - [Remembering what has expired](remembering-expiry.md)
+- [Expiry in the log](expiry-in-the-log.md)
 - [Verifying a stream that expires](verifying-what-expires.md)
 
 ## Publishing

@@ -32,3 +32,5 @@ The tests are `budgetsThatGrewUnderAnEarlierRelease...`, `budgetsThatGrewBeforeT
 **Still open.** An independent check upgraded every voter on an empty folder while the standby was down, and a replay gave 732 of 1,500 messages. Losing every voter's file does the same.
 We tried taking any standby without a record to keep everything. That passed `silentStandbyOfWhichNoVoterHasARecordIsAwaited`, but replays then waited for a member that had been added and not yet started, which is plain use. So it was dropped, and that test is expected to fail.
 To tell the two apart, a node would have to know whether the standby joined before its own folder was made.
+
+**Mended in 0.3.0.** Each member's limit is now in the log, where a member is entered as keeping nothing when it is added, and one without an entry keeps everything. The test above is an ordinary one. See [expiry in the log](../expiry-in-the-log.md).

@@ -21,3 +21,5 @@ Both are worse than the bug, which deletes nothing.
 **Still open.** Every doubt is settled by deleting nothing. A folder that `restore` made from the store, or that was restarted after copying from it, looks like a backup, so the order lapses. So does one that neither the store nor the founder has. An independent check showed two more ways on real processes. If every empty node has the flag, each copies from the store, and the founder takes the others for backups. And only a node with the flag reads the store's order, though another may found. We did not widen the rule, as both forms of it so far have deleted real messages; see [loss-844](loss-844-a-forks-order-deleted-the-true-stream.md). Give the order again.
 
 **Test.** `ManualExpiryTest.whatExpiredBeforeTheHandOver...` and `orderThatWasGivenWhileTheStoreWasOut...`. That class also has both cases that undid the first fix, a drill on the real store, and objects that were put back.
+
+**Mended in 0.3.0.** The order is now in the log, and an accepted loss that would undo it asks. The test above is an ordinary one. See [expiry in the log](../expiry-in-the-log.md).

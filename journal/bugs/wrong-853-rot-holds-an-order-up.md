@@ -10,3 +10,5 @@
 loss-844's fix stays, as that loss is worse than this.
 
 **Test.** `ManualExpiryTest.nodeThatWasDownTakesTheOrderThoughItCannotSealPastDamageThatHasExpired`, which is expected to fail.
+
+**Mended in 0.3.0.** The order is now in the log, so a node with room needs no seal to carry it out. The test above is an ordinary one. See [expiry in the log](../expiry-in-the-log.md).

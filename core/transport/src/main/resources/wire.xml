@@ -418,6 +418,18 @@
         <field name="namedVoters" id="70" type="uint8" description="A bit for the slot of each node that --voters named at the sender; otherwise 0"/>
     <field name="streamId" id="71" type="int64"/>
     <field name="provenEnd" id="72" type="int64" description="How far a reader has proven that stream to be committed, while the sender checks for a rollback; otherwise 0"/>
+    <field name="hasExpiryPart" id="73" type="int8" sinceVersion="9" description="1 if it counts only together with an ExpiryAnnouncement"/>
+  </sbe:message>
+  <sbe:message name="ExpiryAnnouncement" id="90" sinceVersion="9" description="Precedes an Announcement, which has no room for it, under the same key">
+    <field name="sender" id="1" type="int32"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="nonce" id="3" type="int64" description="As in that Announcement"/>
+    <field name="history" id="4" type="int64"/>
+    <field name="orderedEnd" id="5" type="int64" description="The furthest order to expire that the sender knows of, or 0"/>
+    <field name="heldFrom" id="6" type="int64" description="The oldest offset in its folder, or in the cold tier if it may accept a loss"/>
+    <field name="choicePosition" id="7" type="int64" description="If its history began by undoing an order, where the stream starts. Otherwise where the order ends with which it began"/>
+    <field name="choiceKeeps" id="8" type="int8" description="Whether its history began by undoing an order"/>
+    <field name="answer" id="9" type="int8" description="Its --expired: 0 if unstated, 1 for drop, 2 for keep"/>
   </sbe:message>
   <sbe:message name="Revocations" id="42" description="Under the same key as an Announcement. Followed by IDs of revoked keys">
     <field name="sender" id="1" type="int32"/>
@@ -463,7 +475,7 @@
   </sbe:message>
 
   <!-- With a node's notary, without a session. The Query is padded to the size of its answer. -->
-  <sbe:message name="Query" id="50" blockLength="400">
+  <sbe:message name="Query" id="50" blockLength="448">
     <field name="clusterId" id="1" type="int64"/>
     <field name="nonce" id="2" type="int64"/>
     <field name="keyId" id="3" type="int64"/>
@@ -510,6 +522,10 @@
     <field name="referredEnd" id="44" type="int64" description="From a standby: the end of a segment that it leaves to the voters to put into the cold tier, or 0"/>
     <field name="prefixEnd" id="50" type="int64" sinceVersion="9" description="The lesser of the query's prefixEnd and the end of this node's log, or 0"/>
     <field name="prefixChecksum" id="51" type="int32" sinceVersion="9" description="Of the batch that ends there"/>
+    <field name="loggedOrder" id="60" type="int64" sinceVersion="9" description="As much of orderedEnd as this node's log has committed"/>
+    <field name="acceptedOrder" id="61" type="int64" sinceVersion="9" description="From a leader: how far it has logged an order to expire, or will. Otherwise 0"/>
+    <field name="dueStart" id="62" type="int64" sinceVersion="9" description="Where the stream starts by what this node has let go. The leader logs the furthest"/>
+    <field name="clusterVersion" id="63" type="int32" sinceVersion="9"/>
   </sbe:message>
   <sbe:message name="RangeQuery" id="52" blockLength="80" description="From a peer: the range lies within one stride">
     <field name="nonce" id="1" type="int64"/>

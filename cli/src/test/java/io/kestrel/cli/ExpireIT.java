@@ -84,6 +84,28 @@ class ExpireIT {
     }
 
     @Test
+    void restoreThatWouldUndoAnOrderWaitsToBeTold(@TempDir Path backups) {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            publish(cluster, 1, 8);
+            List<Entry> all = cluster.replay();
+            cluster.run("backup", "--to", backups).succeeds();
+            cluster.run("expire", "--before", 2 * SEGMENT, "--yes").succeeds();
+            cluster.run("backup", "--to", backups).succeeds();
+            cluster.loseEveryDisk();
+            BackupIT.restore(cluster, backups, 1).succeeds();
+            List.of(1, 2).forEach(cluster::start);
+
+            cluster.start(0, "--accept-loss").failsWith(1, "--expired=keep");
+            cluster.start(0, "--expired=keep").failsWith(2, "only with --accept-loss");
+            cluster.start(0, "--accept-loss", "--expired=keep");
+            cluster.awaitHealthy();
+
+            assertThat(cluster.replay()).isEqualTo(all);
+            assertThat(verify(cluster).get("start").asLong()).isZero();
+        }
+    }
+
+    @Test
     void timeForWhichEveryProcessWasStoppedCounts() throws InterruptedException {
         Duration retention = Duration.ofSeconds(20);
         try (ProcessCluster cluster = ProcessCluster.started(3, "retention=20s")) {

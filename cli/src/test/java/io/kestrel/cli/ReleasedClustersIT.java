@@ -97,6 +97,8 @@ class ReleasedClustersIT {
             assertThat(cluster.node(0).stderr()).contains("kestrel expire --before");
             assertThat(verify(cluster).get("start").asLong()).isZero();
 
+            cluster.run("expire", "--before", command.group(1), "--yes").failsWith(1, "kestrel raise-version");
+            cluster.run("raise-version", "--yes", "--shut-out").succeeds();
             long end = cluster.run("expire", "--before", command.group(1), "--yes", "--json")
                     .succeeds()
                     .json()

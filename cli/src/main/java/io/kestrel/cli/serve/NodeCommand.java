@@ -42,6 +42,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -138,6 +139,18 @@ public final class NodeCommand implements Runnable {
             description =
                     "With --accept-loss: the new history's voters, 3 to 6, as when standbys take over from a lost site. Give each of them the same flags, once. The other voters must be down for good.")
     List<Integer> voters = List.of();
+
+    /**
+     * Says what an accepted loss does with messages that were ordered to expire. Unset, because nothing shows whether a
+     * restore is meant to undo the order. Set it when the node asks. See journal/expiry-in-the-log.md.
+     */
+    @Option(
+            names = "--expired",
+            paramLabel = "keep|drop",
+            description =
+                    "With --accept-loss, if a copy still holds messages that `kestrel expire` was given: keep them, which"
+                            + " undoes that order, or drop them for good.")
+    String expired;
 
     /**
      * Lets a restore use a record of a loss that nothing can confirm. Off, because a damaged record would give messages
@@ -315,6 +328,9 @@ public final class NodeCommand implements Runnable {
         if (trustUnsigned && lostHistory == null) {
             throw new UsageException("--trust-unsigned goes only with --accept-loss; leave it out.");
         }
+        if (expired != null && (lostHistory == null || !List.of("keep", "drop").contains(expired))) {
+            throw new UsageException("--expired takes keep or drop, and goes only with --accept-loss.");
+        }
         if (hasNoRevocations && lostHistory == null) {
             throw new UsageException("--no-revocations goes only with --accept-loss; leave it out.");
         }
@@ -337,9 +353,12 @@ public final class NodeCommand implements Runnable {
         if (trustDisk && isFromBackup) {
             throw new UsageException("A backup is not as the node last wrote it; leave out --trust-disk.");
         }
+        StartMode.Expired answer = expired == null
+                ? StartMode.Expired.UNSTATED
+                : StartMode.Expired.valueOf(expired.toUpperCase(Locale.ROOT));
         return trustDisk
                 ? StartMode.TRUST_DISK
-                : lostHistory != null ? StartMode.acceptLossIn(lostHistory) : StartMode.NORMAL;
+                : lostHistory != null ? StartMode.acceptLossIn(lostHistory).withExpired(answer) : StartMode.NORMAL;
     }
 
     private boolean isFreshlyFormatted() {

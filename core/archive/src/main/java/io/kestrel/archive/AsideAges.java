@@ -3,14 +3,19 @@ package io.kestrel.archive;
 import io.kestrel.log.Chain;
 import io.kestrel.log.Geometry;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells whether a file that was {@linkplain SetAside set aside} may expire. The log's own segment at that position must be due, and
  * the file itself must not look younger, because it may be of a fork or of another stream. It belongs to one thread.
  */
 public final class AsideAges {
+    private static final Logger LOG = LoggerFactory.getLogger(AsideAges.class);
     private static final long NO_BATCH = Long.MIN_VALUE;
     private static final long UNREADABLE = Long.MAX_VALUE;
 
@@ -23,6 +28,7 @@ public final class AsideAges {
     private final SegmentAges logAges;
     private final ExpiryRule rule;
     private final Map<String, Contents> contents = new HashMap<>();
+    private final Set<String> unproven = new HashSet<>();
 
     public AsideAges(Segments segments, UnsafeBuffer stride, SegmentAges logAges, ExpiryRule rule) {
         this.aside = segments.aside();
@@ -41,20 +47,59 @@ public final class AsideAges {
         long next = SetAside.segmentOf(name) + geometry.segmentBytes();
         long nextInLog = Math.max(next, logStart);
         return file.lastTimestampNs == NO_BATCH
-                || (looksOld(file, next, nextInLog) && logAges.mayExpireBefore(nextInLog));
+                || (looksOld(file, nextInLog) && logAges.mayExpireBefore(nextInLog))
+                || (next <= rule.orderedEnd() && isOfThisLog(name));
     }
 
     /** For when a file has gone, as another may take its name. */
     public void forget() {
         contents.clear();
+        unproven.removeIf(name -> !aside.isPresent(name));
     }
 
-    /** The log's clock and an order speak only for this stream, and not for a fork that went on after the log had left that segment. */
-    private boolean looksOld(Contents file, long next, long nextInLog) {
+    /** The first file that an order has not had to leave; null if it has left none. */
+    String afterUnproven() {
+        String name = unproven.isEmpty() ? null : aside.firstFrom(0);
+        for (int i = 0; i < unproven.size() && name != null && unproven.contains(name); i++) {
+            name = aside.after(name);
+        }
+        return name;
+    }
+
+    /**
+     * A node may have set the last true copy aside to follow a fork, whose order is then in its log. Only the file's own
+     * hash tells, so the file of an unfinished segment waits for its age.
+     */
+    private boolean isOfThisLog(String name) {
+        long segment = SetAside.segmentOf(name);
+        Hash sealed = unproven.contains(name) ? null : rule.sealedDigest(segment);
+        if (sealed == null) {
+            return false;
+        }
+        StrideSource file = aside.strideSource(name);
+        Hasher hasher = new Hasher();
+        long at = segment;
+        for (;
+                at < segment + geometry.segmentBytes() && file.read(at, stride, stride.capacity());
+                at += stride.capacity()) {
+            hasher.add(stride, stride.capacity());
+        }
+        if (hasher.finish().equals(sealed)) {
+            return true;
+        }
+        unproven.add(name);
+        LOG.warn(
+                "An order to expire leaves {}, which is unfinished, damaged or of another stream; it goes for its age, or delete it if the stream is sound",
+                name);
+        return false;
+    }
+
+    /** The log's clock speaks only for this stream, and not for a fork that went on after the log had left that segment. */
+    private boolean looksOld(Contents file, long nextInLog) {
         if (file.start == null || rule.isOfOtherStream(file.start)) {
             return rule.looksTooOld(file.lastTimestampNs);
         }
-        if (next > rule.orderedEnd() && !rule.isTooOld(file.start)) {
+        if (!rule.isTooOld(file.start)) {
             return false;
         }
         SegmentStart following = logAges.startOf(nextInLog);

@@ -30,7 +30,9 @@ final class AsideExpiry {
             asideAges.forget();
             return false;
         }
-        for (String name : new String[] {aside.firstFrom(0), aside.firstFrom(segments.oldest()), aside.last()}) {
+        for (String name : new String[] {
+            aside.firstFrom(0), aside.firstFrom(segments.oldest()), aside.last(), asideAges.afterUnproven()
+        }) {
             if (name != null
                     && (isOverBudget
                             || asideAges.isOldOrEmpty(name, segments.oldest())

@@ -3,9 +3,9 @@ package io.kestrel.archive;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * How far some node has let the stream go on purpose: for its age, or under {@code expire_by_size}. Nothing beyond this is
- * ever called expired; what a node lacks there is missing. One node's word extends the record, so the record is never a
- * reason to delete anything.
+ * How far this node knows the stream to have been let go on purpose: by itself, for age or under
+ * {@code expire_by_size}, or as its log says. A node may have to delete before anything can be logged, so this is
+ * saved first. It explains what is absent, and is never a reason to delete anything.
  */
 public final class Expiry {
     public static final String FILE = "expired";
@@ -38,6 +38,11 @@ public final class Expiry {
         end.accumulateAndGet(position, Math::max);
     }
 
+    /** For any thread, when an operator has undone an order. */
+    public void takeBackTo(long position) {
+        end.accumulateAndGet(position, Math::min);
+    }
+
     /** False for a new folder, and for one from a build that kept this record only with a cold tier. */
     public boolean hasFile() {
         return hasFile;
@@ -46,7 +51,7 @@ public final class Expiry {
     /** For the housekeeping thread. On a disk with no space for the file, the record waits until a segment has gone. */
     void record() {
         long latest = end.get();
-        if ((!hasFile || latest > recordedEnd) && file.writeIfRoom(latest)) {
+        if ((!hasFile || latest != recordedEnd) && file.writeIfRoom(latest)) {
             recordedEnd = latest;
             hasFile = true;
         }

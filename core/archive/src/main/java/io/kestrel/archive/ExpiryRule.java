@@ -8,6 +8,9 @@ public interface ExpiryRule {
     /** An operator has ordered that all before this position expires; 0 if none has. */
     long orderedEnd();
 
+    /** The digest with which this log's peers have sealed that segment; null until one has said. Asking fetches it. */
+    Hash sealedDigest(long segment);
+
     /** Whether that timestamp is beyond the retention by this host's wall clock. This may hold a deletion back, but is no proof. */
     boolean looksTooOld(long timestampNs);
 

@@ -12,7 +12,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * Decides what the node stops keeping, and how much more it has room for. It belongs to the housekeeping thread.
  *
- * <p>Committed bytes go only on proof: a majority's retention has passed, an operator has ordered it, this node has just found the segment in the
+ * <p>Committed bytes go only on proof: a majority's retention has passed, its log has an operator's order, this node has just found the segment in the
  * store, or this node's own {@code expire_by_size} says so. A file that was set aside also goes once the log holds that
  * segment again. A leader's word, a peer's silence and an outage are no proof.
  */
@@ -79,6 +79,11 @@ public final class Retention {
             return false;
         }
 
+        /** By the size limits in the log, some member has let go of all before this on purpose. */
+        default long smallestCopyStart() {
+            return 0;
+        }
+
         /** No peer that answers has anything before this on its disk; negative if none answers. */
         default long peersOldest() {
             return -1;
@@ -107,7 +112,6 @@ public final class Retention {
 
     private volatile long soonDueEnd;
     private long agedEnd;
-    private long letGoEnd;
 
     public Retention(
             Segments segments,
@@ -168,6 +172,11 @@ public final class Retention {
                 && gauge.filesEnd(durable) - segments.oldest() + asideBytes > sizeLimitBytes();
     }
 
+    /** For any thread: whether no message fits after a log that ends there. */
+    public boolean isFull(long durable) {
+        return gauge.measuredNs() != 0 && durable >= room().end();
+    }
+
     /** For any thread: whether files that were {@linkplain SetAside set aside} take some of the room. */
     public boolean hasFilesAside() {
         return !segments.aside().isEmpty();
@@ -199,11 +208,6 @@ public final class Retention {
     /** When the second segment on this disk was begun, which is the first one's age; null if there is none. */
     public SegmentStart secondSegmentStart() {
         return ages.startOf(segments.oldest() + geometry.bytesOf(1));
-    }
-
-    /** Where the last segment ends that this process has let go; 0 if there is none. */
-    public long letGoEnd() {
-        return letGoEnd;
     }
 
     /** All before this has gone and was found too old, and a majority's settings have not gone back on that. */
@@ -262,12 +266,12 @@ public final class Retention {
             Invariant.requireAtMost(next, settled, "only what is committed and durable expires");
             segments.expireBefore(next, resets);
             recycledNs.add(nowNs);
-            letGoEnd = next;
+
             agedEnd = makesRoom ? agedEnd : next;
 
         } else if (isSpoilt
                 && next <= mayGoEnd
-                && (policy.expireBySize() || next <= segments.expiry().end())) {
+                && (policy.expireBySize() || next <= Math.max(segments.expiry().end(), custody.smallestCopyStart()))) {
             damagedStart.setAside(next, settled, true, resets);
         } else if (isBlocked) {
             damagedStart.setAside(next, settled, false, resets);

@@ -70,6 +70,11 @@ class RetentionTest {
         }
 
         @Override
+        public Hash sealedDigest(long segment) {
+            return segment == 0 ? firstDigest : null;
+        }
+
+        @Override
         public boolean looksTooOld(long timestampNs) {
             return archive.timeNs - timestampNs > retentionNs;
         }
@@ -87,6 +92,7 @@ class RetentionTest {
 
     private long retentionNs = NEVER;
     private long orderedEnd;
+    private Hash firstDigest;
     private Archive archive;
     private Custody custody = new Custody(9L * SEGMENT, -1, -1);
 
@@ -177,6 +183,7 @@ class RetentionTest {
         Files.copy(folder.resolve(Segments.name(0)), folder.resolve(copy));
         Files.copy(forkFolder.resolve(Segments.name(0)), folder.resolve(forked));
         List.of(copy, forked).forEach(archive.segments.aside()::onListed);
+        firstDigest = new Hasher().hash(new UnsafeBuffer(Files.readAllBytes(folder.resolve(copy))), 0, SEGMENT);
 
         orderedEnd = 2L * SEGMENT;
         review(new Retention.Policy(NEVER, false, 1));

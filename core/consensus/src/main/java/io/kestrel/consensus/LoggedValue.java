@@ -10,7 +10,7 @@ public abstract class LoggedValue<T> implements LogState {
     private static final long NONE_PENDING = Long.MAX_VALUE;
 
     private T latest;
-    private T committed;
+    private volatile T committed;
     private long pendingPosition = NONE_PENDING;
     private long commit;
 
@@ -21,7 +21,7 @@ public abstract class LoggedValue<T> implements LogState {
         return latest;
     }
 
-    /** Null if none is known to be committed. */
+    /** For any thread: null if none is known to be committed. */
     public final T committed() {
         return committed;
     }

@@ -32,6 +32,7 @@ public final class ReplicatedState implements Appender.Checkpoints {
     private final LoggedMembers members = new LoggedMembers();
     private final LoggedVersion version = new LoggedVersion();
     private final KeyCaps keyCaps;
+    private final LoggedExpiry expiry = new LoggedExpiry();
     private final LoggedCommits commits = new LoggedCommits();
 
     /** In the order in which they get each record, and in which their sections are written and read. */
@@ -61,6 +62,7 @@ public final class ReplicatedState implements Appender.Checkpoints {
             members,
             version,
             keyCaps,
+            expiry,
             time
         };
     }
@@ -91,6 +93,10 @@ public final class ReplicatedState implements Appender.Checkpoints {
 
     public KeyCaps keyCaps() {
         return keyCaps;
+    }
+
+    public LoggedExpiry expiry() {
+        return expiry;
     }
 
     public LoggedTime time() {

@@ -105,6 +105,38 @@ class ReplicatedStateTest {
     }
 
     @Test
+    void expiryCountsOnlyOnceCommittedIsUndoneByACutAndOutlivesItsSegment() {
+        TermBuffers terms = TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(4096, 4)]), 4096);
+        ReplicatedState leader = new ReplicatedState(42, GEOMETRY);
+        ReplicatedState follower = new ReplicatedState(42, GEOMETRY);
+        Chain chain = new Chain(GEOMETRY);
+        Appender appender = new Appender(GEOMETRY, terms, chain, leader, () -> 0, 1);
+        LoggedExpiry.State first = new LoggedExpiry.State(7, 1024, 2048, Map.of(0, 12, 11, 0));
+        LoggedExpiry.State second = new LoggedExpiry.State(7, 3072, 3072, Map.of(0, 30));
+        for (LoggedExpiry.State state : List.of(first, second)) {
+            leader.onCommit(chain.position());
+            follower.onCommit(chain.position());
+            leader.expiry().append(appender, state);
+            appender.flush();
+            follower.apply(chain.batch());
+            assertThat(follower.expiry().inForce()).isNotEqualTo(state);
+        }
+        follower.undo(
+                new Batch().wrap(terms.ring().buffer(), (int) chain.batch().position()));
+        follower.onCommit(chain.position());
+        while (chain.position() <= GEOMETRY.segmentBytes()) {
+            leader.appendMarker(appender, 1, (_, _) -> 0);
+        }
+        leader.onCommit(chain.position());
+        ReplicatedState restored = new ReplicatedState(42, GEOMETRY);
+        restored.apply(new Batch().wrap(terms.ring().buffer(), GEOMETRY.segmentBytes()));
+
+        assertThat(follower.expiry().inForce()).isEqualTo(first);
+        assertThat(restored.expiry().inForce()).isEqualTo(second);
+        assertThatThrownBy(() -> leader.expiry().append(appender, first)).hasMessageContaining("cannot follow");
+    }
+
+    @Test
     void checkpointKnowsOfAnEpochThatStartsWithThePaddingJustBeforeIt() {
         TermBuffers terms = TermBuffers.create(new UnsafeBuffer(new byte[TermBuffers.regionBytes(4096, 4)]), 4096);
         ReplicatedState leader = new ReplicatedState(42, GEOMETRY);

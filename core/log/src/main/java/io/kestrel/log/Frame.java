@@ -57,6 +57,9 @@ public final class Frame {
     /** Caps the key whose ID is in the sequence number's place. The client field has the bytes a second, or 0 to remove the cap. */
     public static final int KEY_CAP = FIRST_OPTIONAL + 4;
 
+    /** Its payload says what an operator has ordered to expire, where the stream starts, and how much members keep. */
+    public static final int EXPIRY = FIRST_OPTIONAL + 5;
+
     /**
      * Never in the log. In a filtered reader's copy of a batch it stands for frames that the source left out. Its client field counts the messages
      * among them, and its number is 1 if the batch's timestamp is uncertain.

@@ -22,6 +22,7 @@ public enum Section {
     MEMBERS("MEMB"),
     CLUSTER_VERSION("VERS"),
     KEY_CAPS("caps"),
+    EXPIRY("expi"),
     OPENING_TIMES("open"),
     DEPARTURES("evnt");
 

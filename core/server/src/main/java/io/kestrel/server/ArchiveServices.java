@@ -16,11 +16,15 @@ import io.kestrel.server.disk.ReadClass;
 import io.kestrel.server.integrity.DigestQuorum;
 import io.kestrel.server.integrity.DigestWorker;
 import io.kestrel.server.integrity.DiskRereads;
+import io.kestrel.server.integrity.ExpiryExchange;
 import io.kestrel.server.replay.ColdReaderPool;
 import io.kestrel.server.replica.ColdTierCheck;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.retention.ClusterExpiryRule;
+import io.kestrel.server.retention.ExpiryProposer;
+import io.kestrel.server.retention.MajorityRetention;
 import io.kestrel.server.retention.PeerArchives;
+import io.kestrel.server.retention.StreamStart;
 import io.kestrel.server.runtime.BackgroundWorker;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.Resources;
@@ -58,6 +62,8 @@ import java.util.function.Function;
 final class ArchiveServices implements Retention.Custody {
     final SegmentDigester digester;
     final ClusterExpiryRule expiryRule;
+    final StreamStart start;
+    final ExpiryProposer proposer;
     final ColdTierCheck coldTierCheck;
     final StoredRanges storedRanges;
     final DiskRereads rereads = new DiskRereads();
@@ -87,8 +93,16 @@ final class ArchiveServices implements Retention.Custody {
             PeerArchives peers,
             LogClock clock,
             BooleanSupplier leads) {
-        this.expiryRule = new ClusterExpiryRule(
-                node, clock, peers, storage.segments, storage.replicatedState::streamId, storage::history);
+        this.expiryRule =
+                new ClusterExpiryRule(node, clock, new MajorityRetention(node, peers), storage.expiryOrders, false);
+        this.start = new StreamStart(
+                node,
+                peers,
+                storage.replicatedState.expiry(),
+                storage.expiryOrders,
+                storage.segments,
+                storage::knownCommit);
+        this.proposer = new ExpiryProposer(node, storage.replicatedState, storage.expiryOrders, start, leads);
         this.node = node;
         this.resources = resources;
         this.storage = storage;
@@ -115,7 +129,7 @@ final class ArchiveServices implements Retention.Custody {
         this.tier = store == null
                 ? null
                 : new ColdTier(node.geometry(), node.counters(), node.host().clock());
-        this.coldReaders = store == null ? null : new ColdReaderPool(tier, this::expiredEnd);
+        this.coldReaders = store == null ? null : new ColdReaderPool(tier, start::expiredEnd);
     }
 
     List<Worker> workers(DiskWriter writer, Retention retention) {
@@ -130,7 +144,15 @@ final class ArchiveServices implements Retention.Custody {
                 digester,
                 digestQuorum,
                 peers,
-                expiryRule,
+                new ExpiryExchange(
+                        node,
+                        storage,
+                        digester,
+                        expiryRule.retention(),
+                        start,
+                        proposer,
+                        this::oldestInAnyTier,
+                        () -> retention.isFull(writer.durable())),
                 lease,
                 leads,
                 tier,
@@ -176,6 +198,7 @@ final class ArchiveServices implements Retention.Custody {
                     parts::agreedEnd,
                     retention,
                     expiryRule,
+                    start,
                     store,
                     storage.guard,
                     tier,
@@ -248,9 +271,8 @@ final class ArchiveServices implements Retention.Custody {
         return workers;
     }
 
-    /** For any thread: as {@link PeerArchives#expiredEnd}. */
-    long expiredEnd(long oldest) {
-        return peers.expiredEnd(storage.segments.expiry().end(), oldest);
+    private long oldestInAnyTier() {
+        return Math.min(storage.segments.oldest(), tier == null ? Long.MAX_VALUE : tier.start());
     }
 
     /** See {@link Node#flushToColdTier}. */
@@ -332,6 +354,11 @@ final class ArchiveServices implements Retention.Custody {
     public long peersOldest() {
         long oldest = peers.oldest();
         return oldest == Long.MAX_VALUE ? -1 : oldest;
+    }
+
+    @Override
+    public long smallestCopyStart() {
+        return start.smallestCopyStart();
     }
 
     @Override

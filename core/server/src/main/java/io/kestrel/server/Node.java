@@ -3,7 +3,6 @@ package io.kestrel.server;
 import io.kestrel.archive.DigestVerifier;
 import io.kestrel.archive.Disk;
 import io.kestrel.archive.DiskWriter;
-import io.kestrel.archive.HintFile;
 import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.SegmentPreallocator;
@@ -59,7 +58,6 @@ import io.kestrel.server.replication.Replicator;
 import io.kestrel.server.retention.ExpiryDelay;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.retention.RetentionGrace;
-import io.kestrel.server.retention.SizeLimits;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.Resources;
 import io.kestrel.server.sequencer.ShutOutReporter;
@@ -276,7 +274,7 @@ public final class Node implements AutoCloseable {
                 node.geometry(),
                 storage.scheduler,
                 archiveServices.coldReaders,
-                archiveServices::expiredEnd);
+                archiveServices.start::expiredEnd);
         for (int i = 0; i < DiskScheduler.MAX_READS; i++) {
             workers.add(archive.addThread(resources.network()));
         }
@@ -351,7 +349,8 @@ public final class Node implements AutoCloseable {
                 archiveServices,
                 archiveServices.coldTierCheck,
                 nodeStatus,
-                storage.members);
+                storage.members,
+                archiveServices.proposer);
         consensusWorker = new ConsensusWorker(node, coreNetwork, peers, parts, storage, archives, mode);
         workers.addAll(List.of(new DiskWriterWorker(writer, storage.witness, writerNetwork), consensusWorker));
         workers.add(new TailCopyWorker(tail, tailNetwork));
@@ -376,17 +375,25 @@ public final class Node implements AutoCloseable {
                 settings.spareSegments());
         StreamReader reader = storage.ownReader(ReadGate.OPEN);
         Retention retention = new Retention(
-                storage.segments, policy, archiveServices, reader, host.memory(), archiveServices.expiryRule, counters);
-        HintFile<SizeLimits> sizeLimits = storage.segments.hintFile(SizeLimits.TYPE);
+                storage.segments,
+                policy,
+                archiveServices,
+                reader,
+                host.memory(),
+                archiveServices.expiryRule.forOwnDisk(),
+                counters);
+
         // The builds that had no limit without a budget recorded none.
-        if (sizeLimits.get().ofSlot(node.slot()) == 0 && retention.isOverImpliedLimit(writer.durable(), node.nowNs())) {
+        if (!archiveServices.start.hasRecordOfOwnLimit()
+                && retention.isOverImpliedLimit(writer.durable(), node.nowNs())) {
             throw new KestrelException("With expire_by_size and no disk_budget, this build would at once delete the"
-                    + " oldest messages beyond two thirds of the disk, which earlier builds kept; set a disk_budget, or"
+                    + " oldest messages beyond two thirds of the disk, which it has kept so far; set a disk_budget, or"
                     + " turn expire_by_size off.");
         }
         boolean isFounding = storage.state().disk() == DiskState.FORMATTED && writer.durable() == 0;
         ExpiryDelay delay = new ExpiryDelay(node, archiveServices.expiryRule);
-        RetentionGrace grace = new RetentionGrace(node, archives, storage.segments, disk, isFounding);
+        RetentionGrace grace =
+                new RetentionGrace(node, archiveServices.expiryRule.retention(), storage.segments, disk, isFounding);
         retention.review(writer.durable(), node.nowNs());
         boolean hadLog = chain.timeNs() > 0;
         long historyAtStart = storage.history().id();
@@ -397,12 +404,10 @@ public final class Node implements AutoCloseable {
             if (storage.guard != null) {
                 storage.guard.record();
             }
-            archiveServices.expiryRule.saveOrder();
+
             delay.review(() -> archiveServices.secondSegmentStart(retention));
             grace.review();
-            archives.setAgedEnd(retention.agedEnd());
-            archives.reviewSizeLimits(
-                    retention.sizeLimitBytes(), retention.letGoEnd(), storage.segments.oldest(), sizeLimits);
+            archiveServices.start.onReview(retention.sizeLimitBytes(), retention.agedEnd());
         };
         reviewRecords.run();
         SegmentPreallocator preallocator = new SegmentPreallocator(

@@ -16,6 +16,7 @@ import io.kestrel.client.Settings;
 import io.kestrel.client.Subscriber;
 import io.kestrel.client.Via;
 import io.kestrel.client.status.NodeState;
+import io.kestrel.log.ClusterVersion;
 import io.kestrel.log.Counter;
 import io.kestrel.log.From;
 import io.kestrel.log.History;
@@ -34,6 +35,7 @@ import io.kestrel.sim.world.Program;
 import io.kestrel.sim.world.TraceLogging;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.Impairment;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Roots;
@@ -128,6 +130,16 @@ final class Disaster {
                 .workers()
                 .forEach(relay::run);
         awaitHealthy();
+    }
+
+    /** Three nodes whose cluster's version has yet to be raised. */
+    static Disaster atEarlierVersion(boolean hasColdTier) {
+        return new Disaster(
+                1,
+                3,
+                settings(hasColdTier, Long.MAX_VALUE, SEGMENT_BYTES).toBuilder()
+                        .impairment(Impairment.foundingAt(ClusterVersion.NEWEST - 1))
+                        .build());
     }
 
     /** Three nodes whose cold tier is both {@link #bucket} and {@link #mirror}. */

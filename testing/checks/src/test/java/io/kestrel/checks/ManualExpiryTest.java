@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.SetAside;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
 import io.kestrel.client.Connection;
@@ -16,6 +17,7 @@ import io.kestrel.server.audit.ManualExpiry;
 import io.kestrel.server.integrity.ArchiveStatusClient;
 import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.replica.StartMode;
+import io.kestrel.server.replica.StartMode.Expired;
 import io.kestrel.server.retention.ExpiryOrder;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Folder;
@@ -116,6 +118,7 @@ class ManualExpiryTest {
         start(false);
         Site absent = cluster.sites.getLast();
         absent.kill();
+        long unfinished = absent.state().durable() / SEGMENT_BYTES * SEGMENT_BYTES;
         absent.drive.fill(0);
         cluster.awaitHealthy();
         writer.publish(1000);
@@ -127,13 +130,16 @@ class ManualExpiryTest {
         cluster.world.runFor(5 * SECOND);
 
         assertThat(absent.state().commit()).isGreaterThan(writer.acknowledged.lastKey());
-        assertThat(absent.drive.folder().names()).noneMatch(name -> name.endsWith(".aside"));
+        // No seal can show that the file of its unfinished segment is of this log.
+        assertThat(absent.drive.folder().names())
+                .filteredOn(name -> name.endsWith(".aside"))
+                .map(SetAside::segmentOf)
+                .containsExactly(unfinished);
         assertThat(cluster.sites).allMatch(site -> site.state().oldest() == plan.end());
         requireStreamStartsAt(plan.end());
     }
 
     @Test
-    @KnownIssue("wrong-853")
     void nodeThatWasDownTakesTheOrderThoughItCannotSealPastDamageThatHasExpired() {
         start(false);
         Site absent = cluster.sites.getLast();
@@ -255,8 +261,8 @@ class ManualExpiryTest {
     void whatExpiredBeforeTheHandOverStaysExpiredAfterAnotherLoss() {
         Recoveries operator = goOnAfterALossWithNoHandOver();
         expireAndSeal(operator);
-
-        operator.loseEveryDiskAndGoOn();
+        cluster.sites.forEach(Site::wipe);
+        operator.acceptLossAnswering(Expired.DROP);
         cluster.world.runFor(2 * SECOND);
 
         requireStreamStartsAt(CUT);
@@ -271,13 +277,20 @@ class ManualExpiryTest {
         expireAndSeal(operator);
 
         cluster.sites.subList(0, 2).forEach(Site::wipe);
-        operator.acceptLoss();
-
+        operator.acceptLossAnswering(Expired.DROP);
         requireStartAfterHandOver(CUT);
     }
 
     @ParameterizedTest
-    @CsvSource({"0, false, 0", "0, true, 0", "1, false, 0", "0, false, 300", "1, false, 300"})
+    @CsvSource({
+        "0, false, 0",
+        "0, true, 0",
+        "1, false, 0",
+        "0, false, 300",
+        "1, false, 300",
+        "1, true, 0",
+        "0, true, 300"
+    })
     void backupUndoesAnOrderFromBeforeTheHandOver(int restored, boolean isHandedOver, int publishedSince) {
         Recoveries operator = goOnAfterALossWithNoHandOver();
         Bucket backup = new Bucket(cluster.world, 0);
@@ -290,8 +303,7 @@ class ManualExpiryTest {
 
         cluster.sites.forEach(Site::wipe);
         operator.restore(cluster.sites.get(restored), backup, null, Audit.Progress.NONE);
-        operator.acceptLoss();
-
+        operator.acceptLossAnswering(Expired.KEEP);
         requireStartAfterHandOver(0);
     }
 
@@ -309,13 +321,11 @@ class ManualExpiryTest {
         cluster.sites.forEach(Site::kill);
         cluster.bucket.heal();
 
-        operator.acceptLoss();
-
+        operator.acceptLossAnswering(Expired.DROP);
         requireStartAfterHandOver(CUT);
     }
 
     @Test
-    @KnownIssue("wrong-632")
     void whatExpiredBeforeTheHandOverStaysExpiredInAFolderThatIsRestoredFromTheStore() {
         Recoveries operator = goOnAfterALossWithNoHandOver();
         expireAndSeal(operator);
@@ -323,8 +333,7 @@ class ManualExpiryTest {
         cluster.storeCommands().claim(false, new StoreClaims.Heir(cluster.historyId(), true));
 
         operator.restore(cluster.sites.getFirst(), cluster.bucket, null, Audit.Progress.NONE);
-        operator.acceptLoss();
-
+        operator.acceptLossAnswering(Expired.DROP);
         requireStartAfterHandOver(CUT);
     }
 
@@ -338,8 +347,8 @@ class ManualExpiryTest {
         before.keySet().stream()
                 .filter(name -> Index.segmentOf(name) >= 0)
                 .forEach(name -> cluster.bucket.objects().putIfAbsent(name, before.get(name)));
-
-        operator.loseEveryDiskAndGoOn();
+        cluster.sites.forEach(Site::wipe);
+        operator.acceptLossAnswering(Expired.KEEP);
 
         requireStartAfterHandOver(0);
     }
@@ -356,7 +365,7 @@ class ManualExpiryTest {
         cluster.relay.kill();
         rebootOn(givenUp);
         carryOut(plan(From.position(CUT)));
-        awaitStoredOrder();
+        operator.seal();
 
         rebootOn(real);
         cluster.world.runFor(15 * SECOND);
@@ -403,13 +412,6 @@ class ManualExpiryTest {
         cluster.world.runFor(2 * SECOND);
         requireFirstWritersMessagesFrom(CUT);
         operator.seal();
-        awaitStoredOrder();
-    }
-
-    private void awaitStoredOrder() {
-        cluster.await(
-                "the store has the order",
-                () -> cluster.bucket.objects().keySet().stream().anyMatch(name -> name.startsWith("expiry-order")));
     }
 
     private void requireStartAfterHandOver(long position) {

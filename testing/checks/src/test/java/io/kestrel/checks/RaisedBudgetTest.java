@@ -11,7 +11,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.log.From;
 import io.kestrel.server.audit.ManualExpiry;
 import io.kestrel.server.replica.StartMode;
-import io.kestrel.server.retention.SizeLimits;
+import io.kestrel.server.retention.StreamStart;
 import io.kestrel.sim.world.Program;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
@@ -32,7 +32,7 @@ class RaisedBudgetTest extends UnequalDisksScenario {
 
         for (Site site : cluster.sites) {
             site.kill();
-            site.drive.folder().lose(SizeLimits.TYPE.name());
+            site.drive.folder().lose(StreamStart.RELEASED_LIMITS.name());
             site.start();
             cluster.world.runFor(2 * SECOND);
         }
@@ -49,7 +49,7 @@ class RaisedBudgetTest extends UnequalDisksScenario {
 
         for (Site site : cluster.sites.subList(0, 2)) {
             site.kill();
-            site.drive.folder().lose(SizeLimits.TYPE.name());
+            site.drive.folder().lose(StreamStart.RELEASED_LIMITS.name());
             limitBySize(List.of(site));
             cluster.world.runFor(2 * SECOND);
         }
@@ -141,7 +141,6 @@ class RaisedBudgetTest extends UnequalDisksScenario {
     }
 
     @Test
-    @KnownIssue("wrong-532")
     void silentStandbyOfWhichNoVoterHasARecordIsAwaited() {
         begin(new Disaster(6, 3, false));
         limitBySize(cluster.sites);
@@ -151,7 +150,7 @@ class RaisedBudgetTest extends UnequalDisksScenario {
 
         cluster.sites.forEach(Site::kill);
         for (Site site : cluster.sites) {
-            site.drive.folder().lose(SizeLimits.TYPE.name());
+            site.drive.folder().lose(StreamStart.RELEASED_LIMITS.name());
             startWithSmallDisk(site);
         }
 
@@ -233,7 +232,7 @@ class RaisedBudgetTest extends UnequalDisksScenario {
         Program tool = site.host.start("earlier release");
         var file = site.smallFiles(tool)
                 .hintFile(new RecordType<long[]>(
-                        SizeLimits.TYPE.name(), Fields::nextLongs, (limits, out) -> out.putLongs(limits)));
+                        StreamStart.RELEASED_LIMITS.name(), Fields::nextLongs, (limits, out) -> out.putLongs(limits)));
         assertThat(file.save(Arrays.copyOf(file.get(), 3))).isTrue();
         tool.kill();
     }

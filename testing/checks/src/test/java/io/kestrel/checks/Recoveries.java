@@ -93,6 +93,21 @@ record Recoveries(Disaster cluster) {
 
     void acceptLoss() {
         startAcceptingLoss();
+        awaitNewHistory();
+    }
+
+    /** Requires that node 0 asks about messages that were ordered to expire, and then gives it that answer. */
+    void acceptLossAnswering(StartMode.Expired answer) {
+        startAcceptingLoss();
+        Site flagged = cluster.sites.getFirst();
+        cluster.await("it asks", () -> flagged.lastWords != null);
+        assertThat(flagged.lastWords).contains("--expired=keep", "--expired=drop");
+        cluster.requireNoLeaderForAWhile();
+        flagged.start(cluster.cluster, StartMode.ACCEPT_LOSS.withExpired(answer));
+        awaitNewHistory();
+    }
+
+    private void awaitNewHistory() {
         cluster.world.runUntil(cluster::hasLeader, TIMEOUT_NS);
         assertThat(cluster.sites).extracting(site -> site.lastWords).containsOnlyNulls();
         cluster.awaitHealthy();

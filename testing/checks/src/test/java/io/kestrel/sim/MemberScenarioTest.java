@@ -121,6 +121,9 @@ class MemberScenarioTest {
             make(MemberChange.remove(founder.id));
         }
         stage.awaitSegments(2 * stage.venue.cluster.settings().terms());
+        // A copy skips what the store has. With uploads held up, it must start before the leader's memory does.
+        stage.venue.bucket.fill();
+        stage.awaitSegments(stage.venue.cluster.settings().terms() + 1);
         make(changes.addition());
         Member standby = stage.venue.members.getLast();
         stage.await("it has begun to copy", () -> standby.count(Counter.CATCH_UPS) > 0);
@@ -130,6 +133,7 @@ class MemberScenarioTest {
 
         stage.await("the standby is in good standing", standby::hasStanding);
         assertThat(standby.count(Counter.CATCH_UPS)).isOne();
+        stage.venue.bucket.heal();
         stage.faults.heal();
         stage.finish();
     }

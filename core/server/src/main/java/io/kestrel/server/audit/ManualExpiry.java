@@ -14,6 +14,7 @@ import io.kestrel.log.Ring;
 import io.kestrel.server.integrity.ArchiveStatusClient;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.ExpiryOrder;
+import io.kestrel.server.retention.ExpiryProposer;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
@@ -101,11 +102,16 @@ public final class ManualExpiry implements AutoCloseable {
 
     /** Returns the nodes that have yet to delete those segments from their disks. They and the cold tier follow by themselves. */
     public List<Integer> carryOut(Plan plan) {
+        int version = findLeader().expiry().clusterVersion();
+        if (version < ExpiryProposer.ORDERS_VERSION) {
+            throw new KestrelException("An order to expire is a record that nodes before release 0.3.0 would not carry"
+                    + " out; upgrade every member, run `kestrel raise-version`, and try again.");
+        }
         given = plan.order;
         Predicate<ArchiveStatus> hasOrder =
                 node -> cluster.memberList().voterIds().contains(node.node())
                         && node.history() == given.history()
-                        && node.expiryOrder().end() >= given.end();
+                        && node.expiry().loggedOrder() >= given.end();
         int majority = new Membership(cluster.memberList()).majoritySize();
         if (!await(() -> answers.values().stream().filter(hasOrder).count() >= majority, timeoutNs)) {
             throw new KestrelException("No majority confirmed the order in time, though it may yet take effect;"

@@ -40,7 +40,8 @@ record Announcement(
         long highestHistory,
         int namedVoters,
         long streamId,
-        long provenEnd) {
+        long provenEnd,
+        UndoneOrder expiry) {
     long committedEnd() {
         return Math.min(commit.position(), log.position());
     }

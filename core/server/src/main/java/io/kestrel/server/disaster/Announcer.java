@@ -8,19 +8,21 @@ import io.kestrel.log.History;
 import io.kestrel.log.MemberList;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.Founding;
+import io.kestrel.server.replica.StartMode;
+import io.kestrel.server.retention.ExpiryChoice;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.AnnouncementDecoder;
 import io.kestrel.transport.wire.AnnouncementEncoder;
+import io.kestrel.transport.wire.ExpiryAnnouncementDecoder;
+import io.kestrel.transport.wire.ExpiryAnnouncementEncoder;
 import io.kestrel.transport.wire.RevocationsDecoder;
 import io.kestrel.transport.wire.RevocationsEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Sends and receives {@link Announcement}s. The messages of elections and of replication are under a key that depends on the
@@ -33,10 +35,14 @@ final class Announcer {
     /** @param echo the nonce of this node that the sender had heard, which shows that it has heard this node as it is now */
     private record Heard(Announcement announcement, long sentNs, long echo, long atNs) {}
 
+    /** It belongs to the announcements with that nonce and history. */
+    private record ExpiryPart(long nonce, long history, UndoneOrder order, ExpiryChoice choice) {}
+
     private final NodeContext node;
     private final PeerChannel peers;
     private final long tickNs;
     private final Heard[] heard;
+    private final ExpiryPart[] expiryParts = new ExpiryPart[Membership.SLOTS];
     private final AnnouncementEncoder out = new AnnouncementEncoder();
     private final AnnouncementDecoder in = new AnnouncementDecoder();
 
@@ -73,6 +79,11 @@ final class Announcer {
      */
     void announce(Announcement own, Predicate<Announcement> mayFound, long nowNs) {
         sentNs = nowNs;
+        boolean hasExpiryPart = (!own.hasLeader() && knowsOfAnOrder(own))
+                || !own.founding().expiry().equals(ExpiryChoice.NONE);
+        if (hasExpiryPart) {
+            announceExpiry(own);
+        }
         Wire wire = peers.wire;
         wire.begin(out)
                 .sender(node.id())
@@ -97,6 +108,7 @@ final class Announcer {
                 .namedVoters((short) own.namedVoters())
                 .streamId(own.streamId())
                 .provenEnd(own.provenEnd())
+                .hasExpiryPart(Wire.flag(hasExpiryPart))
                 .fromStore(Wire.flag(own.founding().fromStore()));
         for (int peer = 0; peer < Membership.SLOTS; peer++) {
             out.founders(peer, own.founding().founder(peer));
@@ -108,6 +120,42 @@ final class Announcer {
                     Wire.flag(own.acceptsLoss() && (heard[peer] == null || mayFound.test(heard[peer].announcement))));
             sendTo(peer);
         }
+    }
+
+    /** A node that knows of an order counts only peers that have echoed its nonce, and so have heard of that too. */
+    private boolean knowsOfAnOrder(Announcement own) {
+        return own.expiry().orderedEnd() > 0
+                || Arrays.stream(expiryParts).anyMatch(part -> part != null && part.order.orderedEnd() > 0);
+    }
+
+    private void announceExpiry(Announcement own) {
+        peers.wire
+                .begin(new ExpiryAnnouncementEncoder())
+                .sender(node.id())
+                .nonce(own.nonce())
+                .history(own.history().id())
+                .orderedEnd(own.expiry().orderedEnd())
+                .heldFrom(own.expiry().heldFrom())
+                .answer((byte) own.expiry().answer().ordinal())
+                .choicePosition(own.founding().expiry().position())
+                .choiceKeeps(Wire.flag(own.founding().expiry().keeps()));
+        for (int peer = 0; peer < heard.length; peer++) {
+            sendTo(peer);
+        }
+    }
+
+    /** As {@link #onDatagram}. */
+    boolean onExpiryPart() {
+        ExpiryAnnouncementDecoder part = new ExpiryAnnouncementDecoder();
+        if (!peers.wire.read(part)) {
+            return false;
+        }
+        expiryParts[MemberList.slotOf(part.sender())] = new ExpiryPart(
+                part.nonce(),
+                part.history(),
+                new UndoneOrder(Math.max(0, part.orderedEnd()), part.heldFrom(), StartMode.Expired.of(part.answer())),
+                new ExpiryChoice(part.choicePosition(), part.choiceKeeps() > 0));
+        return true;
     }
 
     private void sendTo(int peer) {
@@ -152,8 +200,12 @@ final class Announcer {
         }
         int sender = MemberList.slotOf(in.sender());
         Heard last = heard[sender];
-        if (last == null || last.announcement.nonce() != in.nonce() || in.timeNs() > last.sentNs) {
-            heard[sender] = new Heard(decode(history), in.timeNs(), in.heard(), nowNs);
+        ExpiryPart part = in.hasExpiryPart() > 0
+                ? expiryParts[sender]
+                : new ExpiryPart(in.nonce(), history.id(), UndoneOrder.NONE, ExpiryChoice.NONE);
+        boolean isWhole = part != null && part.nonce == in.nonce() && part.history == history.id();
+        if (isWhole && (last == null || last.announcement.nonce() != in.nonce() || in.timeNs() > last.sentNs)) {
+            heard[sender] = new Heard(decode(history, part), in.timeNs(), in.heard(), nowNs);
         }
         return true;
     }
@@ -165,11 +217,6 @@ final class Announcer {
                         isRecent(peer, nowNs) && peer.announcement.history().id() != own.id())
                 .map(Heard::announcement)
                 .toList();
-    }
-
-    /** The last announcement of each peer, of any history and age. */
-    Stream<Announcement> lastOfEach() {
-        return Arrays.stream(heard).filter(Objects::nonNull).map(Heard::announcement);
     }
 
     /** Whether a peer has lately announced a leader in that history. */
@@ -215,7 +262,7 @@ final class Announcer {
                 && nowNs - peer.atNs < absentAfterNs();
     }
 
-    private Announcement decode(History history) {
+    private Announcement decode(History history, ExpiryPart part) {
         List<Long> founders =
                 IntStream.range(0, heard.length).mapToObj(in::founders).toList();
         return new Announcement(
@@ -231,12 +278,13 @@ final class Announcer {
                 in.hasLeader() != 0,
                 in.acceptsLoss() != 0,
                 history,
-                new Founding(founders, in.fromStore() != 0, null),
+                new Founding(founders, in.fromStore() != 0, null, part.choice),
                 new LogEnd(in.storedEpoch(), in.storedEnd()),
                 in.owesForkCheck() != 0,
                 in.highestHistory(),
                 in.namedVoters(),
                 in.streamId(),
-                in.provenEnd());
+                in.provenEnd(),
+                part.order);
     }
 }

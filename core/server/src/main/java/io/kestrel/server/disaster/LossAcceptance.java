@@ -1,5 +1,6 @@
 package io.kestrel.server.disaster;
 
+import io.kestrel.archive.Retention;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.consensus.Election;
@@ -12,15 +13,14 @@ import io.kestrel.log.MemberList;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.ForkCheck;
 import io.kestrel.server.replica.Founding;
-import io.kestrel.server.replica.InheritedOrder;
 import io.kestrel.server.replica.MemberTracker;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.replica.StartMode;
 import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.wire.ExpiryAnnouncementDecoder;
 import io.kestrel.transport.wire.RevocationsDecoder;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -55,12 +55,12 @@ public final class LossAcceptance {
     private final OtherHistories otherHistories;
     private final FounderChoice founderChoice;
     private final RollbackCheck rollbackCheck;
-    private final InheritedOrder inheritedOrder;
+    private final NodeStorage storage;
     private final StartMode mode;
     private final MemberTracker members;
     private final ForkCheck forkCheck;
     private final long highestHistory;
-    private final BooleanSupplier awaitsRollCall;
+
     private final Consumer<String> stop;
 
     private boolean accepts;
@@ -101,7 +101,7 @@ public final class LossAcceptance {
         this.election = election;
         this.peers = peers;
         this.announcer = new Announcer(node, peers);
-        this.inheritedOrder = storage.inheritedOrder;
+        this.storage = storage;
         this.mode = mode;
         this.members = storage.members;
         this.forkCheck = forkCheck;
@@ -112,12 +112,13 @@ public final class LossAcceptance {
         this.survey = new MemberSurvey(node, peers.network, replica, members, announcer.absentAfterNs());
         this.founderChoice = new FounderChoice(node, replica, members, announcer, survey, forkCheck, refusals, mode);
         this.rollbackCheck = new RollbackCheck(node, replica, election, announcer.absentAfterNs());
-        this.awaitsRollCall = storage::awaitsRollCall;
+
         this.stop = stop;
         this.hasLostBallot = storage.identity.found() == null;
         this.knownEnd = storage.knownEnd();
         this.stored = storage.stored();
         this.founding = Founding.of(storage.founders.read(), storage.history());
+        storage.expiryOrders.onFounding(storage.history().id(), founding.expiry(), founding.absent());
         if (mode.acceptsLoss()) {
             LOG.warn(
                     "Node {} will start a new history if the cluster cannot go on otherwise; looking for its peers",
@@ -132,7 +133,7 @@ public final class LossAcceptance {
             replica.replicatedState.revokedKeys().remember(announcer.readRevoked());
             return true;
         }
-        return announcer.onDatagram(nowNs);
+        return type == ExpiryAnnouncementDecoder.TEMPLATE_ID ? announcer.onExpiryPart() : announcer.onDatagram(nowNs);
     }
 
     /** A leader of this node's history has committed that far. */
@@ -226,7 +227,11 @@ public final class LossAcceptance {
                 highestHistory,
                 namesVoters() ? nextVoters().voters() : 0,
                 replica.replicatedState.streamId(),
-                rollbackCheck.provenEndToPassOn());
+                rollbackCheck.provenEndToPassOn(),
+                new UndoneOrder(
+                        storage.knownOrderEnd(),
+                        storage.heldFrom(),
+                        accepts ? mode.expired() : StartMode.Expired.UNSTATED));
     }
 
     /** For a node without a leader. Returns whether it has joined another history, or must stop because of one. */
@@ -266,7 +271,11 @@ public final class LossAcceptance {
             survivors.present().forEach(refusals::requireNothingGivenUp);
         }
         boolean isForbidden = !canGoOn && survey.forbidsLoss();
-        boolean isWilling = accepts && !isForbidden && !awaitsRollCall.getAsBoolean() && mayGiveUpAbsent(survivors);
+        UndoneOrder undone = UndoneOrder.of(survivors);
+        if (accepts && !canGoOn && !isForbidden && survivors.areAMajority()) {
+            undone.requireAnswer(replica.history());
+        }
+        boolean isWilling = accepts && !isForbidden && !storage.awaitsRollCall() && mayGiveUpAbsent(survivors);
         offersToAccept = isWilling && founderChoice.hasCountedForPeers(survivors, nowNs);
         boolean areEnough = survivors.members().isVoter(node.slot())
                 && (namesVoters() ? survivors.areEveryone() : survivors.areAMajority());
@@ -274,6 +283,7 @@ public final class LossAcceptance {
                 || isForbidden
                 || !(isWilling || survivors.anyAcceptsLoss())
                 || !areEnough
+                || undone.lacksAnswer()
                 || otherHistories.hearsOfLaterHistory(nowNs)) {
             founderChoice.cancel();
             return;
@@ -286,11 +296,12 @@ public final class LossAcceptance {
                                 + " positions are unknown; put that file back, or start the node on an empty folder.");
             }
             survivors.present().forEach(refusals::requireNoEndInAHole);
-            Founding how = new Founding(survivors.nonces(), survivors.longest().disk() == DiskState.RESTORED, null);
             History next = HistoryStart.after(replica, survivors, node);
-            if (announcer.lastOfEach().noneMatch(peer -> InheritedOrder.mayBeBackup(peer.disk(), peer.log()))) {
-                inheritedOrder.onFounding(survivors.longest().disk(), replica.history(), next, node.geometry());
-            }
+            Founding how = new Founding(
+                    survivors.nonces(),
+                    survivors.longest().disk() == DiskState.RESTORED,
+                    null,
+                    undone.choice(Retention.expirableEnd(node.geometry(), next.start())));
             joinAsFounder(next, how, survivors, nowNs);
         }
     }
@@ -347,7 +358,7 @@ public final class LossAcceptance {
         LogEnd log = replica.logEnd();
         report(next, how, survivors.knownEnd());
         MemberList list = namesVoters() ? members.proposed().nextVersionIn(next.id()) : null;
-        Founding withList = new Founding(how.founders(), how.fromStore(), list);
+        Founding withList = new Founding(how.founders(), how.fromStore(), list, how.expiry());
         members.onFounding(withList);
         setAccepts(false);
         replica.saveFounding(next, withList);
@@ -383,6 +394,7 @@ public final class LossAcceptance {
         // The node forgets its votes in the history that it leaves, so it must not take that invitation again.
         hasHadLeader |= founding.founder(node.slot()) == nonce;
         founding = how;
+        storage.expiryOrders.onFounding(next.id(), how.expiry(), how.absent());
         awaitsStanding = isFounder;
         stored = LogEnd.EMPTY;
         offersToAccept = false;

@@ -22,7 +22,6 @@ import io.kestrel.transport.wire.QueryEncoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 
@@ -208,9 +207,12 @@ public final class ArchiveStatusClient {
                 account.uploadLease(),
                 new ExpiryOrder(account.streamId(), account.history(), account.orderedEnd()),
                 account.storeProbe(),
-                IntStream.range(0, answered.length)
-                        .mapToObj(account::sizeLimits)
-                        .toList(),
+                new ArchiveStatus.ExpiryClaims(
+                        account.sizeLimits(slot),
+                        Math.max(0, account.dueStart()),
+                        Math.max(0, account.loggedOrder()),
+                        Math.max(0, account.acceptedOrder()),
+                        Math.max(0, account.clusterVersion())),
                 account.history(),
                 account.damageCount(),
                 account.lastDamaged(),

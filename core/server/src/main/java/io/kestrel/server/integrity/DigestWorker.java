@@ -8,11 +8,9 @@ import io.kestrel.log.Counter;
 import io.kestrel.log.StreamId;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.retention.ArchiveStatus;
-import io.kestrel.server.retention.ClusterExpiryRule;
 import io.kestrel.server.retention.ExpiryOrder;
 import io.kestrel.server.retention.LogPrefix;
 import io.kestrel.server.retention.PeerArchives;
-import io.kestrel.server.retention.UnconfirmedOrders;
 import io.kestrel.server.runtime.Identity;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.ColdScrub;
@@ -54,7 +52,7 @@ public final class DigestWorker implements Worker {
             SegmentDigester digester,
             DigestQuorum digestQuorum,
             PeerArchives peers,
-            ClusterExpiryRule expiryRule,
+            ExpiryExchange expiry,
             UploadLease lease,
             BooleanSupplier leads,
             ColdTier tier,
@@ -80,7 +78,7 @@ public final class DigestWorker implements Worker {
     private final ArchiveStatusClient statusClient;
     private final PrefixCheck prefixes;
     private final RangeResponder ranges;
-    private final UnconfirmedOrders orders;
+
     private final RangeQueryDecoder rangeQuery = new RangeQueryDecoder();
     private final Socket.Listener receiver = this::onDatagram;
     private final QueryDecoder query = new QueryDecoder();
@@ -110,9 +108,6 @@ public final class DigestWorker implements Worker {
         RangeHasher hasher = new RangeHasher(node, network, parts.storage, parts.writer::durable);
         this.prefixes = new PrefixCheck(hasher);
         this.ranges = new RangeResponder(node, parts.storage, hasher, prefixes);
-        parts.storage.inheritedOrder.follow(parts.expiryRule::order);
-        this.orders = new UnconfirmedOrders(
-                parts.storage.terms, parts.storage.replicatedState::isRevoked, parts.expiryRule::take);
     }
 
     @Override
@@ -134,8 +129,10 @@ public final class DigestWorker implements Worker {
             sealDueNs = nowNs + RETRY_NS;
             complain(e);
         }
-        orders.poll();
-        takeInheritedOrder();
+        if (parts.expiry.poll() && parts.tier != null) {
+            // A restore from the store must learn of the order, though no disk is left.
+            parts.tail.request(parts.storage.knownCommit());
+        }
         socket.receive(receiver);
         socket.flush();
         statusClient.poll();
@@ -149,6 +146,9 @@ public final class DigestWorker implements Worker {
                 || digester.frontier() != askedFrontier
                 || parts.storage.segments.oldest() != askedOldest) {
             ask(nowNs);
+        }
+        for (Long aside; (aside = parts.storage.expiryOrders.seals.nextToAsk()) != null; ) {
+            statusClient.ask(aside, node.id(), parts.storage.replicatedState.streamId());
         }
         return advanced ? 1 : 0;
     }
@@ -166,15 +166,6 @@ public final class DigestWorker implements Worker {
     @Override
     public boolean latencyMatters() {
         return false;
-    }
-
-    /** Readers have been told of that expiry already, so they are told again before the cold tier has followed. */
-    private void takeInheritedOrder() {
-        ExpiryOrder inherited = parts.storage.inheritedOrder.settled();
-        if (inherited.end() > parts.expiryRule.orderedEnd()) {
-            parts.expiryRule.take(inherited);
-            parts.storage.segments.expiry().extendTo(parts.expiryRule.orderedEnd());
-        }
     }
 
     /** The catalog was cut before the history was saved. It is cut again, as this thread may have been writing to it then. */
@@ -195,14 +186,18 @@ public final class DigestWorker implements Worker {
                         TICKS_BETWEEN_QUERIES * node.settings().backgroundTickNs());
         askedFrontier = digester.frontier();
         askedOldest = parts.storage.segments.oldest();
-        // A prefix costs each peer a read, so it is asked for only while some seal needs one.
-        statusClient.askForPrefix(parts.digestQuorum.takeNeedForPrefixes() ? parts.writer.durable() : 0);
+        // A prefix costs each peer a read, so it is asked for only while some seal or claim needs one.
+        statusClient.askForPrefix(
+                Boolean.logicalOr(parts.digestQuorum.takeNeedForPrefixes(), parts.expiry.takeNeedForProof())
+                        ? parts.writer.durable()
+                        : 0);
         statusClient.ask(askedFrontier, node.id(), parts.storage.replicatedState.streamId());
         try {
             digester.review(nowNs);
         } catch (UncheckedIOException e) {
             complain(e);
         }
+        parts.storage.expiryOrders.seals.forgetQuestions();
         Long doubted;
         for (int i = 0; i < DOUBTS_PER_ROUND && (doubted = digester.nextDoubt()) != null; i++) {
             statusClient.ask(doubted, node.id(), parts.storage.replicatedState.streamId());
@@ -225,32 +220,16 @@ public final class DigestWorker implements Worker {
             }
             return;
         }
-        long sharedEnd = sharedEnd(heard.imprint());
-        if (match == Identity.Match.SAME) {
-            parts.storage.segments.expiry().extendTo(Math.min(heard.expiredEnd(), sharedEnd));
-        }
         if (parts.storage.guard != null) {
             parts.storage.guard.onAccount(heard, match == Identity.Match.SAME);
         }
         parts.peers.onAccount(heard);
-        ExpiryOrder order = heard.expiryOrder();
-        parts.expiryRule.onPeersOrder(
-                new ExpiryOrder(order.streamId(), order.history(), Math.min(order.end(), sharedEnd)), heard.leads());
+        parts.expiry.onAccount(heard, peer -> prefixes.isSharedThrough(1, peer.prefix()));
         try {
             parts.digestQuorum.onAccount(heard, prefixes::isSharedThrough);
         } catch (UncheckedIOException e) {
             complain(e);
         }
-    }
-
-    /**
-     * Old copies that have gone on by themselves have this stream's ID and history, and other messages. So a peer's word on expiry counts
-     * only as far as its seal shows the same chain. A copy that has nothing sealed yet needs the word for what precedes its start.
-     */
-    private long sharedEnd(SegmentDigest theirs) {
-        long sameEnd = theirs != null && theirs.equals(digester.get(theirs.segment())) ? theirs.end() : 0;
-        long oldest = parts.storage.segments.oldest();
-        return digester.sealedEnd() <= oldest ? Math.max(sameEnd, oldest) : sameEnd;
     }
 
     private void complain(UncheckedIOException e) {
@@ -295,7 +274,6 @@ public final class DigestWorker implements Worker {
         return parts.storage.terms.commit() <= 0;
     }
 
-    /** A node that has not committed that far leaves the order to its peers, and then takes it from them. */
     private void takeOrder(Grant grant) {
         if (grant.mayAdminister()
                 && query.orderedHistory() == history
@@ -304,10 +282,10 @@ public final class DigestWorker implements Worker {
             parts.tail.request(query.storeBefore());
         }
 
-        if (grant.mayAdminister() && query.orderedEnd() > 0 && query.orderedEnd() <= parts.storage.terms.commit()) {
+        if (grant.mayAdminister() && query.orderedEnd() > 0) {
             ExpiryOrder order = new ExpiryOrder(
                     query.streamId(), query.orderedHistory(), node.geometry().segmentStart(query.orderedEnd()));
-            orders.add(grant.keyId(), order, node.nowNs());
+            parts.expiry.onOrder(grant.keyId(), order);
         }
     }
 
@@ -336,7 +314,7 @@ public final class DigestWorker implements Worker {
         imprint = imprint == null ? digester.last() : imprint;
         // A seal that lies ahead of the log may be left from a fork that was set aside.
         imprint = imprint != null && isRecovering() && imprint.end() > parts.writer.durable() ? null : imprint;
-        ExpiryOrder order = parts.expiryRule.order();
+
         ArchiveStatus.Confirmation confirmation = parts.tail.confirmation();
         LogPrefix prefix = prefixes.upTo(sharedKey == peerKey ? query.prefixEnd() : 0);
         wire.begin(account)
@@ -347,16 +325,12 @@ public final class DigestWorker implements Worker {
                 .oldest(sharedKey == peerKey ? firstHeld() : parts.storage.segments.oldest())
                 .commit(parts.storage.terms.commit())
                 .agreedEnd(parts.agreedEnd())
-                .expiredEnd(parts.storage.segments.expiry().end())
                 .storedEnd(tier == null ? -1 : tier.storedEnd())
                 .tailEnd(parts.tail.storedEnd())
                 .confirmedEnd(confirmation.end())
                 .confirmedAgeNs(confirmation.ageNs())
                 .referredEnd(parts.scrubSchedule.referredEnd())
                 .uploadLease(parts.lease.number())
-                .retentionNs(parts.peers.retentionInForceNs())
-                .streamId(order.streamId())
-                .orderedEnd(order.history() == history ? order.end() : 0)
                 .storeProbe(tier == null ? 0 : parts.storage.guard.probe())
                 .history(history)
                 .damageCount(node.counters().get(Counter.DAMAGED_STRIDES))
@@ -365,9 +339,7 @@ public final class DigestWorker implements Worker {
                 .leads(Wire.flag(parts.leads.getAsBoolean()))
                 .fitToUpload(Wire.flag(parts.lease.isFit() && parts.storage.guard.mayWrite()))
                 .isClearedToWrite(Wire.flag(tier != null && parts.storage.guard.mayWrite()));
-        for (int id = 0; id < AccountEncoder.sizeLimitsLength(); id++) {
-            account.sizeLimits(id, parts.peers.sizeLimitBytes(id));
-        }
+        parts.expiry.describe(account, history);
         ArchiveStatus.Span read = tier == null ? ArchiveStatus.Span.NONE : parts.scrub.latelyRead();
         account.storeGeneration(tier == null ? 0 : parts.storage.guard.generation())
                 .latelyReadFrom(read.from())

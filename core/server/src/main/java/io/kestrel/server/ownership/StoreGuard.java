@@ -73,6 +73,11 @@ public final class StoreGuard {
                 .toList());
     }
 
+    /** As {@link #store}, with every history's objects under their own names, and nothing hidden. For reading only. */
+    public Store unfiltered() {
+        return MirroredStore.of(stores);
+    }
+
     /** The cold stores, under those rules. */
     public Store store() {
         return store;

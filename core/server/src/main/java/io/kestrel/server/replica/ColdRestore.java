@@ -21,7 +21,6 @@ import io.kestrel.server.ownership.StoreClaims;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.tiering.ColdAccess;
 import io.kestrel.server.tiering.StoredExpiry;
-import io.kestrel.server.tiering.StoredOrder;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,11 +70,6 @@ final class ColdRestore {
         if (latest.id() > storage.history().id()) {
             enter(latest);
         }
-        if (!InheritedOrder.mayBeBackup(startup.standing().state().disk(), startup.logEnd())) {
-            storage.inheritedOrder.onFound(
-                    StoredOrder.readFrom(store, storage.history().id(), node));
-        }
-
         ColdImport cold = compare(toRestore);
         if (cold.end() > replicatedState.commit() && !storage.mode.trustsUnsigned()) {
             long backupEnd = cold.goesOnOnlyAsABackup()
@@ -114,6 +108,13 @@ final class ColdRestore {
         Set<Long> holes = findHoles(cold);
         replicatedState.onCommit(Math.min(cold.end(), chain.position()));
         return new Findings(highestHistory, recorded, cold.furthestEnd(), LogEnd.EMPTY, holes);
+    }
+
+    /** After {@link #run}: the store's oldest segment, even if that has expired and waits for the hand-over. */
+    long firstStored() {
+        return HistoryStore.reader(
+                        storage.guard.unfiltered(), node.geometry(), node.host().memory(), storage.history())
+                .first();
     }
 
     /** Takes the folder into a later history, if its log holds nothing that was given up, as with a backup that is restored again. */

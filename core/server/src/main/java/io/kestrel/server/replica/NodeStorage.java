@@ -5,6 +5,7 @@ import io.kestrel.archive.Hash;
 import io.kestrel.archive.LogBreak;
 import io.kestrel.archive.ReadGate;
 import io.kestrel.archive.Segments;
+import io.kestrel.archive.SetAside;
 import io.kestrel.archive.SmallFiles;
 import io.kestrel.archive.StreamReader;
 import io.kestrel.archive.StrideHashes;
@@ -14,6 +15,7 @@ import io.kestrel.archive.cold.Store;
 import io.kestrel.client.Settings;
 import io.kestrel.consensus.HardState;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.LoggedExpiry;
 import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.consensus.Vouching;
 import io.kestrel.log.Chain;
@@ -24,8 +26,10 @@ import io.kestrel.log.TermBuffers;
 import io.kestrel.server.disk.DiskScheduler;
 import io.kestrel.server.disk.ReadClass;
 import io.kestrel.server.ownership.StoreGuard;
+import io.kestrel.server.retention.ExpiryOrders;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.SharedStream;
+import io.kestrel.server.tiering.StoredOrder;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import java.util.Objects;
@@ -57,7 +61,7 @@ public final class NodeStorage implements AutoCloseable {
 
     public final StartMode mode;
     public final MemberTracker members;
-    public final InheritedOrder inheritedOrder = new InheritedOrder();
+    public final ExpiryOrders expiryOrders;
     public final TailClearance clearance;
 
     private final NodeContext node;
@@ -66,6 +70,8 @@ public final class NodeStorage implements AutoCloseable {
     private final Startup startup;
     private final ColdRestore.Findings cold;
 
+    private long firstStored = Long.MAX_VALUE;
+    private long storedOrderEnd;
     private volatile long sealsErasedFrom;
     private volatile long lowestTruncation = Long.MAX_VALUE;
     private volatile History history = History.ORIGINAL;
@@ -104,6 +110,8 @@ public final class NodeStorage implements AutoCloseable {
             this.cold = open();
             this.members = new MemberTracker(node, this);
             MembersFile.save(node, files, members.committed());
+            this.expiryOrders = new ExpiryOrders(replicatedState, segments, this::history);
+
         } catch (RuntimeException e) {
             close();
             throw e;
@@ -165,6 +173,19 @@ public final class NodeStorage implements AutoCloseable {
     /** If a loss may be accepted: whether the cold tier has a record of that history. */
     public boolean storeKnowsOf(History history) {
         return cold.recordedHistories().contains(history.id());
+    }
+
+    /** For the consensus thread: the furthest order to expire that this node knows of, in force or not. */
+    public long knownOrderEnd() {
+        LoggedExpiry.State logged = replicatedState.expiry().latest();
+        return Math.max(logged == null ? 0 : logged.orderedEnd(), Math.max(expiryOrders.releasedEnd(), storedOrderEnd));
+    }
+
+    /** For the consensus thread: the oldest offset in this folder or, if a loss may be accepted, in the cold tier. */
+    public long heldFrom() {
+        String aside = segments.aside().firstFrom(0);
+        long inLog = chain.position() > segments.oldest() ? segments.oldest() : Long.MAX_VALUE;
+        return Math.min(Math.min(inLog, firstStored), aside == null ? Long.MAX_VALUE : SetAside.segmentOf(aside));
     }
 
     /** What the start found recorded as committed in the present history; or empty. */
@@ -270,9 +291,13 @@ public final class NodeStorage implements AutoCloseable {
         if (guard != null && startup.standing().isWitnessed() && witness.clearedStore() == storeHash()) {
             guard.resumeWriting();
         }
-        ColdRestore.Findings findings = mode.acceptsLoss() && store != null
-                ? new ColdRestore(node, this, startup).run()
-                : ColdRestore.Findings.NONE;
+        ColdRestore.Findings findings = ColdRestore.Findings.NONE;
+        if (mode.acceptsLoss() && store != null) {
+            ColdRestore restore = new ColdRestore(node, this, startup);
+            findings = restore.run();
+            firstStored = restore.firstStored();
+            storedOrderEnd = StoredOrder.readFrom(store, history.id(), node).end();
+        }
         startup.finish();
         return findings;
     }

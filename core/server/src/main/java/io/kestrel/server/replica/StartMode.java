@@ -15,7 +15,7 @@ import java.util.Set;
  * @param namedVoters with a loss, the IDs of the new history's voters; empty if they stay as they are
  */
 public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, History lastLoss, List<Integer> namedVoters) {
-    /** Each is explained at the method of its name. */
+    /** Each is explained at the method that reads it. */
     public enum Flag {
         TRUSTS_DISK,
         ACCEPTS_LOSS,
@@ -23,7 +23,21 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
         IMPORTS,
         TRUSTS_HISTORY,
         TRUSTS_UNSIGNED,
-        LAST_LOSS_IS_PENDING
+        LAST_LOSS_IS_PENDING,
+        KEEPS_EXPIRED,
+        DROPS_EXPIRED
+    }
+
+    /** The operator's word on messages that an order has expired, and that an accepted loss would bring back. */
+    public enum Expired {
+        UNSTATED,
+        DROP,
+        KEEP;
+
+        /** A number that this release does not know says nothing. */
+        public static Expired of(int ordinal) {
+            return ordinal >= 0 && ordinal < values().length ? values()[ordinal] : UNSTATED;
+        }
     }
 
     /** The operator's word on a folder that may be a copy. */
@@ -86,6 +100,18 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
     /** No record says whether the history of {@link #lastLoss} began, or came to nothing. */
     public boolean lastLossIsPending() {
         return flags.contains(Flag.LAST_LOSS_IS_PENDING);
+    }
+
+    public Expired expired() {
+        return flags.contains(Flag.KEEPS_EXPIRED)
+                ? Expired.KEEP
+                : flags.contains(Flag.DROPS_EXPIRED) ? Expired.DROP : Expired.UNSTATED;
+    }
+
+    public StartMode withExpired(Expired answer) {
+        return answer == Expired.UNSTATED
+                ? this
+                : with(answer == Expired.KEEP ? Flag.KEEPS_EXPIRED : Flag.DROPS_EXPIRED);
     }
 
     boolean isFromBackup() {

@@ -15,6 +15,7 @@ import io.kestrel.server.replica.MemberTracker;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.replica.Replica;
 import io.kestrel.server.replica.StartMode;
+import io.kestrel.server.retention.ExpiryProposer;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.SharedStream;
@@ -44,7 +45,8 @@ public final class ConsensusWorker implements Worker {
             Retention.Custody custody,
             ColdTierCheck coldTierCheck,
             NodeStatus nodeStatus,
-            MemberTracker members) {}
+            MemberTracker members,
+            ExpiryProposer expiry) {}
 
     private final NodeContext node;
     private final Network network;

@@ -6,6 +6,7 @@ import io.kestrel.consensus.Election;
 import io.kestrel.consensus.FollowerProgress;
 import io.kestrel.consensus.LeaderClock;
 import io.kestrel.consensus.LogEnd;
+import io.kestrel.consensus.LoggedExpiry;
 import io.kestrel.consensus.MajorityClock;
 import io.kestrel.consensus.Membership;
 import io.kestrel.consensus.Quorum;
@@ -21,6 +22,7 @@ import io.kestrel.server.ingress.SequencerPipe;
 import io.kestrel.server.peer.PeerChannel;
 import io.kestrel.server.replica.ColdTierCheck;
 import io.kestrel.server.replica.Replica;
+import io.kestrel.server.retention.ExpiryProposer;
 import io.kestrel.server.runtime.Leadership;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.sequencer.EventWriter;
@@ -83,6 +85,7 @@ final class Leader implements StatusService.ReadIndex {
     private final LeaderLease lease;
     private final LeaderClockSync clockSync;
     private final Retention retention;
+    private final ExpiryProposer expiry;
 
     private long wantedStampNs = Long.MIN_VALUE;
     private long stampDueNs = Long.MIN_VALUE;
@@ -111,6 +114,7 @@ final class Leader implements StatusService.ReadIndex {
         replica.dater.onElected(replica.end(), logClock.owedGapNs());
         this.retention = parts.retention();
         this.custody = parts.custody();
+        this.expiry = parts.expiry();
         this.sequencerPipes = parts.sequencerPipes();
         this.replicators = parts.replicators();
         this.progressSignals = new Runnable[replicators.length];
@@ -145,14 +149,7 @@ final class Leader implements StatusService.ReadIndex {
                 handover::onOperatorsRequest);
         this.events = new EventWriter(node, replica, sequencerPipes, sequencer, leadership.gateways, quorum, clock);
         this.admissions = new LeaderAdmissions(node, replica, election, quorum, this::seekConfirmation);
-        this.members = new LeaderMembers(
-                node,
-                parts.members(),
-                election,
-                quorum,
-                leadership,
-                list -> appendForOperator(
-                        appender -> replica.replicatedState.members().append(appender, list)));
+        this.members = new LeaderMembers(node, parts.members(), election, quorum, leadership, this::appendMembers);
         this.admin = new LeaderAdmin(node, replica.replicatedState, quorum, this, this::appendForOperator);
         this.lease = new LeaderLease(node, replica, quorum);
         this.clockSync = new LeaderClockSync(node, replica, clock, logClock, nowNs);
@@ -313,6 +310,27 @@ final class Leader implements StatusService.ReadIndex {
                 && sequencer.appendForOperator(record);
     }
 
+    /** A new member keeps nothing until it says otherwise, so no reader waits for one that has never run. */
+    private boolean appendMembers(MemberList list) {
+        LoggedExpiry logged = replica.replicatedState.expiry();
+        int newest = list.nextId() - 1;
+        boolean adds = list.contains(newest) && node.members().slotOfId(newest) < 0;
+        return !(adds && logged.isChanging())
+                && appendForOperator(appender -> {
+                    if (adds) {
+                        logged.append(appender, logged.inForce().withSizeLimit(newest, 0));
+                    }
+                    replica.replicatedState.members().append(appender, list);
+                });
+    }
+
+    private void appendExpiryIfDue() {
+        LoggedExpiry.State next = hasCommitted() ? expiry.take() : null;
+        if (next != null) {
+            appendForOperator(appender -> replica.replicatedState.expiry().append(appender, next));
+        }
+    }
+
     private void appendMarkerIfNeeded() {
         if (quorum.needsMarker() && sequencer.appendMarker()) {
             quorum.onMarker(replica.end());
@@ -440,6 +458,7 @@ final class Leader implements StatusService.ReadIndex {
 
         quorum.onHeartbeat(nowNs);
         members.review(nowNs);
+        appendExpiryIfDue();
         lease.renew(confirmedNs(nowNs), nowNs);
         clockSync.review(nowNs);
         sequencer.setTimestampsUncertain(clockSync.areTimestampsUncertain());

@@ -17,6 +17,7 @@ import io.kestrel.transport.wire.AdminRequestDecoder;
 import io.kestrel.transport.wire.AnnouncementDecoder;
 import io.kestrel.transport.wire.CanvassDecoder;
 import io.kestrel.transport.wire.ChangeMembersDecoder;
+import io.kestrel.transport.wire.ExpiryAnnouncementDecoder;
 import io.kestrel.transport.wire.GreetingDecoder;
 import io.kestrel.transport.wire.HeartbeatDecoder;
 import io.kestrel.transport.wire.InquiryDecoder;
@@ -103,7 +104,9 @@ final class PeerDispatcher implements Socket.Listener {
     private boolean onPeer(int type) {
         int sender = node.members().slotOfId((int) wire.session());
         int epoch = (int) (wire.session() >>> Integer.SIZE);
-        boolean isAnnouncement = type == AnnouncementDecoder.TEMPLATE_ID || type == RevocationsDecoder.TEMPLATE_ID;
+        boolean isAnnouncement = type == AnnouncementDecoder.TEMPLATE_ID
+                || type == ExpiryAnnouncementDecoder.TEMPLATE_ID
+                || type == RevocationsDecoder.TEMPLATE_ID;
         if (!peers.isPeer(sender)
                 || !wire.authenticate(isAnnouncement ? peers.announcementKey : peers.key)
                 || !wire.readTrailer()) {

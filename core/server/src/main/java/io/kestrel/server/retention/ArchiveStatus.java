@@ -2,7 +2,6 @@ package io.kestrel.server.retention;
 
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.log.MemberList;
-import java.util.List;
 
 /**
  * What a node says of its archive.
@@ -11,12 +10,11 @@ import java.util.List;
  * @param isClearedToWrite it knows that no other copy of the cluster uses the store
  * @param oldest the start of its own disk's segments
  * @param agreedEnd how far it has segments that a majority has sealed alike, and so could upload
- * @param expiredEnd as far as it knows, some node has let all before this go, for its age or size
+ * @param expiredEnd its {@link io.kestrel.archive.Expiry}
  * @param storedEnd the first segment that it does not know to be in the cold tier; negative if it cannot tell
  * @param uploadLease the number of the lease by which it uploads, or 0; -1 if it hears no majority
- * @param expiryOrder the latest that it has taken
+ * @param expiryOrder the furthest that it carries out
  * @param storeProbe what it has read from a store that has no identity yet, or 0
- * @param sizeLimits how much each node keeps under {@code expire_by_size}: {@link Long#MAX_VALUE} without that, and 0 if unknown
  * @param history the ID of its history
  * @param damageCount how many damaged strides it has found since it started
  * @param imprint that of the segment asked about, or else its newest; null if it has none
@@ -41,7 +39,7 @@ public record ArchiveStatus(
         long uploadLease,
         ExpiryOrder expiryOrder,
         long storeProbe,
-        List<Long> sizeLimits,
+        ExpiryClaims expiry,
         long history,
         long damageCount,
         long lastDamaged,
@@ -62,6 +60,24 @@ public record ArchiveStatus(
 
     public int slot() {
         return MemberList.slotOf(node);
+    }
+
+    /** Where it keeps the stream from, for a node that starts at {@code next}. What it has from before a gap is no start. */
+    long keptFrom(long next) {
+        return commit >= next ? oldest : Long.MAX_VALUE;
+    }
+
+    /**
+     * What it gives the leader to log, and has logged. All but the limit are 0 from a node of version 8.
+     *
+     * @param sizeLimitBytes how much it keeps: {@link Long#MAX_VALUE} without {@code expire_by_size}, and 0 if unknown
+     * @param dueStart see {@link StreamStart#due}
+     * @param loggedOrder as much of its order as its log has committed
+     * @param acceptedOrder if it leads, how far it has logged an order, or will
+     */
+    public record ExpiryClaims(
+            long sizeLimitBytes, long dueStart, long loggedOrder, long acceptedOrder, int clusterVersion) {
+        public static final ExpiryClaims NONE = new ExpiryClaims(0, 0, 0, 0, 0);
     }
 
     /** For a {@code seal}, a check that began {@code ageNs} ago found that every cold store has the stream up to {@code end}. */

@@ -11,7 +11,8 @@ import io.kestrel.archive.RecordType;
 public record ExpiryOrder(long streamId, long history, long end) {
     public static final ExpiryOrder NONE = new ExpiryOrder(0, 0, 0);
 
-    static final RecordType<ExpiryOrder> TYPE = new RecordType<>(
+    /** Only the releases before 0.3.0 wrote this file. */
+    public static final RecordType<ExpiryOrder> TYPE = new RecordType<>(
             "expiry-order",
             in -> new ExpiryOrder(in.nextLong(), in.nextLong(), in.nextLong()),
             (order, out) -> out.putLong(order.streamId).putLong(order.history).putLong(order.end));

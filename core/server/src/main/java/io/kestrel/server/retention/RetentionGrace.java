@@ -26,7 +26,7 @@ public final class RetentionGrace {
     private static final RecordType<Long> RETENTION = RecordType.ofLong("retention");
 
     private final NodeContext node;
-    private final PeerArchives peers;
+    private final MajorityRetention majority;
     private final HintFile<Long> record;
     private final long wantedNs;
     private final long endNs;
@@ -34,9 +34,10 @@ public final class RetentionGrace {
     private long retentionNs;
 
     /** @param isFounding the node starts a new stream, and so has no earlier retention */
-    public RetentionGrace(NodeContext node, PeerArchives peers, Segments segments, Disk disk, boolean isFounding) {
+    public RetentionGrace(
+            NodeContext node, MajorityRetention majority, Segments segments, Disk disk, boolean isFounding) {
         this.node = node;
-        this.peers = peers;
+        this.majority = majority;
         this.record = segments.hintFile(RETENTION);
         this.wantedNs = node.settings().retentionNs();
         boolean isConfirmed = disk.list().contains(CONFIRMATION);
@@ -62,10 +63,10 @@ public final class RetentionGrace {
     }
 
     public void review() {
-        if (retentionNs > wantedNs && (node.nowNs() >= endNs || peers.majorityRetentionNs() <= wantedNs)) {
+        if (retentionNs > wantedNs && (node.nowNs() >= endNs || majority.majorityNs() <= wantedNs)) {
             retentionNs = wantedNs;
         }
-        peers.setRetentionInForce(retentionNs);
+        majority.setOwn(retentionNs);
         node.counters().set(Counter.RETENTION_NS, record.get() > 0 ? retentionNs : wantedNs);
         if (retentionNs == wantedNs && wantedNs != record.get()) {
             record.save(wantedNs);

@@ -33,7 +33,7 @@ public final class ColdExpiry {
     private final ColdReader cold;
     private final SegmentAges ages;
     private final List<StoredExpiry> stored;
-    private final StoredOrder storedOrder;
+
     private final ColdStart start;
     private final StartWithinReach startWithinReach;
     private final ColdJob job;
@@ -57,7 +57,7 @@ public final class ColdExpiry {
         this.ages = parts.newAges(node, cold, reader);
         SegmentAges gapAges = parts.newAges(node, cold, reader);
         this.stored = StoredExpiry.ofEachStore(node, parts, gapAges);
-        this.storedOrder = new StoredOrder(node, parts);
+
         this.start = new ColdStart(node, parts, cold, gapAges);
         this.startWithinReach = new StartWithinReach(node, parts);
         this.job = new ColdJob(node, parts.tier(), this::review);
@@ -87,19 +87,22 @@ public final class ColdExpiry {
         }
         reviewedExpiry = expired;
         reviewedOrder = ordered;
+        if (history != reviewedHistory) {
+            start.onNewHistory();
+        }
         reviewedHistory = history;
         reviewedResets = resets;
         long oldest = segments.oldest();
         reviewedOnPeers = onPeers;
         List<String> names = oldestNames();
         long first = ColdReader.firstIn(names);
-        storedOrder.review();
+
         for (StoredExpiry copy : stored) {
             copy.explainStart(first);
             start.passInherited(first, copy.end());
         }
         start.review(first, oldest);
-        parts.peers().onStoreListed(onPeers);
+        parts.start().onStoreListed(onPeers);
         parts.tier().setStillOwedFrom(stillOwedFrom(names, first));
         long limit = Math.min(oldest, parts.peers().oldest());
         boolean deleted = first < limit && expire(names, limit, oldest);
@@ -109,7 +112,8 @@ public final class ColdExpiry {
         }
         if (!deleted) {
             long keptFrom = Math.min(first, oldest);
-            parts.peers().setColdAgedEnd(ages.mayExpireBefore(keptFrom) ? keptFrom : 0);
+            long servedFrom = Math.max(keptFrom, parts.tier().start());
+            parts.start().setColdAgedEnd(ages.mayExpireBefore(servedFrom) ? servedFrom : 0);
             parts.tier()
                     .setSecondSegmentStart(
                             ages.startOf(keptFrom + node.geometry().segmentBytes()));
@@ -121,7 +125,7 @@ public final class ColdExpiry {
 
     /** See {@link io.kestrel.archive.cold.ColdTier#stillOwedFrom}. */
     private long stillOwedFrom(List<String> names, long first) {
-        long recorded = parts.recordedExpiry();
+        long recorded = segments.expiry().end();
         if (first >= recorded || ages.mayExpireBefore(recorded)) {
             return Long.MAX_VALUE;
         }

@@ -44,6 +44,11 @@ final class ColdStart {
         parts.tier().setStart(start(first, oldest));
     }
 
+    /** It may have undone an order. */
+    void onNewHistory() {
+        agedEnd = 0;
+    }
+
     /**
      * A history that was never handed the store has expired its own segments, but left those that it inherited. So the next history
      * finds a gap behind them, which is no loss if the store's record of expiry covers it.

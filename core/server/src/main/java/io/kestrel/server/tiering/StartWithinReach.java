@@ -34,9 +34,9 @@ public final class StartWithinReach {
         long first = cold.copies().size() > 1 ? cold.firstWithinReach(parts.guard()::isStalled) : Long.MAX_VALUE;
         if (first != Long.MAX_VALUE) {
             long expiredEnd = Math.min(Math.min(first, oldest), parts.keptFrom());
-            parts.segments().expiry().extendTo(expiredEnd);
+
             parts.tier().setStart(Math.max(parts.tier().start(), expiredEnd));
-            parts.peers().onStoreListed(Math.min(first, onPeers));
+            parts.start().onStoreListed(Math.min(first, onPeers));
         }
     }
 }

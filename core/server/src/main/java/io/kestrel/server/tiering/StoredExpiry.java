@@ -34,6 +34,9 @@ public final class StoredExpiry {
     private StoreIdentity identity;
     private long history;
 
+    /** The operator has undone an order, which the object may still state. */
+    private boolean isOutdated;
+
     private StoredExpiry(NodeContext node, TieringContext parts, Store store, SegmentAges ages) {
         this.parts = parts;
         this.store = store;
@@ -67,8 +70,13 @@ public final class StoredExpiry {
             history = parts.guard().history().id();
             identity = present;
             storedEnd = -1;
+            isOutdated = parts.expiryRule().orders().choice().keeps();
         }
-        if ((first == 0 && history == 0) || first == Long.MAX_VALUE) {
+        if (isOutdated) {
+            parts.start().followLog();
+            isOutdated = !write(parts.expiryRule().orders().choice().position());
+        }
+        if (isOutdated || (first == 0 && history == 0) || first == Long.MAX_VALUE) {
             return;
         }
         if (storedEnd < first) {
@@ -91,16 +99,21 @@ public final class StoredExpiry {
 
     /** Has the object say that all before that position has expired. A store that is full must still expire, so this may fail. */
     void extendTo(long end) {
-        if (end <= Math.max(0, storedEnd)) {
-            return;
+        if (end > Math.max(0, storedEnd)) {
+            write(end);
         }
+    }
+
+    private boolean write(long end) {
         try {
             buffer.putLong(0, end);
             buffer.putLong(Long.BYTES, ~end);
             store.put(NAME, buffer, BYTES);
             storedEnd = end;
+            return true;
         } catch (UncheckedIOException e) {
             LOG.debug("The object {} will be written later: {}", NAME, e.getMessage());
+            return false;
         }
     }
 }

@@ -10,9 +10,9 @@ import io.kestrel.archive.cold.ColdTier;
 import io.kestrel.archive.cold.Store;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.ownership.StoreGuard;
-import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.ClusterExpiryRule;
 import io.kestrel.server.retention.PeerArchives;
+import io.kestrel.server.retention.StreamStart;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.transport.Network;
 import java.util.function.Function;
@@ -34,6 +34,7 @@ public record TieringContext(
         LongSupplier agreedEnd,
         Retention retention,
         ClusterExpiryRule expiryRule,
+        StreamStart start,
         Store store,
         StoreGuard guard,
         ColdTier tier,
@@ -52,15 +53,11 @@ public record TieringContext(
         return schedule.damage();
     }
 
-    /** Some node has let all before this go. Under {@code expire_by_size}, others may have kept it, and uploaded it since. */
-    long recordedExpiry() {
-        return Math.max(segments.expiry().end(), peers.furthest(ArchiveStatus::expiredEnd));
-    }
-
-    /** Every store must have all from here on. */
+    /** Every store must have all from here on. No peer's word moves this. */
     long keptFrom() {
         long owedFrom = tier.stillOwedFrom();
-        return owedFrom < 0 ? recordedExpiry() : Math.min(owedFrom, recordedExpiry());
+        return Math.min(
+                owedFrom < 0 ? Long.MAX_VALUE : owedFrom, segments.expiry().end());
     }
 
     /** For one thread, which may wait for the disk: reports and saves what the scrub has found. Returns false, as there is never more to do. */

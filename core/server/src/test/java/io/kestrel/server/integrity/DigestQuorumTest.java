@@ -16,7 +16,6 @@ import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.ExpiryOrder;
 import io.kestrel.server.retention.LogPrefix;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,7 +108,7 @@ class DigestQuorumTest {
                         0,
                         ExpiryOrder.NONE,
                         0,
-                        List.of(),
+                        ArchiveStatus.ExpiryClaims.NONE,
                         0,
                         0,
                         0,

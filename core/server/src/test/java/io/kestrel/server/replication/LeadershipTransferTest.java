@@ -8,6 +8,7 @@ import io.kestrel.archive.StreamReader;
 import io.kestrel.consensus.Quorum;
 import io.kestrel.server.replica.EmptyNode;
 import io.kestrel.server.retention.ClusterExpiryRule;
+import io.kestrel.server.retention.MajorityRetention;
 import io.kestrel.server.retention.PeerArchives;
 import io.kestrel.server.runtime.NodeContext;
 import java.nio.file.Path;
@@ -66,7 +67,7 @@ class LeadershipTransferTest {
             assertThat(retention.room().isBeingFreed()).isEqualTo(storeSilentNs == 0);
             Quorum quorum = new Quorum(0, node.context.members(), null, 0);
             ConsensusWorker.Parts parts = new ConsensusWorker.Parts(
-                    node.replica, null, null, null, null, retention, CUSTODY, null, null, null);
+                    node.replica, null, null, null, null, retention, CUSTODY, null, null, null, null);
             LeadershipTransfer transfer = new LeadershipTransfer(node.context, parts, null, quorum, 1);
             for (int follower = 1; follower <= 2; follower++) {
                 quorum.onReport(follower, 1, true, 0, othersHadRoomNs, othersHadRoomNs);
@@ -88,10 +89,9 @@ class LeadershipTransferTest {
                 new ClusterExpiryRule(
                         context,
                         node.replica.logClock,
-                        new PeerArchives(context),
-                        node.storage.segments,
-                        node.storage.replicatedState::streamId,
-                        node.storage::history),
+                        new MajorityRetention(context, new PeerArchives(context)),
+                        node.storage.expiryOrders,
+                        true),
                 context.counters());
     }
 }

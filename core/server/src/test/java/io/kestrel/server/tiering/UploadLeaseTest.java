@@ -72,7 +72,7 @@ class UploadLeaseTest {
                     lease.number(),
                     ExpiryOrder.NONE,
                     0,
-                    List.of(),
+                    ArchiveStatus.ExpiryClaims.NONE,
                     0,
                     0,
                     0,

@@ -1,0 +1,174 @@
+package io.kestrel.server.retention;
+
+import io.kestrel.archive.Expiry;
+import io.kestrel.archive.Fields;
+import io.kestrel.archive.RecordType;
+import io.kestrel.archive.Segments;
+import io.kestrel.consensus.LoggedExpiry;
+import io.kestrel.consensus.Membership;
+import io.kestrel.server.runtime.NodeContext;
+import io.kestrel.transport.ExpiredEnd;
+import java.util.function.LongSupplier;
+
+/**
+ * Where the stream starts. All before that has expired, and whatever else no member can supply is missing. The start is
+ * in the log, and passes what some voter has let go on purpose and no member keeps. A silent member is taken to keep
+ * as much as its size limit allows. None of this is a reason to delete anything. For any thread.
+ */
+public final class StreamStart {
+    /** The size limit of a member that keeps everything. */
+    public static final int NO_LIMIT = Integer.MAX_VALUE;
+
+    /** By slot, the bytes that each member kept, or 0. Only the releases before 0.3.0 wrote this file. */
+    public static final RecordType<long[]> RELEASED_LIMITS =
+            new RecordType<>("size-limits", Fields::nextLongs, (limits, out) -> out.putLongs(limits));
+
+    private final NodeContext node;
+    private final PeerArchives peers;
+    private final LoggedExpiry log;
+    private final ExpiryOrders orders;
+    private final Expiry record;
+    private final LongSupplier commit;
+    private final long[] releasedLimits;
+    private volatile long ownLimitBytes;
+    private volatile long agedEnd;
+    private volatile long coldAgedEnd;
+    private volatile long keptAtListing = Long.MAX_VALUE;
+
+    public StreamStart(
+            NodeContext node,
+            PeerArchives peers,
+            LoggedExpiry log,
+            ExpiryOrders orders,
+            Segments segments,
+            LongSupplier commit) {
+        this.node = node;
+        this.peers = peers;
+        this.log = log;
+        this.orders = orders;
+        this.record = segments.expiry();
+        this.commit = commit;
+        this.releasedLimits = segments.hintFile(RELEASED_LIMITS).get();
+    }
+
+    /** From this node's {@link io.kestrel.archive.Retention}. */
+    public void onReview(long sizeLimitBytes, long tooOldEnd) {
+        ownLimitBytes = sizeLimitBytes;
+        agedEnd = tooOldEnd;
+    }
+
+    /** No tier has anything before this, and all of that is too old, so no silent member is awaited for it. */
+    public void setColdAgedEnd(long position) {
+        coldAgedEnd = position;
+    }
+
+    /**
+     * The cold tier's start has been taken from a listing. What a peer has let go since may be in the store by now.
+     *
+     * @param keptBefore {@link PeerArchives#keptFrom}, as of just before the listing
+     */
+    public void onStoreListed(long keptBefore) {
+        keptAtListing = keptBefore;
+    }
+
+    /**
+     * What readers are told, as an {@link ExpiredEnd}. They do not wait for a start that is due to be logged, or they
+     * might never find one while segments keep expiring.
+     *
+     * @param oldest the oldest position that this node has in any tier
+     */
+    public long expiredEnd(long oldest) {
+        long start = Math.min(oldest, Math.max(orders.loggedStart(), due(oldest)));
+        long lackedEnd = Math.min(oldest, keptByThoseThatAnswer(oldest));
+        long letGoEnd = Math.max(record.end(), peers.furthest(ArchiveStatus::expiredEnd));
+        boolean mayTurnUp = !node.settings().cold().exists() && keptByTheSilent() < lackedEnd;
+        boolean isOpen =
+                (start < lackedEnd && (start < letGoEnd || mayTurnUp)) || (start < oldest && !peers.hasHeardEnough());
+        return isOpen ? ExpiredEnd.atLeast(start) : start;
+    }
+
+    /** The start by what this node has itself let go or found too old. The leader logs the furthest of the voters'. */
+    public long due(long oldest) {
+        long letGoEnd = Math.min(record.end(), oldest);
+        long keptFrom = Math.min(keptAtListing, keptByThoseThatAnswer(oldest));
+        keptFrom = Math.min(keptFrom, Math.max(coldAgedEnd, keptByTheSilent()));
+        // What is too old has expired whoever holds it: that node may be unable to read it, and so to let it go.
+        return Math.min(letGoEnd, Math.max(keptFrom, agedEnd));
+    }
+
+    /** How many segments that member keeps: as it last said, or else by the log, or else by an earlier release's file. */
+    public int sizeLimitOf(int slot) {
+        ArchiveStatus last = peers.last(slot);
+        long bytes = slot == node.slot()
+                ? ownLimitBytes
+                : last == null ? 0 : last.expiry().sizeLimitBytes();
+        LoggedExpiry.State logged = log.committed();
+        if (bytes == 0 && orders.wasGivenUp(slot)) {
+            return 0;
+        }
+        if (bytes == 0 && logged != null) {
+            return logged.sizeLimits().getOrDefault(node.members().idAt(slot), NO_LIMIT);
+        }
+        // A later member may have the slot of the one of which that file speaks.
+        boolean isFirstInSlot = slot < releasedLimits.length && node.members().idAt(slot) == slot;
+        bytes = bytes == 0 && isFirstInSlot ? releasedLimits[slot] : bytes;
+        return bytes == 0
+                ? NO_LIMIT
+                : (int) Math.min(NO_LIMIT, bytes / node.geometry().segmentBytes());
+    }
+
+    /** As {@link io.kestrel.archive.Retention.Custody#smallestCopyStart}. A member that has never run has no copy. */
+    public long smallestCopyStart() {
+        return log.inForce().sizeLimits().values().stream()
+                .filter(segments -> segments > 0)
+                .mapToLong(this::startUnder)
+                .reduce(0, Math::max);
+    }
+
+    /** Before the first review: whether this node has run with a size limit before, or with an earlier release's. */
+    public boolean hasRecordOfOwnLimit() {
+        return log.inForce().sizeLimits().containsKey(node.id())
+                || (node.slot() < releasedLimits.length && releasedLimits[node.slot()] > 0);
+    }
+
+    /** Brings the node's own record of expiry up to the log's start, or back to what the operator has chosen to keep. */
+    public void followLog() {
+        if (orders.choice().keeps() && orders.isChoiceDue()) {
+            record.takeBackTo(orders.choice().position());
+        } else {
+            record.extendTo(orders.logged().start());
+        }
+    }
+
+    private long keptByThoseThatAnswer(long oldest) {
+        long from = Long.MAX_VALUE;
+        for (int slot = 0; slot < Membership.SLOTS; slot++) {
+            ArchiveStatus peer = peers.prompt(slot);
+            if (peer != null) {
+                // A node that was given no cold tier cannot see how much its peers keep in theirs.
+                boolean isHidden =
+                        peer.storedEnd() >= 0 && !node.settings().cold().exists();
+                from = Math.min(from, isHidden ? 0 : peer.keptFrom(oldest));
+            }
+        }
+        return from;
+    }
+
+    /** Whatever a silent member holds beyond its limit, it would let go as it caught up. */
+    private long keptByTheSilent() {
+        long from = Long.MAX_VALUE;
+        for (int slot = 0; slot < Membership.SLOTS; slot++) {
+            if (slot != node.slot() && node.members().isMember(slot) && peers.prompt(slot) == null) {
+                from = Math.min(from, Math.max(startUnder(sizeLimitOf(slot)), peers.lastKnownOldest(slot)));
+            }
+        }
+        return from;
+    }
+
+    /** Where a copy that is level starts, if its files may fill that many segments. */
+    private long startUnder(int limitSegments) {
+        long fullSegments = (long) limitSegments - 1 - node.settings().spareSegments();
+        return node.geometry().segmentStart(commit.getAsLong())
+                - fullSegments * node.geometry().segmentBytes();
+    }
+}

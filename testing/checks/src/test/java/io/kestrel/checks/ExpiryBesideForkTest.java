@@ -1,0 +1,196 @@
+package io.kestrel.checks;
+
+import static io.kestrel.checks.Disaster.SEGMENT_BYTES;
+import static io.kestrel.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.archive.Expiry;
+import io.kestrel.archive.cold.Index;
+import io.kestrel.checks.Disaster.Site;
+import io.kestrel.checks.Disaster.Writer;
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Settings;
+import io.kestrel.log.Counter;
+import io.kestrel.server.replica.StartMode;
+import io.kestrel.server.retention.ExpiryOrder;
+import io.kestrel.server.retention.RetentionGrace;
+import io.kestrel.sim.world.Bucket;
+import io.kestrel.sim.world.Folder;
+import io.kestrel.sim.world.Program;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Two nodes return on a fork while the third is paused. What the fork has expired lies in the part that both streams
+ * share, where no seal tells them apart.
+ */
+class ExpiryBesideForkTest extends ForkScenario {
+    private static final long SHARED_CUT = 6L * SEGMENT_BYTES;
+
+    private Writer shared;
+    private List<Folder> forked;
+    private List<Folder> current;
+    private Site survivor;
+    private Bucket forksStore;
+
+    /** By default a later one than the fork's, whose nodes then answer the survivor's heartbeats. */
+    private int trueEpoch = 10;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orderInAForksLogDeletesNothing(boolean survivorLeads) {
+        fork(false, survivorLeads, () -> new ExpiryOperator(cluster).expireBefore(SHARED_CUT));
+
+        meetTheFork(cluster.cluster);
+
+        assertThat(survivorsRecordOfExpiry()).isZero();
+        requireNothingGone();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orderThatAnEarlierReleaseLeftOnAForksMajorityIsNotLogged(boolean survivorLeads) {
+        fork(false, survivorLeads, () -> {
+            ExpiryOperator operator = new ExpiryOperator(cluster);
+            ExpiryOrder order = operator.orderBefore(SHARED_CUT);
+            cluster.sites.forEach(site -> operator.leaveFile(site, ExpiryOrder.TYPE, order));
+        });
+
+        meetTheFork(cluster.cluster);
+
+        requireNothingGone();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forksShorterRetentionDeletesNothing(boolean survivorLeads) {
+        fork(false, survivorLeads, () -> {
+            for (Site site : cluster.sites) {
+                site.kill();
+                Program operator = site.host.start("touch");
+                site.drive
+                        .mount(operator)
+                        .create(RetentionGrace.CONFIRMATION, 0)
+                        .close();
+                site.drive.mount(operator).syncFolder();
+                operator.kill();
+            }
+        });
+
+        meetTheFork(fileWith(
+                cluster.cluster.settings().toBuilder().retentionNs(SECOND).build()));
+
+        requireNothingGone();
+    }
+
+    @Test
+    void fullNodeFollowsAForksOrderOnlyThroughWhatBothShare() {
+        fork(false, false, () -> new ExpiryOperator(cluster).expireBefore(40L * SEGMENT_BYTES));
+        survivor.drive.fill(0);
+        cluster.writer(3).publish(300).program.kill();
+        cluster.world.runFor(SECOND);
+
+        meetTheFork(cluster.cluster);
+
+        assertThat(survivor.state().oldest()).isLessThanOrEqualTo(writer.acknowledged.firstKey());
+    }
+
+    /** Nothing is left to compare the logs by, so the survivor sets its own aside and copies the fork, order and all. */
+    @Test
+    void forksOrderPastTheTrueStreamsEndDeletesNoFileThatWasSetAside() {
+        trueEpoch = 0;
+        fork(
+                false,
+                false,
+                () -> new ExpiryOperator(cluster)
+                        .expireBefore(
+                                cluster.writer(6).publish(2000).acknowledged.lastKey()));
+
+        meetTheFork(cluster.cluster);
+
+        assertThat(survivor.state().oldest()).isGreaterThan(writer.acknowledged.lastKey());
+        survivor.kill();
+        assertThat(textOf(survivor)).contains(writer.acknowledged.values());
+    }
+
+    @Test
+    void forksRecordOfExpiryExcusesNothingThatTheStoreHasLost() {
+        fork(true, false, () -> new ExpiryOperator(cluster).expireBefore(SHARED_CUT));
+        cluster.bucket.objects().keySet().removeIf(name -> Index.segmentOf(name) == 0);
+        cluster.sites.stream()
+                .filter(site -> site.id != survivor.id)
+                .forEach(site -> site.hold("disk-cold-scrub", 3600 * SECOND));
+        cluster.world.runUntil(() -> survivor.counter(Counter.COLD_DAMAGED_SEGMENTS) > 0, 300 * SECOND);
+        assertThat(survivor.counter(Counter.COLD_DAMAGED_SEGMENTS)).isOne();
+
+        meetTheFork(cluster.cluster);
+
+        assertThat(survivor.counter(Counter.COLD_DAMAGED_SEGMENTS)).isOne();
+    }
+
+    /** Leaves all three running on the true stream. */
+    private void fork(boolean hasColdTier, boolean survivorLeads, Runnable onTheFork) {
+        begin(1, hasColdTier);
+        shared = writer.publish(1200);
+        shared.program.kill();
+        cluster.world.runFor(2 * SECOND);
+        List<Folder> old = cluster.sites.stream().map(Site::backUp).toList();
+        forksStore = new Bucket(cluster.world, 0);
+        forksStore.objects().putAll(cluster.bucket.objects());
+        cluster.sites.forEach(site -> site.mounted = forksStore);
+        startAllOn(old);
+        cluster.writer(5).publish(1200).program.kill();
+        onTheFork.run();
+        cluster.world.runFor(SECOND);
+        forked = cluster.sites.stream().map(Site::backUp).toList();
+
+        cluster.forgetStream();
+        cluster.sites.forEach(site -> site.mounted = cluster.bucket);
+        startAllOn(old);
+        while (leader().state().epoch() < trueEpoch) {
+            leader().start();
+            cluster.world.runFor(SECOND / 4);
+            cluster.awaitHealthy();
+        }
+        writer = cluster.writer(2).publish(1200);
+        writer.program.kill();
+        cluster.world.runFor(2 * SECOND);
+        current = cluster.sites.stream().map(Site::backUp).toList();
+        survivor = site((leader().id + (survivorLeads ? 0 : 1)) % 3);
+    }
+
+    private void meetTheFork(Cluster forksFile) {
+        survivor.host.pause();
+        List<Site> others =
+                cluster.sites.stream().filter(site -> site.id != survivor.id).toList();
+        others.forEach(site -> site.comeBackWith(forked.get(site.id)));
+        for (Site site : others) {
+            site.mounted = forksStore;
+            site.start(forksFile, StartMode.TRUST_DISK);
+        }
+        cluster.world.runFor(5 * SECOND);
+        survivor.host.wake(true);
+        cluster.world.runFor(12 * SECOND);
+    }
+
+    /** The survivor's folder may hold records that only the true stream's majority would commit. */
+    private void requireNothingGone() {
+        assertThat(survivor.state().oldest()).isZero();
+        survivor.kill();
+        cluster.forgetStream();
+        startAllOn(cluster.sites.stream()
+                .map(site -> site.id == survivor.id ? site.backUp() : current.get(site.id))
+                .toList());
+        requireKept(shared);
+    }
+
+    private long survivorsRecordOfExpiry() {
+        return survivor.smallFiles(survivor.host.start("cat")).open(Expiry.TYPE).read();
+    }
+
+    private Cluster fileWith(Settings settings) {
+        return new Cluster(cluster.cluster.id(), cluster.cluster.nodes(), cluster.cluster.relays(), settings);
+    }
+}
