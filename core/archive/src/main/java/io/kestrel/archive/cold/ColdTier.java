@@ -26,6 +26,7 @@ public final class ColdTier {
     private final LongHashSet stored = new LongHashSet();
 
     private volatile long start;
+private volatile long loggedStart;
     private volatile long stillOwedFrom = -1;
     private volatile SegmentStart secondSegmentStart;
     private volatile boolean startIsInDoubt = true;
@@ -45,13 +46,19 @@ public final class ColdTier {
 
     /** Everything before this has expired. It is 0 until the store has answered, so that nothing is given up early. */
     public long start() {
-        return start;
-    }
+return Math.max(start, loggedStart);
+}
 
     public void setStart(long position) {
         start = position;
-        counters.set(Counter.COLD_START, position);
-    }
+        counters.set(Counter.COLD_START, start());
+}
+
+/** The stream's start by the log, which holds whether or not the store answers. */
+public void setLoggedStart(long position) {
+loggedStart = position;
+counters.set(Counter.COLD_START, start());
+}
 
     /**
      * The oldest segment that some store has, and that neither its age nor an order lets go, if a node has recorded its expiry all the
