@@ -37,7 +37,7 @@ import io.kestrel.server.tiering.RecyclingCheck;
 import io.kestrel.server.tiering.RepairFromCold;
 import io.kestrel.server.tiering.ScrubSchedule;
 import io.kestrel.server.tiering.SetAsideRelease;
-
+import io.kestrel.server.tiering.StartWithinReach;
 import io.kestrel.server.tiering.StoreScrubber;
 import io.kestrel.server.tiering.StoreSurvey;
 import io.kestrel.server.tiering.StoredRanges;
@@ -259,7 +259,7 @@ final class ArchiveServices implements Retention.Custody {
     private List<Worker> workersOfAList(TieringContext tiering) {
         List<Worker> workers = new ArrayList<>();
         workers.add(worker("disk-cold-alias", _ -> new ListConfirmation(node, tiering, tail)::advance));
-        
+        workers.add(worker("disk-cold-start", _ -> new StartWithinReach(node, tiering)::advance));
         int streams = node.settings().cold().streams();
         for (int i = streams; i < streams * store.copies().size(); i++) {
             int stalled = i / streams;

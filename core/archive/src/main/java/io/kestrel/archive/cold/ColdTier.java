@@ -26,7 +26,6 @@ public final class ColdTier {
     private final LongHashSet stored = new LongHashSet();
 
     private volatile long start;
-private volatile long loggedStart;
     private volatile long stillOwedFrom = -1;
     private volatile SegmentStart secondSegmentStart;
     private volatile boolean startIsInDoubt = true;
@@ -46,19 +45,13 @@ private volatile long loggedStart;
 
     /** Everything before this has expired. It is 0 until the store has answered, so that nothing is given up early. */
     public long start() {
-return Math.max(start, loggedStart);
-}
+        return start;
+    }
 
     public void setStart(long position) {
         start = position;
-        counters.set(Counter.COLD_START, start());
-}
-
-/** The stream's start by the log, which holds whether or not the store answers. */
-public void setLoggedStart(long position) {
-loggedStart = position;
-counters.set(Counter.COLD_START, start());
-}
+        counters.set(Counter.COLD_START, position);
+    }
 
     /**
      * The oldest segment that some store has, and that neither its age nor an order lets go, if a node has recorded its expiry all the

@@ -137,7 +137,6 @@ public final class DigestWorker implements Worker {
         socket.flush();
         statusClient.poll();
         if (parts.tier != null) {
-            parts.tier.setLoggedStart(parts.storage.expiryOrders.logged().start());
             long storedEnd = parts.storage.guard.mayExpire() ? parts.tier.storedEnd() : -1;
             parts.lease.review(parts.leads.getAsBoolean(), parts.agreedEnd(), storedEnd, parts.scrub.objectReadNs());
             parts.tail.review(parts.storage.terms.commit(), parts.tier.storedEnd());

@@ -35,7 +35,7 @@ public final class ColdExpiry {
     private final List<StoredExpiry> stored;
 
     private final ColdStart start;
-    
+    private final StartWithinReach startWithinReach;
     private final ColdJob job;
 
     private long reviewDueNs = Long.MIN_VALUE;
@@ -59,7 +59,7 @@ public final class ColdExpiry {
         this.stored = StoredExpiry.ofEachStore(node, parts, gapAges);
 
         this.start = new ColdStart(node, parts, cold, gapAges);
-        
+        this.startWithinReach = new StartWithinReach(node, parts);
         this.job = new ColdJob(node, parts.tier(), this::review);
     }
 
@@ -99,7 +99,7 @@ public final class ColdExpiry {
 
         for (StoredExpiry copy : stored) {
             copy.explainStart(first);
-            
+            start.passInherited(first, copy.end());
         }
         start.review(first, oldest);
         parts.start().onStoreListed(onPeers);
@@ -242,7 +242,7 @@ public final class ColdExpiry {
             return names;
         } catch (UncheckedIOException e) {
             parts.lease().onListing(false);
-            
+            startWithinReach.review();
             throw e;
         }
     }

@@ -49,6 +49,20 @@ final class ColdStart {
         agedEnd = 0;
     }
 
+    /**
+     * A history that was never handed the store has expired its own segments, but left those that it inherited. So the next history
+     * finds a gap behind them, which is no loss if the store's record of expiry covers it.
+     */
+    void passInherited(long first, long expiredEnd) {
+        if (first < parts.guard().history().start()
+                && expiredEnd > Math.max(first, agedEnd)
+                && cold.index(expiredEnd - node.geometry().segmentBytes()) == null
+                && cold.index(expiredEnd) != null) {
+            agedEnd = expiredEnd;
+            segments.expiry().extendTo(expiredEnd);
+        }
+    }
+
     /** That the store lacks something does not show that it has expired, so the start never passes the record of expiry. */
     private long start(long first, long oldest) {
         return Math.min(Math.min(oldest, segments.expiry().end()), Math.max(first, agedEnd));
