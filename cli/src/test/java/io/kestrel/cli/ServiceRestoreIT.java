@@ -28,6 +28,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -154,8 +155,12 @@ class ServiceRestoreIT {
             long last = orders.publish(TRADER, "d\n");
 
             long history = orders.leaderState().history();
-            assertThatThrownBy(() -> service.start(Appending::new).join())
-                    .hasMessageContainingAll("outputs from number 4 ", "keepOutputsOfLostInputs(" + history);
+            try (ServiceRunner stopping = service.start(Appending::new)) {
+                assertThat(CompletableFuture.runAsync(stopping::join, Thread.ofPlatform()::start))
+                        .failsWithin(Run.PATIENCE)
+                        .withThrowableThat()
+                        .withMessageContainingAll("outputs from number 4 ", "keepOutputsOfLostInputs(" + history);
+            }
             try (ServiceRunner _ = service.keepOutputsOfLostInputs(history).start(Appending::new)) {
                 assertThat(outputsThrough("abcd", results, From.START))
                         .containsExactly("a", "ab", "abc", "abcx", "abcxy", "abcxyz", "abcd");
