@@ -52,7 +52,7 @@ We listed each call that deletes, overwrites, cuts or condemns, and asked whose 
 | A segment's digest is voted on (`DigestVote`) | a majority's | It only withholds or serves, and asks `DigestQuorum` for the rest. |
 | The log is cut (`LogMatcher`, `Replica.truncateTo`) | the leader's | Never before the commit position. See the first limit below. |
 | The log is copied afresh (`Replica.restartAt`) | the leader's | The files are set aside, and not deleted. |
-| A file that was set aside goes (`AsideCheck`) | the log's or the store's | Only if its bytes are there, or differ only in a tail of another epoch that was never known to be committed. Otherwise it waits for its age. |
+| A file that was set aside goes (`AsideCheck`) | the log's or the store's | Only if its bytes are there, or differ only in a tail of another epoch that was never known to be committed. Otherwise it waits for its age. **Changed:** see below. |
 | A damaged first segment leaves the log (`DamagedStart`) | the peers' starts | The file is set aside. |
 | The start skips missing files | the peers' starts | There are no files to lose. |
 | A segment is recycled (`RecyclingCheck`) | the store's | The index must bear the node's own seal, or match its bytes. This was only as sound as the seals. |
@@ -74,6 +74,11 @@ checksums and epoch. Its keyed hash then condemned the whole segment, and the fo
 
 The stride *before* proves nothing, as the fork may begin inside this one. So without hashes a run of damage is repaired from its end. The price: if the hashes are gone, and the run's last stride is on no node and has lost even its header,
 the strides before it stay unrepaired on this node.
+
+### A file that was set aside passed for a tail
+
+Seeds 628 and 899, of the first 900, found a third way. The survivor's last file began with a checkpoint and markers of another epoch, which is what a deposed leader's tail looks like. There was a rule that a file which follows a
+fork is kept too. But when the file before could not be compared, as it lay before the new log's start, "unknown" counted as "no fork". The file now stays until that is known (`AsideCheckTest`).
 
 ## What the checks catch
 

@@ -119,15 +119,18 @@ public final class AsideCheck {
                 }
             } while (nextOfOurs(at));
         }
-        return finding == Finding.OTHER_EPOCH && !hasMet && followsAFork(file.oldest())
-                ? Finding.OTHER_STREAM
-                : finding;
+        return finding == Finding.OTHER_EPOCH && !hasMet ? judgeByFileBefore(file.oldest()) : finding;
     }
 
-    /** What follows a committed fork may have been acknowledged too, a moment before the disk could record that. */
-    private boolean followsAFork(long segment) {
+    /**
+     * For a file that differs from its first batch on. What follows a committed fork may have been acknowledged too, a
+     * moment before the disk could record that. So the file is a mere tail only once the one before it is known to be
+     * no fork.
+     */
+    private Finding judgeByFileBefore(long segment) {
         String before = segment == 0 ? null : aside.firstFrom(segment - geometry.segmentBytes());
-        return before != null && SetAside.segmentOf(before) < segment && compare(before) == Finding.OTHER_STREAM;
+        Finding earlier = before != null && SetAside.segmentOf(before) < segment ? compare(before) : Finding.SAME;
+        return earlier == Finding.SAME ? Finding.OTHER_EPOCH : earlier;
     }
 
     private boolean nextOfOurs(long stride) {
