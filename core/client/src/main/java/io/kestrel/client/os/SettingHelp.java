@@ -69,7 +69,7 @@ public record SettingHelp(String name, String defaultValue, String limits, Strin
             case "cold_scrub_per_second" ->
                 "How fast the nodes together read each cold store to find damage. With 0, they only compare listings.";
             case "multicast" ->
-                "A multicast address and port, such as 239.192.0.1:7500, through which a follower sends its relays one copy of the stream. The nodes use eight addresses from that one upward. Below cluster version 9, any host in the subnet can then read the stream.";
+                "A multicast address and port, such as 239.192.0.1:7500, through which a follower sends its relays one copy of the stream. The nodes use eight addresses from that one upward.";
             case "shared_memory" ->
                 "The folder under which a host keeps its shared memory: an absolute path on a tmpfs.";
             case "publish_relay" ->
