@@ -210,6 +210,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Input as people write it](input-as-people-write-it.md)
 - [Contradictions in the documents](contradictions-in-the-documents.md)
 - [Documents that describe the present](documents.md)
+- [A manual by task](a-manual-by-task.md)
 
 ## Measurements
 
