@@ -30,6 +30,11 @@ final class Aftermath {
     private static final long REST_NS = SECOND / 5;
 
     private static final long TIMER_NS = SECOND / 10;
+
+    /** Timestamps follow a step forward of more than this only after {@link #STEPOUT_NS}; see journal/stepped-clocks.md. */
+    private static final long STEP_NS = 3 * SECOND;
+
+    private static final long STEPOUT_NS = 120 * SECOND;
     private static final int PROBE_CLIENT = 900;
 
     private final Venue venue;
@@ -110,15 +115,29 @@ final class Aftermath {
                 "every gateway that has gone is reported",
                 LIMIT_NS,
                 () -> events.presentClients().stream().allMatch(this::hasGateway));
-        // The delay goes by the slowest clock, as timestamps stand still while they are ahead of the clocks.
+        if (slowestClocksLeadNs() > STEP_NS) {
+            // The stream is quiet, or a step of every clock is being held. A timer must keep its time in both cases.
+            requireTimeIn(TIMER_NS, LIMIT_NS);
+        }
+        // The delay goes by the slowest clock, as timestamps are slow while they are ahead of the clocks.
+        long leadNs = slowestClocksLeadNs();
+        requireTimeIn(Math.max(0, leadNs + TIMER_NS), leadNs > STEP_NS ? STEPOUT_NS + LIMIT_NS : LIMIT_NS);
+    }
+
+    /** How far the slowest node's wall clock is ahead of the last timestamp. */
+    private long slowestClocksLeadNs() {
         long slowestNs = venue.members.stream()
                 .mapToLong(member -> member.machine.wallTimeNs())
                 .min()
                 .orElseThrow();
-        long timeNs =
-                probe.desks.getFirst().requestTimeIn(Math.max(0, slowestNs + TIMER_NS - venue.chronicle.timeNs()));
+        return slowestNs - venue.chronicle.timeNs();
+    }
+
+    private void requireTimeIn(long delayNs, long limitNs) {
+        long timeNs = probe.desks.getFirst().requestTimeIn(delayNs);
         probe.network().wake();
-        venue.await("the time is written", LIMIT_NS, () -> events.hasTimeFrom(timeNs));
+        venue.await(
+                "the time is written", limitNs, () -> venue.chronicle.events().hasTimeFrom(timeNs));
     }
 
     /** Once nobody asks for anything, the log stops growing. */
