@@ -136,6 +136,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [The plain client, and what `pub` does without a majority](plain-client.md)
 - [Old retries must not starve their connection](old-retries.md)
 - [Twins that differ](twins-that-differ.md)
+- [One window of numbers](one-window-of-numbers.md)
 - [An index for retries](an-index-for-retries.md)
 - [How a publisher ends](ends-of-a-publisher.md)
 - [A gateway that was told more than the cluster has](a-gateway-that-was-told-more.md)

@@ -27,7 +27,7 @@
 #ifndef BEGIN_AGAIN /* the leader stops what was already on its way: TwinGuard.takeOrderToBeginAgain */
 #define BEGIN_AGAIN 1
 #endif
-#ifndef HOLD_BACK /* the client marks later messages as repeats: Requests.keepForComparison */
+#ifndef HOLD_BACK /* the client passes later messages over, which counts here as a repeat that fails: SequenceWindow */
 #define HOLD_BACK 1
 #endif
 #ifndef LOOKING_UP /* a look-up does not end the connection's attempt: RequestProcessor.askToWait */

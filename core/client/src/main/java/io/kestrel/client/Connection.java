@@ -2,7 +2,6 @@ package io.kestrel.client;
 
 import io.kestrel.client.publish.LivenessProber;
 import io.kestrel.client.publish.NodeSession;
-import io.kestrel.client.publish.Outbox;
 import io.kestrel.client.publish.UplinkLimit;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.CloseGuard;
@@ -40,9 +39,6 @@ import org.agrona.concurrent.NanoClock;
  */
 public final class Connection implements AutoCloseable {
     private static final long AGAIN_NS = TimeUnit.MILLISECONDS.toNanos(2);
-    /** A leader says again in each round trip that it is looking a retry up. */
-    private static final long LOOK_UP_NEWS_NS = TimeUnit.MILLISECONDS.toNanos(500);
-
     private static final long SHARED_MEMORY_POLL_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
     /**
@@ -54,14 +50,14 @@ public final class Connection implements AutoCloseable {
     }
 
     final CloseGuard guard;
+    final RequestTracker requests;
 
-    /** Set when a publisher ends, and cleared by the owner. */
-    boolean hasEndedPublisher;
+    /** What each attempt asks for. A leader of version 8 ignores it, so a test clears it to meet such a leader. */
+    long attemptFlags = Request.TAKES_LOOKING_UP;
 
     private final NanoClock clock;
     private final Socket socket;
     private final MemberSessions members;
-    private final RequestTracker requests;
     private final UplinkLimit uplink;
     private final PresenceSender presence;
     private final KnownLeader leader = new KnownLeader();
@@ -78,7 +74,6 @@ public final class Connection implements AutoCloseable {
     private long nowNs;
     private long dueNs = Long.MIN_VALUE;
     private long attempt;
-    private long looksUpUntilNs = Long.MIN_VALUE;
     private long beginDueNs = Long.MAX_VALUE;
     private boolean begun;
     private boolean polling;
@@ -93,7 +88,7 @@ public final class Connection implements AutoCloseable {
         this.grant = key.grant();
         this.writeLimit = key.grant().writeLimit();
         this.requests = new RequestTracker(host, key.grant(), options, maxPayloadBytes);
-        this.presence = new PresenceSender(wire, socket, requests.publishers, leader, clock.nanoTime());
+        this.presence = new PresenceSender(wire, socket, requests.publishers.all, leader, clock.nanoTime());
         this.uplink = new UplinkLimit(options.timeoutNs());
         this.members = new MemberSessions(host, cluster, key, options.via(), wire, socket);
         followMembers();
@@ -101,7 +96,7 @@ public final class Connection implements AutoCloseable {
 
     /** Starts to take over a client ID. Any earlier publisher of it, in any process, is fenced; if a later one has it by then, this one is. */
     public Publisher publisher(int client, Publisher.Listener listener) {
-        return open(client, false, new FenceRequest(clock.nanoTime(), 0, FenceRequest.ANEW), listener);
+        return open(client, false, listener);
     }
 
     /**
@@ -110,7 +105,7 @@ public final class Connection implements AutoCloseable {
      * other bytes is told {@link Failure#CONFLICT}, and is shut out for good.
      */
     public Publisher twin(int client, Publisher.Listener listener) {
-        return open(client, true, new FenceRequest(clock.nanoTime(), 0, FenceRequest.ANEW), listener);
+        return open(client, true, listener);
     }
 
     /** Asks the leader of that epoch to hand over to a node, or to any if it is negative. Needs an admin key. It has no timeout, and no later leader acts on it. */
@@ -165,6 +160,7 @@ public final class Connection implements AutoCloseable {
 
     private int cycle(long atNs) {
         nowNs = atNs;
+        requests.nowNs = atNs;
         int work = socket.receive(receiver);
         if (work == 0 && atNs < dueNs && !hasWorkInMemory()) {
             return 0;
@@ -183,14 +179,14 @@ public final class Connection implements AutoCloseable {
         if (requests.outbox.deadlineNs() <= atNs || requests.outbox.firstWasGivenUp()) {
             endPublishersIfRevoked();
         }
-        work += requests.expire(atNs);
+        work += requests.expire();
         if (closed) {
             return work;
         }
-        requests.attend(atNs);
+        requests.attend();
         work += sendRequests();
         long probeDueNs = prober.probeIfOverdue(requests.outbox, lines, leader.line, atNs);
-        long nextNs = Math.min(Math.min(requests.deadlineNs(atNs), probeDueNs), Math.max(beginDueNs, atNs + 1));
+        long nextNs = Math.min(Math.min(requests.deadlineNs(), probeDueNs), Math.max(beginDueNs, atNs + 1));
         for (NodeSession line : lines) {
             if (line.session() != null && line.handshake.isChallenged()) {
                 // The next Hello ends the present session, and a report that followed it would be dropped.
@@ -279,9 +275,15 @@ public final class Connection implements AutoCloseable {
         return leader.whyOutOfReach(lines, nowNs).or(this::versionMismatch).orElse(null);
     }
 
-    Publisher open(int client, boolean twin, FenceRequest opening, Publisher.Listener listener) {
+    private Publisher open(int client, boolean twin, Publisher.Listener listener) {
+        FenceRequest opening = new FenceRequest(clock.nanoTime(), 0, FenceRequest.ANEW);
+        return open(client, new SequenceWindow(twin, 0), opening, listener);
+    }
+
+    Publisher open(int client, SequenceWindow window, FenceRequest opening, Publisher.Listener listener) {
         touch();
-        Publisher publisher = requests.open(this, client, twin, opening, listener);
+        Publisher publisher = new Publisher(this, client, window, opening, listener);
+        requests.open(publisher);
         onPublishersChanged();
         return publisher;
     }
@@ -289,13 +291,8 @@ public final class Connection implements AutoCloseable {
     /** Called when a publisher has been added, or has ended. */
     void onPublishersChanged() {
         for (NodeSession line : lines) {
-            line.carry(requests.firstGateway(), clock.nanoTime());
+            line.carry(requests.publishers.firstGateway(), clock.nanoTime());
         }
-    }
-
-    /** Whether the leader has just said that it is searching its archive for a retry's first copy. */
-    boolean awaitsLookUp() {
-        return nowNs < looksUpUntilNs;
     }
 
     /** Whether the leader has just said that it has no room for this connection. */
@@ -339,33 +336,9 @@ public final class Connection implements AutoCloseable {
         presence.hurry();
     }
 
-    /** The time of the last poll. */
-    long nowNs() {
-        return nowNs;
-    }
-
-    Outbox outbox() {
-        return requests.outbox;
-    }
-
-    long creditBytes() {
-        return requests.credit.bytes();
-    }
-
-    long overdrawnBytes() {
-        return requests.credit.overdrawnBytes();
-    }
-
-    boolean enqueue(
-            Publisher owner,
-            long seq,
-            int flags,
-            boolean overdraws,
-            long topic,
-            DirectBuffer buffer,
-            int offset,
-            int length) {
-        boolean isAdded = requests.add(owner, seq, flags, overdraws, topic, buffer, offset, length);
+    boolean offer(
+            Publisher owner, long seq, boolean overdraws, long topic, DirectBuffer bytes, int offset, int length) {
+        boolean isAdded = requests.offer(owner, seq, overdraws, topic, bytes, offset, length);
         if (isAdded) {
             touch();
         }
@@ -382,7 +355,7 @@ public final class Connection implements AutoCloseable {
 
     /** No datagram announces an answer that comes through shared memory. */
     private boolean watchesMemory() {
-        return leader.line != null && leader.line.sharesMemory() && !requests.isEmpty();
+        return leader.line != null && leader.line.sharesMemory() && !requests.outbox.isEmpty();
     }
 
     private void followMembers() {
@@ -465,12 +438,12 @@ public final class Connection implements AutoCloseable {
         } else if (kind == Answer.BEGUN) {
             begun = value == attempt;
         } else if (begun && kind == Answer.AGAIN) {
-            looksUpUntilNs = requests.onLookUp(value) ? nowNs + LOOK_UP_NEWS_NS : looksUpUntilNs;
+            requests.onAgain(value);
             beginAgain(nowNs + AGAIN_NS);
         } else if (begun) {
             leader.keepToStream();
             prober.onAnswer(nowNs);
-            uplink.onAnswer(requests.waitedNs(nowNs));
+            uplink.onAnswer(requests.waitedNs());
             requests.onAnswer(kind, count, value);
         }
     }
@@ -498,7 +471,8 @@ public final class Connection implements AutoCloseable {
                 beginDueNs = nowNs + AGAIN_NS;
                 return 0;
             }
-            Request.putHeader(leader.pipe.out(), leader.pipe.written(), Request.BEGIN, leader.epoch, attempt, 0, 0);
+            long at = leader.pipe.written();
+            Request.putHeader(leader.pipe.out(), at, Request.BEGIN, leader.epoch, attempt, attemptFlags, 0);
             leader.pipe.write(Request.HEADER_BYTES);
             beginDueNs = Long.MAX_VALUE;
             prober.waitFrom(nowNs);
@@ -507,7 +481,7 @@ public final class Connection implements AutoCloseable {
         int inPipeBytes = leader.pipe.out().capacity() - leader.pipe.writable();
         uplink.poll(leader.pipe.written() - inPipeBytes, inPipeBytes + requests.outbox.unsentBytes(), nowNs);
         requests.credit.limitTo(uplink.bytes());
-        requests.relaxCut(uplink.roundTripNs(), nowNs);
+        requests.relaxCut(uplink.roundTripNs());
         return count;
     }
 }

@@ -8,9 +8,8 @@ final class ConnectionDiagnosis {
     static final String NOT_SENT =
             "no majority could be reached in time, or an overload or this key's cap held it back; check `kestrel status`, then retry";
 
-    private static final String LOOKING_UP =
-            "this connection is held up by a retry of an old number, whose first copy the leader has not"
-                    + " found in the archive in time; check the cold store and `kestrel verify`, then retry with the same number";
+    private static final String LOOKING_UP = "a retry of an old number is held up, as the leader has not"
+            + " found its first copy in the archive in time; check the cold store and `kestrel verify`, then retry with the same number";
 
     private final Connection connection;
     private volatile Rejection rejection;
@@ -46,7 +45,7 @@ final class ConnectionDiagnosis {
         String outOfReach = connection.whyLeaderIsOutOfReach();
         Rejection claimed = outOfReach == null ? connection.rejection().orElse(null) : null;
         rejection = claimed;
-        String obstacle = outOfReach == null && connection.awaitsLookUp() ? LOOKING_UP : outOfReach;
+        String obstacle = outOfReach == null && connection.requests.awaitsLookUp() ? LOOKING_UP : outOfReach;
         cause = claimed == null ? obstacle : "a node turned this client away, as " + claimed.advice();
     }
 }

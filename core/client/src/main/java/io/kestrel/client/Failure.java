@@ -64,9 +64,4 @@ public enum Failure {
     public String reason() {
         return reason;
     }
-
-    /** Whether the stream is known to have a message under that number. */
-    boolean isNumberTaken() {
-        return this == CONFLICT || this == EXPIRED || this == MISSING;
-    }
 }

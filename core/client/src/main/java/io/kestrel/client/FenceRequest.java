@@ -30,8 +30,6 @@ final class FenceRequest {
     boolean isAsking;
     /** That of this publisher's own fence, or 0 if it has none yet. */
     int generation;
-    /** The ID of the history in which its fence is. */
-    long history;
     /** The resume code in its fence. */
     int ownCode;
     /** Why it has not got the ID, if a leader has said so. */

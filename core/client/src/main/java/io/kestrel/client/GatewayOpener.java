@@ -188,7 +188,7 @@ final class GatewayOpener {
 
     private int takeQuestions() {
         int count = 0;
-        for (; !questions.isEmpty() && connection.outbox().hasRoomForControl(); count++) {
+        for (; !questions.isEmpty() && connection.requests.outbox.hasRoomForControl(); count++) {
             Question question = questions.remove();
             unansweredQuestions++;
             var _ = connection.askHolder(question.client, question.query).whenComplete((value, closed) -> {

@@ -4,11 +4,9 @@ import io.kestrel.transport.HolderQuery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -24,29 +22,27 @@ final class GatewayState implements Publisher.Listener {
     /** The weight of the messages that callers have posted, and that have been neither sent nor turned away. */
     final AtomicLong waitingBytes = new AtomicLong();
 
-    private final boolean twin;
+    private final SequenceWindow window;
     private final FenceRequest fenceRequest;
-    private final Set<GatewayState> overdue;
+    private final ConnectionDiagnosis diagnosis;
+    private final Runnable onEnded;
     /** The callers that wait for the opening. Each is told what stands in its way, or null. */
     private final List<CompletableFuture<String>> awaitingOpen = new ArrayList<>();
 
     private final Queue<PendingMessage> unanswered = new ArrayDeque<>();
     private final UnsafeBuffer view = new UnsafeBuffer();
 
-    private final UnsentMessages unsent = new UnsentMessages();
-
     private volatile Publisher publisher;
     private long wantedUntilNs = Long.MIN_VALUE;
     private volatile long wantedTimeNs = Publisher.NO_TIME;
     private volatile boolean hasOpened;
-    private volatile long lastSequenced;
 
-    /** It adds itself to {@code overdue} when it needs {@link #pollOverdue}. */
-    GatewayState(int client, boolean twin, FenceRequest fenceRequest, Set<GatewayState> overdue) {
+    GatewayState(int client, boolean twin, FenceRequest fenceRequest, ConnectionDiagnosis diagnosis, Runnable onEnded) {
         this.client = client;
-        this.twin = twin;
+        this.window = new SequenceWindow(twin, fenceRequest.knownLastSeq());
         this.fenceRequest = fenceRequest;
-        this.overdue = overdue;
+        this.diagnosis = diagnosis;
+        this.onEnded = onEnded;
     }
 
     boolean hasOpened() {
@@ -72,7 +68,7 @@ final class GatewayState implements Publisher.Listener {
     }
 
     long lastSequenced() {
-        return lastSequenced;
+        return window.lastSequenced();
     }
 
     /** For any thread, once it has opened. Nothing changes the opening's fields after {@link #hasOpened} is set. */
@@ -80,11 +76,11 @@ final class GatewayState implements Publisher.Listener {
         HolderQuery.Kind lone = fenceRequest.resumes() ? HolderQuery.Kind.RESUMED_GATEWAY : HolderQuery.Kind.GATEWAY;
         return new Holder(
                 client,
-                twin ? HolderQuery.Kind.TWINS : lone,
-                fenceRequest.history,
+                window.twin ? HolderQuery.Kind.TWINS : lone,
+                publisher.openedInHistory,
                 fenceRequest.generation,
-                twin ? 0 : fenceRequest.ownCode,
-                lastSequenced,
+                window.twin ? 0 : fenceRequest.ownCode,
+                lastSequenced(),
                 nowNs);
     }
 
@@ -125,15 +121,15 @@ final class GatewayState implements Publisher.Listener {
 
     /** Asks for the client ID if it has not yet, and returns whether the cluster has answered. */
     boolean pollOpening(Connection connection) {
-        if (publisher == null && connection.outbox().hasRoomForControl()) {
-            publisher = connection.open(client, twin, fenceRequest, this);
+        if (publisher == null && connection.requests.outbox.hasRoomForControl()) {
+            publisher = connection.open(client, window, fenceRequest, this);
+            publisher.onEnded = onEnded;
             publisher.requestTime(wantedTimeNs);
             openAgain();
         }
         if (publisher == null || publisher.state() == Publisher.State.OPENING) {
             return false;
         }
-        lastSequenced = publisher.lastSequenced();
         hasOpened = fenceRequest.obstacle == null;
         endOpening(fenceRequest.obstacle);
         return true;
@@ -153,22 +149,15 @@ final class GatewayState implements Publisher.Listener {
         awaitingOpen.clear();
     }
 
-    /** Takes note of late answers, and returns whether none is still to come. */
-    boolean pollOverdue(long nowNs) {
-        lastSequenced = publisher.lastSequenced();
-        publisher.resends.update(publisher, nowNs);
-        return publisher.resends.isEmpty() && !publisher.awaitsAnswer();
-    }
-
     /** Whether nothing but the connection's credit and room keeps it from taking that message. */
     boolean isReadyFor(PendingMessage pendingMessage) {
         return publisher != null
                 && publisher.isReady()
-                && (!publisher.resends.isNext(publisher) || isRetry(pendingMessage));
+                && (!window.owesNext() || window.hasEnded() || isRetry(pendingMessage));
     }
 
     boolean lacksRoomFor(PendingMessage pendingMessage, long nowNs) {
-        return publisher != null && publisher.resends.isPaused(nowNs) && !isRetry(pendingMessage);
+        return window.lacksRoom(nowNs) && !window.hasEnded() && !isRetry(pendingMessage);
     }
 
     /** Lets held callers go on before the backlog runs dry, as the gateway would lose its turn while they woke. */
@@ -185,16 +174,23 @@ final class GatewayState implements Publisher.Listener {
 
     /** It must be ready. Returns false if the message was pushed back; otherwise that is now sent, or has its outcome. */
     boolean offer(PendingMessage pendingMessage, boolean overdraws) {
-        if (twin && !sendUnsentBefore(pendingMessage, overdraws)) {
+        boolean hasNumber = pendingMessage.seq != Outcome.NO_SEQ;
+        if (publisher.state() != Publisher.State.OPEN && !(hasNumber && publisher.mayOnlyCompare())) {
+            failUnsent(pendingMessage, endReasonOr(fenceRequest.obstacle));
+            return true;
+        }
+        long seq = hasNumber ? pendingMessage.seq : window.nextSeq();
+        boolean isAhead = window.isAhead(seq);
+        view.wrap(pendingMessage.bytes);
+        if (publisher.send(seq, overdraws, pendingMessage.topic, view, 0, view.capacity())
+                != Publisher.Offer.ACCEPTED) {
             return false;
         }
-        Publisher.Offer offer = send(pendingMessage, overdraws);
-        switch (offer) {
-            case ACCEPTED, BACK_PRESSURED -> {}
-            case ENDED -> failUnsent(pendingMessage, endReasonOr(fenceRequest.obstacle));
-            case OPENING, SKIPS_AHEAD -> throw new IllegalStateException("a parcel's offer was answered with " + offer);
-        }
-        return offer != Publisher.Offer.BACK_PRESSURED;
+        pendingMessage.seq = seq;
+        pendingMessage.isSent = true;
+        pendingMessage.isAhead = isAhead;
+        unanswered.add(pendingMessage);
+        return true;
     }
 
     /**
@@ -208,51 +204,40 @@ final class GatewayState implements Publisher.Listener {
         pendingMessage.settle(seq == Outcome.NO_SEQ ? new Outcome.Refused(seq, told) : new Outcome.Unknown(seq, told));
     }
 
-    /** As {@link #failUnsent}, on the gateway worker's thread, for a gateway that may yet send later messages. */
+    /**
+     * As {@link #failUnsent}, on the gateway worker's thread, for a gateway that may yet send later messages. A twin
+     * keeps the message. Another twin may take its number, and a later one could then get in behind an unseen conflict.
+     */
     void turnAway(PendingMessage pendingMessage, String reason) {
-        if (twin && pendingMessage.seq != Outcome.NO_SEQ) {
-            unsent.add(pendingMessage.seq, pendingMessage.content());
+        if (window.twin && pendingMessage.seq != Outcome.NO_SEQ) {
+            window.keepUnsent(pendingMessage.copy());
+            if (publisher != null) {
+                publisher.attend();
+            }
         }
         failUnsent(pendingMessage, reason);
     }
 
-    /** Reports a message that was sent as unknown, and sees to it that it gets in, if no other has been promised its number. */
-    void giveUp(PendingMessage pendingMessage, String reason) {
-        // This deadline precedes the connection's, so the publisher may still hold the outcome.
-        while (!pendingMessage.isSettled() && !publisher.outcomes.isEmpty()) {
-            publisher.outcomes.reportOldest();
+    /** A message's time runs from its caller's call, so it ends before the connection's deadline for it. */
+    void timeOut(PendingMessage sent) {
+        while (!sent.isSettled()) {
+            publisher.timeOutOldest(unanswered.element().copy());
         }
-        overdue.add(this);
-        if (pendingMessage.isSettled()) {
-            return;
-        }
-        if (twin || !pendingMessage.isAhead) {
-            publisher.keep(pendingMessage.seq, pendingMessage.content());
-        }
-        pendingMessage.settle(new Outcome.Unknown(pendingMessage.seq, endReasonOr(reason)));
     }
 
     @Override
     public void onSequenced(long seq, long position, boolean duplicate) {
-        lastSequenced = publisher.lastSequenced();
         unanswered.remove().settle(new Outcome.Sequenced(seq, position, duplicate));
     }
 
     @Override
     public void onFailed(long seq, Failure failure) {
-        lastSequenced = publisher.lastSequenced();
         PendingMessage pendingMessage = unanswered.remove();
-        // A message that has timed out is past its own deadline too. The gateway worker reports it, with the cause.
-        if (failure != Failure.TIMED_OUT) {
-            boolean skipsAhead =
-                    failure == Failure.SKIPS_AHEAD || (failure == Failure.AFTER_GAP && pendingMessage.isAhead);
-            String reason = endReasonOr(skipsAhead ? publisher.whySkipsAhead(lastSequenced) : failure.reason());
-            pendingMessage.settle(
-                    failure.isRefusal() ? new Outcome.Refused(seq, reason) : new Outcome.Unknown(seq, reason));
-        }
-        if (!publisher.resends.isEmpty()) {
-            overdue.add(this);
-        }
+        boolean skipsAhead = failure == Failure.SKIPS_AHEAD || (failure == Failure.AFTER_GAP && pendingMessage.isAhead);
+        String cause = failure == Failure.TIMED_OUT ? diagnosis.explain(failure.reason()) : failure.reason();
+        String reason = endReasonOr(skipsAhead ? publisher.whySkipsAhead(lastSequenced()) : cause);
+        pendingMessage.settle(
+                failure.isRefusal() ? new Outcome.Refused(seq, reason) : new Outcome.Unknown(seq, reason));
     }
 
     /** Once the gateway has ended, that is the reason for every failure, as any other would advise a retry. */
@@ -263,39 +248,6 @@ final class GatewayState implements Publisher.Listener {
     }
 
     private boolean isRetry(PendingMessage pendingMessage) {
-        return pendingMessage.seq != Outcome.NO_SEQ && publisher.isInStream(pendingMessage.seq);
-    }
-
-    /** Returns false if one of them was pushed back. Nobody waits for their outcomes. */
-    private boolean sendUnsentBefore(PendingMessage later, boolean overdraws) {
-        for (Map.Entry<Long, Content> first;
-                publisher.state() == Publisher.State.OPEN && (first = unsent.firstBefore(later.seq)) != null; ) {
-            PendingMessage copy = new PendingMessage(
-                    this, first.getKey(), first.getValue().topic, first.getValue().bytes, false, later.calledNs);
-            if (send(copy, overdraws) != Publisher.Offer.ACCEPTED) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private Publisher.Offer send(PendingMessage pendingMessage, boolean overdraws) {
-        long seq = pendingMessage.seq == Outcome.NO_SEQ ? publisher.nextSeq() : pendingMessage.seq;
-        view.wrap(pendingMessage.bytes);
-        boolean isAhead = seq > publisher.firstUnsent();
-        Publisher.Offer offer = publisher.send(seq, overdraws, pendingMessage.topic, view, 0, view.capacity());
-        if (offer == Publisher.Offer.ENDED && pendingMessage.seq != Outcome.NO_SEQ && publisher.mayOnlyCompare()) {
-            offer = publisher.compare(seq, overdraws, pendingMessage.topic, view)
-                    ? Publisher.Offer.ACCEPTED
-                    : Publisher.Offer.BACK_PRESSURED;
-        }
-        if (offer == Publisher.Offer.ACCEPTED) {
-            pendingMessage.seq = seq;
-            pendingMessage.isSent = true;
-            pendingMessage.isAhead = isAhead;
-            unanswered.add(pendingMessage);
-            unsent.remove(seq);
-        }
-        return offer;
+        return pendingMessage.seq != Outcome.NO_SEQ && window.isInStream(pendingMessage.seq);
     }
 }

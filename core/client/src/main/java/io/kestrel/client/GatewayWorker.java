@@ -7,12 +7,13 @@ import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
@@ -47,7 +48,8 @@ final class GatewayWorker implements Worker {
     private final HandOver handOver;
     private final ConnectionDiagnosis diagnosis;
     private final GatewayOpener opener;
-    private final LiveClientIds liveIds = new LiveClientIds();
+    /** By client ID, how many gateways have not ended. An ID counts once in dividing the room. */
+    private final Map<Integer, Integer> liveIds = new ConcurrentHashMap<>();
 
     private final Queue<PendingMessage> arriving = new ConcurrentLinkedQueue<>();
     /** The gateways that have a backlog, and some whose backlog has just gone. */
@@ -56,8 +58,6 @@ final class GatewayWorker implements Worker {
     private final Queue<PendingMessage> prompt = new ArrayDeque<>();
 
     private final Queue<PendingMessage> delayed = new ArrayDeque<>();
-    /** Those with messages that were reported as unknown, and whose answers therefore come unannounced. */
-    private final Set<GatewayState> overdue = new LinkedHashSet<>();
 
     /** When the outbox last moved, or was empty. */
     private long movedNs;
@@ -108,8 +108,9 @@ final class GatewayWorker implements Worker {
 
     /** Any thread. */
     GatewayState open(int client, boolean twin, FenceRequest terms) {
-        GatewayState gatewayState = new GatewayState(client, twin, terms, overdue);
-        liveIds.add(gatewayState);
+        liveIds.merge(client, 1, Integer::sum);
+        Runnable onEnded = () -> liveIds.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1);
+        GatewayState gatewayState = new GatewayState(client, twin, terms, diagnosis, onEnded);
         var _ = opener.wishOpen(gatewayState);
         return gatewayState;
     }
@@ -218,18 +219,15 @@ final class GatewayWorker implements Worker {
         if (connection.isRefusedAPlace()) {
             turnAwayUnsent(nowNs);
         }
-        if (connection.outbox().head() > answeredTo) {
-            answeredTo = connection.outbox().head();
+        if (connection.requests.outbox.head() > answeredTo) {
+            answeredTo = connection.requests.outbox.head();
             drainingUntilNs = nowNs + timeoutNs / 2;
             movedNs = nowNs;
             jammed = false;
-        } else if (connection.outbox().isEmpty()) {
+        } else if (connection.requests.outbox.isEmpty()) {
             movedNs = nowNs;
         }
         work += expire(prompt, nowNs);
-        if (!overdue.isEmpty()) {
-            pollOverdue(nowNs);
-        }
         work += sendBacklogs(nowNs) + opener.takeRequests(nowNs) + takeArrivals(nowNs) + expire(delayed, nowNs);
         sizeRoom(nowNs);
         return work;
@@ -243,9 +241,7 @@ final class GatewayWorker implements Worker {
     @Override
     public long patienceNs() {
         long nowNs = clock.nanoTime();
-        long ownNs = overdue.isEmpty() && backlogged.isEmpty()
-                ? Long.MAX_VALUE
-                : Math.min(ResendQueue.PAUSE_NS, timeoutNs / 16);
+        long ownNs = backlogged.isEmpty() ? Long.MAX_VALUE : Math.min(SequenceWindow.PAUSE_NS, timeoutNs / 16);
         long patienceNs = Math.min(connection.patienceNs(), ownNs);
         return Math.clamp(Math.min(timeLeftNs(prompt, nowNs), timeLeftNs(delayed, nowNs)), 0, patienceNs);
     }
@@ -256,23 +252,15 @@ final class GatewayWorker implements Worker {
      */
     private void sizeRoom(long nowNs) {
         // What has overdrawn the credit waits all the same, only in the outbox.
-        long overdrawnBytes = nowNs < drainingUntilNs ? connection.overdrawnBytes() : 0;
+        long overdrawnBytes = nowNs < drainingUntilNs ? connection.requests.credit.overdrawnBytes() : 0;
         long wantedBytes = Math.min(
-                CREDITS_PER_ROOM * connection.creditBytes() - overdrawnBytes,
-                connection.outbox().roomBytes() - ROOM_BYTES);
+                CREDITS_PER_ROOM * connection.requests.credit.bytes() - overdrawnBytes,
+                connection.requests.outbox.roomBytes() - ROOM_BYTES);
         boolean isSlow = timeLeftNs(delayed, nowNs) < timeoutNs - timeoutNs / 8;
         sharedRoomBytes = Math.clamp(wantedBytes, 0, isSlow ? sharedRoomBytes : ROOM_BYTES);
         boolean awaitsCredit = answeredTo == 0 && nowNs - startedNs < Math.min(FIRST_ANSWER_NS, timeoutNs / 4);
-        int sharers = connection.creditBytes() < SMALL_CREDIT_BYTES ? countGateways() : backlogged.size();
+        int sharers = connection.requests.credit.bytes() < SMALL_CREDIT_BYTES ? liveIds.size() : backlogged.size();
         roomBytes = jammed ? ROOM_BYTES : (awaitsCredit ? 0 : sharedRoomBytes) / Math.max(1, sharers);
-    }
-
-    private int countGateways() {
-        if (connection.hasEndedPublisher) {
-            connection.hasEndedPublisher = false;
-            liveIds.removeEnded();
-        }
-        return liveIds.count();
     }
 
     private void abandon(PendingMessage pendingMessage) {
@@ -304,7 +292,7 @@ final class GatewayWorker implements Worker {
 
     private void timeOut(PendingMessage pendingMessage) {
         if (pendingMessage.isSent) {
-            pendingMessage.gatewayState.giveUp(pendingMessage, diagnosis.explain(Failure.TIMED_OUT.reason()));
+            pendingMessage.gatewayState.timeOut(pendingMessage);
         } else {
             jammed |= pendingMessage.hold != null && movedNs <= pendingMessage.calledNs;
             turnAway(pendingMessage, diagnosis.whyNotSent());
@@ -318,19 +306,6 @@ final class GatewayWorker implements Worker {
         for (GatewayState gatewayState : backlogged) {
             while (!gatewayState.backlog.isEmpty()) {
                 turnAway(gatewayState.backlog.element(), reason);
-            }
-        }
-    }
-
-    private void pollOverdue(long nowNs) {
-        for (Iterator<GatewayState> each = overdue.iterator(); each.hasNext(); ) {
-            GatewayState gatewayState = each.next();
-            if (gatewayState.pollOverdue(nowNs)) {
-                each.remove();
-            }
-            while (!gatewayState.backlog.isEmpty()
-                    && gatewayState.lacksRoomFor(gatewayState.backlog.element(), nowNs)) {
-                turnAway(gatewayState.backlog.element(), Failure.FULL.reason());
             }
         }
     }
@@ -374,6 +349,10 @@ final class GatewayWorker implements Worker {
         }
         int count = 0;
         for (GatewayState gatewayState : backlogged) {
+            while (!gatewayState.backlog.isEmpty()
+                    && gatewayState.lacksRoomFor(gatewayState.backlog.element(), nowNs)) {
+                turnAway(gatewayState.backlog.element(), Failure.FULL.reason());
+            }
             for (PendingMessage pendingMessage;
                     (pendingMessage = gatewayState.backlog.peek()) != null && gatewayState.isReadyFor(pendingMessage);
                     count++) {

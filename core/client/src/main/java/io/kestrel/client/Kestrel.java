@@ -58,7 +58,7 @@ public final class Kestrel implements AutoCloseable {
     private final Host host;
     private final MemberWatch memberWatch;
     private final List<Subscription> subscriptions = new ArrayList<>();
-    /** Twins have their own: one that lags has its messages looked up in the archive, which holds up all behind them. */
+    /** Twins have their own, as a leader ends a connection's attempt to hold a twin's later messages back. */
     private final Map<Boolean, Running> byTwinship = new HashMap<>();
 
     private final Set<Thread> owners = ConcurrentHashMap.newKeySet();
@@ -96,7 +96,7 @@ public final class Kestrel implements AutoCloseable {
     /**
      * Takes over a client ID. Any earlier gateway of it, in any process, is fenced; if a later one has it by then, this one
      * is. If the cluster cannot do that within the timeout, the gateway tries again only when it is next used. Keep and reuse
-     * the gateway, as each takes about a kilobyte until this client is closed.
+     * the gateway, as this client holds on to each until it has ended.
      */
     public Gateway gateway(int client) {
         return open(client, false, 0);

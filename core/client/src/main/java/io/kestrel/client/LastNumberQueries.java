@@ -7,7 +7,8 @@ import java.util.List;
 
 /**
  * Asks the leader, in one round trip, how far each of a connection's publishers has got. The queries go ahead of the outbox in an
- * attempt, so the first answers of that attempt are theirs.
+ * attempt, so the first answers of that attempt are theirs. Only a leader of version 8 makes them necessary, as it
+ * ends the attempt at each retry that it must look up.
  *
  * <p>A query is a repeat under a number that no client can reach, so no leader appends it or looks it up. Only the holder of the
  * client ID is answered {@link Answer#GAP}. {@link Request#ASK_HOLDER} would give a fenced publisher its successor's number, and
@@ -24,7 +25,7 @@ final class LastNumberQueries {
     /** Must be followed by a new attempt. Twins are left out, as their messages must be compared wherever they are. */
     void askFor(List<Publisher> publishers) {
         asked = publishers.stream()
-                .filter(publisher -> !publisher.twin && publisher.awaitsAnswer())
+                .filter(publisher -> !publisher.window.twin && publisher.window.awaitsAnswer())
                 .toList();
         sent = 0;
         answered = 0;
@@ -67,9 +68,10 @@ final class LastNumberQueries {
         int taken = 0;
         for (; taken < count && awaitsAnswer(); taken++, answered++) {
             if (kind == Answer.GAP) {
-                asked.get(answered).onLeaderHas(lastSeq);
+                asked.get(answered).window.onLeaderHas(lastSeq);
             }
         }
+        asked = answered == asked.size() ? List.of() : asked;
         return taken;
     }
 }

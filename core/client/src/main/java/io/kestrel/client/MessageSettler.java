@@ -5,98 +5,180 @@ import io.kestrel.client.publish.Outbox;
 import io.kestrel.log.Ring;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Request;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 
-/** Turns the leader's answer to a message into its outcome, removes the message from the outbox, and tells its publisher. */
+/**
+ * Takes the answer to the outbox's oldest request, a message. It tells the publisher's {@link SequenceWindow} what that
+ * proves, removes the request, and only then reports the outcome, as the listener may offer or throw.
+ */
 final class MessageSettler {
     private final Outbox outbox;
     private final Ring ring;
     private final Credit credit;
-    private final TwinComparisons twins;
+    private final LateAnswers lateAnswers;
 
-    /** The publishers whose {@link OutcomeQueue} holds a refusal, and some whose queue has just emptied. */
-    private final Set<Publisher> holding = new LinkedHashSet<>();
-
-    MessageSettler(Outbox outbox, Ring ring, Credit credit, TwinComparisons twins) {
+    MessageSettler(Outbox outbox, Ring ring, Credit credit, LateAnswers lateAnswers) {
         this.outbox = outbox;
         this.ring = ring;
         this.credit = credit;
-        this.twins = twins;
+        this.lateAnswers = lateAnswers;
     }
 
-    /** Takes the answer to the oldest request, which is at that place. */
-    void settle(Publisher publisher, long at, Answer kind, long value) {
+    void settle(Publisher publisher, Answer kind, long value, long nowNs) {
+        long at = outbox.first();
         long seq = Request.seq(ring, at);
-        boolean isNew = outbox.has(at, Outbox.NEW);
-        boolean reported = outbox.firstWasGivenUp() || outbox.has(at, Outbox.RESENT);
-        // Of a twin's messages, only one that was resent can meet its own copy.
-        boolean mayBeOwn = !publisher.twin || (kind == Answer.OWN_COPY && !outbox.firstWasSentOnce());
-        if (kind == Answer.LOST || publisher.precedesLoss()) {
-            publisher.end(Failure.LOST);
-        } else if (lastSeqAtMost(publisher, seq, kind, value) < publisher.lastSequenced()) {
-            publisher.onRollback();
-        }
-        boolean isEnd =
-                kind == Answer.FENCED || kind == Answer.LOST || kind == Answer.SHUT_OUT || kind == Answer.OPEN_AGAIN;
-        boolean isTurnedDown = kind == Answer.GAP || kind == Answer.FULL;
-        Failure failure = isEnd || (isTurnedDown && publisher.state() == Publisher.State.LOST)
-                ? onEnded(publisher, at, kind, value)
-                : failureOf(publisher, at, kind, value);
-        if (publisher.twin) {
-            twins.onAnswered(publisher, at, kind);
-        } else if (failure != null) {
-            onFailure(publisher, at, failure, reported);
-        }
-        if (isTurnedDown) {
-            long lastSeq = kind == Answer.GAP ? value : seq - 1;
-            publisher.onSequencedThrough(lastSeq);
-            if (publisher.twin) {
-                publisher.resends.limitAheadOf(lastSeq, publisher.uncompared);
-            }
-        }
-        boolean freesNumber =
-                !reported && (failure == Failure.FULL || failure == Failure.AFTER_GAP) && !outbox.has(at, Outbox.AHEAD);
-        if (freesNumber) {
-            publisher.outcomes.holdRefusal(seq, failure, Content.of(ring, at), outbox.firstDeadlineNs());
-            holding.add(publisher);
-        }
-        publisher.onAnswered(seq, outbox.has(at, Outbox.AHEAD), failure);
-        credit.release(Request.payloadBytes(ring, at));
-        outbox.removeFirst();
-        if (!reported && !freesNumber) {
-            publisher.outcomes.report(seq, failure, value, kind != Answer.SEQUENCED && !(isNew && mayBeOwn));
+        int flags = outbox.flags(at);
+        boolean isOwed = (flags & Outbox.RESENT) == 0 && !outbox.firstWasGivenUp() && publisher.outcomes.claimTurn();
+        if (isOwed && kind == Answer.SEQUENCED && seq > publisher.lastSequenced() && !publisher.precedesLoss()) {
+            publisher.window.onReached(seq);
+            removeFirst(publisher, seq, flags);
+            publisher.outcomes.report(seq, null, value, false);
+        } else {
+            settleUnusual(publisher, isOwed, kind, value, nowNs);
         }
         publisher.outcomes.reportDecided();
     }
 
-    /** When {@link #reportHeld} next has something to report, or {@link Long#MAX_VALUE}. */
-    long heldUntilNs() {
-        return holding.isEmpty()
-                ? Long.MAX_VALUE
-                : holding.stream()
-                        .mapToLong(publisher -> publisher.outcomes.dueNs())
-                        .min()
-                        .orElseThrow();
+    /** @param isOwed whether the request is an offer that has had no outcome */
+    private void settleUnusual(Publisher publisher, boolean isOwed, Answer kind, long value, long nowNs) {
+        long at = outbox.first();
+        long seq = Request.seq(ring, at);
+        int flags = outbox.flags(at);
+        SequenceWindow window = publisher.window;
+        Failure failure = judge(publisher, seq, flags, kind, value, nowNs);
+        boolean isUndecided = kind == Answer.LOOKING_UP && failure == null;
+        boolean freesNumber = isOwed && (failure == Failure.FULL || failure == Failure.AFTER_GAP) && !isAhead(flags);
+        boolean isKept = kind == Answer.LOOKING_UP || (failure != null && isKept(window, flags, kind, failure, isOwed));
+        boolean isLate = !isOwed && failure == null && !isUndecided;
+
+        MessageCopy copy = null;
+        if ((flags & Outbox.RESENT) != 0) {
+            copy = window.onResendAnswered(flags, !isKept);
+            isLate &= !copy.isAwaited();
+            for (OutcomeQueue.Entry outcome : copy.awaitedBy) {
+                if (!isUndecided) {
+                    outcome.decide(failure, value, isDuplicate(window, outcome.isNew, kind));
+                }
+            }
+        } else if (isKept || isLate || freesNumber) {
+            copy = isKept ? window.keep(MessageCopy.of(ring, at)) : MessageCopy.of(ring, at);
+        }
+        if (isLate) {
+            lateAnswers.add(window, copy, value);
+        } else if (isOwed && isUndecided) {
+            publisher.outcomes.awaitResend(copy, (flags & Outbox.NEW) != 0, outbox.firstDeadlineNs());
+        } else if (freesNumber) {
+            publisher.outcomes.holdRefusal(copy, failure, outbox.firstDeadlineNs());
+        }
+        if (copy != null) {
+            publisher.attend();
+        }
+        removeFirst(publisher, seq, flags);
+        if (isOwed && !isUndecided && !freesNumber) {
+            publisher.outcomes.report(seq, failure, value, isDuplicate(window, (flags & Outbox.NEW) != 0, kind));
+        }
     }
 
-    /** Reports the outcomes that can be held no longer, and returns how many. */
-    int reportHeld(long nowNs) {
-        if (holding.isEmpty()) {
-            return 0;
+    private void removeFirst(Publisher publisher, long seq, int flags) {
+        if ((flags & Outbox.UNPAID) == 0) {
+            credit.release(Request.payloadBytes(ring, outbox.first()));
         }
-        int count = 0;
-        // A listener may close the connection, which calls this again.
-        for (Publisher publisher : List.copyOf(holding)) {
-            count += publisher.outcomes.reportDue(nowNs);
+        outbox.removeFirst();
+        if (publisher.window.onRemoved(seq, flags)) {
+            publisher.outcomes.onDrained();
         }
-        holding.removeIf(publisher -> publisher.outcomes.isEmpty());
-        return count;
     }
 
-    /** Ends the publisher of the oldest request, a message, and returns what that message is told. */
-    private Failure onEnded(Publisher publisher, long at, Answer kind, long lastSeq) {
+    /** A request that was passed over is a duplicate by a late answer, or else is kept like one that is looked up. */
+    void settleSkipped(Publisher publisher, long nowNs) {
+        long position = lateAnswers.take(publisher.window, MessageCopy.of(ring, outbox.first()));
+        if (position == LateAnswers.NONE || publisher.precedesLoss() || publisher.state() == Publisher.State.LOST) {
+            settle(publisher, Answer.LOOKING_UP, 0, nowNs);
+        } else {
+            settle(publisher, Answer.DUPLICATE, position, nowNs);
+        }
+    }
+
+    /** Acts on what the answer says of the publisher, and returns the message's failure, or null if it has none. */
+    private Failure judge(Publisher publisher, long seq, int flags, Answer kind, long value, long nowNs) {
+        SequenceWindow window = publisher.window;
+        if (kind == Answer.LOST || publisher.precedesLoss()) {
+            publisher.end(Failure.LOST);
+        } else if (lastSeqAtMost(window, seq, kind, value) < window.lastSequenced()) {
+            publisher.onRollback();
+        }
+        if (kind.isPositioned()) {
+            window.onReached(seq);
+            return null;
+        }
+        return switch (kind) {
+            case LOOKING_UP -> onNotRuled(window, seq, flags, value, nowNs);
+            case EXPIRED, MISSING, CONFLICT -> onNumberTaken(publisher, seq, kind, nowNs);
+            case GAP, FULL ->
+                publisher.state() == Publisher.State.LOST
+                        ? Failure.INTERRUPTED
+                        : onTurnedDown(window, seq, flags, kind, value, nowNs);
+            case FENCED, LOST, SHUT_OUT, OPEN_AGAIN -> onEnded(publisher, seq, flags, kind, value);
+            default -> throw new IllegalStateException("a message was answered with " + kind);
+        };
+    }
+
+    /** The highest that the client's last number can have been when the leader gave that answer to that message. */
+    private static long lastSeqAtMost(SequenceWindow window, long seq, Answer kind, long value) {
+        return switch (kind) {
+            case GAP, FENCED, SHUT_OUT, OPEN_AGAIN -> value;
+            case SEQUENCED -> seq - 1;
+            // A twin is also told so if there is no room to shut it out.
+            case FULL -> window.twin ? Long.MAX_VALUE : seq - 1;
+            default -> Long.MAX_VALUE;
+        };
+    }
+
+    /** The message is being looked up, or was passed over. It has a failure only if it is not worth waiting for. */
+    private static Failure onNotRuled(SequenceWindow window, long seq, int flags, long lastSeq, long nowNs) {
+        if ((flags & Outbox.SKIPPED) == 0) {
+            // To a publisher that has ended, later numbers may be a successor's.
+            window.onLeaderHas(window.hasEnded() ? seq : lastSeq);
+            window.onNotCompared(true, nowNs);
+        }
+        if (window.isConfirmed(seq)) {
+            return Failure.NOT_COMPARED;
+        }
+        if (window.isInStream(seq) || window.hasEnded()) {
+            return null;
+        }
+        return window.twin ? window.whyStuck(nowNs) : Failure.UNSETTLED;
+    }
+
+    private static Failure onNumberTaken(Publisher publisher, long seq, Answer kind, long nowNs) {
+        publisher.window.onReached(seq);
+        if (kind == Answer.MISSING) {
+            publisher.window.onNotCompared(false, nowNs);
+            return Failure.MISSING;
+        }
+        if (kind == Answer.CONFLICT && publisher.window.twin) {
+            publisher.end(Failure.SHUT_OUT);
+        }
+        return kind == Answer.EXPIRED ? Failure.EXPIRED : publisher.precedesLoss() ? Failure.LOST : Failure.CONFLICT;
+    }
+
+    private Failure onTurnedDown(SequenceWindow window, long seq, int flags, Answer kind, long lastSeq, long nowNs) {
+        // Only then has the leader seen the one copy that there is.
+        boolean isOnlyCopy = !window.twin && (flags & Outbox.NEW) != 0 && outbox.firstWasSentOnce();
+        if (kind == Answer.FULL) {
+            window.onReached(seq - 1);
+            window.onNoRoom(nowNs);
+            return isOnlyCopy ? Failure.FULL : Failure.UNSETTLED;
+        }
+        window.onReached(lastSeq);
+        window.onGap(nowNs);
+        boolean waitsForRoom = (flags & Outbox.BEYOND_RESENDS) == 0 && window.keeps(lastSeq + 1);
+        if (isOnlyCopy) {
+            return waitsForRoom ? Failure.FULL : Failure.AFTER_GAP;
+        }
+        return isAhead(flags) && !waitsForRoom ? Failure.SKIPS_AHEAD : Failure.UNSETTLED;
+    }
+
+    private static Failure onEnded(Publisher publisher, long seq, int flags, Answer kind, long lastSeq) {
         if (publisher.state() != Publisher.State.LOST) {
             Failure why = switch (kind) {
                 case SHUT_OUT -> Failure.SHUT_OUT;
@@ -106,58 +188,29 @@ final class MessageSettler {
             publisher.end(why);
             return why;
         }
-        boolean isOnlySender = !publisher.twin && outbox.has(at, Outbox.NEW);
         // After a rollback the operator may yet put the latest folders back, and those may have the message.
-        return publisher.precedesLoss() && isOnlySender && Request.seq(ring, at) > lastSeq
-                ? Failure.LOST
-                : Failure.INTERRUPTED;
+        boolean isOnlySender = !publisher.window.twin && (flags & Outbox.NEW) != 0;
+        return publisher.precedesLoss() && isOnlySender && seq > lastSeq ? Failure.LOST : Failure.INTERRUPTED;
     }
 
-    /** The highest that the client's last number can have been when the leader gave that answer to that message. */
-    private static long lastSeqAtMost(Publisher publisher, long seq, Answer kind, long value) {
-        return switch (kind) {
-            case GAP, FENCED, SHUT_OUT, OPEN_AGAIN -> value;
-            case SEQUENCED -> seq - 1;
-            // A twin is also told so if there is no room to shut it out.
-            case FULL -> publisher.twin ? Long.MAX_VALUE : seq - 1;
-            default -> Long.MAX_VALUE;
-        };
-    }
-
-    /** What that answer proves of the oldest request, a message. Null if it is in the stream. */
-    private Failure failureOf(Publisher publisher, long at, Answer kind, long value) {
-        // Only then has the leader seen the one copy that there is.
-        boolean onlyCopy = !publisher.twin && outbox.has(at, Outbox.NEW) && outbox.firstWasSentOnce();
-        return switch (kind) {
-            case SEQUENCED, DUPLICATE, OWN_COPY -> null;
-            case EXPIRED -> Failure.EXPIRED;
-            case MISSING -> Failure.MISSING;
-            case CONFLICT -> publisher.precedesLoss() ? Failure.LOST : Failure.CONFLICT;
-            case FULL -> {
-                boolean isHeldBack = publisher.twin && Request.isRepeat(ring, at);
-                yield onlyCopy ? Failure.FULL : isHeldBack ? Failure.HELD_BACK : Failure.UNSETTLED;
-            }
-            case GAP -> {
-                boolean waitsForRoom = !outbox.has(at, Outbox.BEYOND_RESENDS) && publisher.resends.has(value + 1);
-                if (onlyCopy) {
-                    yield waitsForRoom ? Failure.FULL : Failure.AFTER_GAP;
-                }
-                yield outbox.has(at, Outbox.AHEAD) && !waitsForRoom ? Failure.SKIPS_AHEAD : Failure.UNSETTLED;
-            }
-            default -> throw new IllegalStateException("a message was answered with " + kind);
-        };
-    }
-
-    /** A lone publisher's message is kept if the caller is told that it may yet get in, unless it skips ahead. */
-    private void onFailure(Publisher publisher, long at, Failure failure, boolean reported) {
-        boolean isKept = switch (failure) {
-            case UNSETTLED -> true;
-            case FULL -> reported;
-            case AFTER_GAP -> reported && !outbox.has(at, Outbox.AHEAD);
-            default -> false;
-        };
-        if (isKept && !outbox.has(at, Outbox.RESENT)) {
-            publisher.keep(Request.seq(ring, at), Content.of(ring, at));
+    /**
+     * A twin's message is kept until it has been compared. A lone publisher's is kept if its caller is told that it may
+     * yet get in, unless it skips ahead.
+     */
+    private static boolean isKept(SequenceWindow window, int flags, Answer kind, Failure failure, boolean isOwed) {
+        if (window.twin) {
+            return kind == Answer.GAP || kind == Answer.FULL || kind == Answer.MISSING;
         }
+        return failure == Failure.UNSETTLED
+                || (!isOwed && (failure == Failure.FULL || (failure == Failure.AFTER_GAP && !isAhead(flags))));
+    }
+
+    /** A new message that is resent meets its own copy. Only the leader knows which twin's that is. */
+    private static boolean isDuplicate(SequenceWindow window, boolean isNew, Answer kind) {
+        return kind != Answer.SEQUENCED && !(isNew && (!window.twin || kind == Answer.OWN_COPY));
+    }
+
+    private static boolean isAhead(int flags) {
+        return (flags & Outbox.AHEAD) != 0;
     }
 }

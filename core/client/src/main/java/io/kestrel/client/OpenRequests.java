@@ -25,8 +25,10 @@ final class OpenRequests {
     private final NanoClock clock;
     private final Grant grant;
     private final long timeoutNs;
+    private final PublisherTable publishers;
 
-    OpenRequests(Outbox outbox, Ring ring, NanoClock clock, Grant grant, long timeoutNs) {
+    OpenRequests(Outbox outbox, Ring ring, NanoClock clock, Grant grant, long timeoutNs, PublisherTable publishers) {
+        this.publishers = publishers;
         this.outbox = outbox;
         this.ring = ring;
         this.clock = clock;
@@ -39,8 +41,8 @@ final class OpenRequests {
         long nowNs = clock.nanoTime();
         publisher.onTicket(ticket, nowNs);
         // Any positive token asks for a twin's, which the leader makes from the generation.
-        long token = publisher.twin ? 1 : publisher.token;
-        long at = outbox.add(publisher.index, 0, Open.PAYLOAD_BYTES, nowNs + timeoutNs);
+        long token = publisher.window.twin ? 1 : publisher.token;
+        long at = outbox.add(publisher.key, 0, Open.PAYLOAD_BYTES, nowNs + timeoutNs);
         Request.putHeader(ring, at, Request.OPEN, publisher.client(), ticket, token, Open.PAYLOAD_BYTES);
         publisher.opening.putTerms(ring, at, grant.isNarrow(), nowNs);
     }
@@ -69,7 +71,14 @@ final class OpenRequests {
         publisher.foundClientTableFull = kind == Answer.TABLE_FULL;
         switch (kind) {
             case RACED, HOLDER -> {}
-            case OPENED -> publisher.onOpened(value, generation);
+            case OPENED -> {
+                publisher.onOpened(value, generation);
+                // An idle publisher would otherwise never learn that it is fenced, and never be freed.
+                Publisher displaced = publishers.onOpened(publisher);
+                if (displaced != null) {
+                    displaced.onDisplaced(value);
+                }
+            }
             case FENCED -> {
                 // Nobody has an ID whose next fence is its first.
                 if (generation == 1 && publisher.opening.resumes()) {

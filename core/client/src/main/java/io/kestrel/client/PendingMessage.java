@@ -38,8 +38,8 @@ final class PendingMessage {
         return bytes.length + OVERHEAD_BYTES;
     }
 
-    Content content() {
-        return new Content(topic, bytes);
+    MessageCopy copy() {
+        return new MessageCopy(seq, topic, bytes);
     }
 
     /** Its future is the caller's, who may have cancelled it. */

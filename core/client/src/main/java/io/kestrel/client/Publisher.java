@@ -1,8 +1,6 @@
 package io.kestrel.client;
 
 import io.kestrel.client.publish.Credit;
-import io.kestrel.client.publish.OfferedNumbers;
-import io.kestrel.client.publish.Outbox;
 import io.kestrel.log.Topic;
 import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Open;
@@ -68,52 +66,37 @@ public final class Publisher {
     /** For {@link #requestTime}: withdraws the request. */
     public static final long NO_TIME = 0;
 
-    final int index;
-    final boolean twin;
+    static final int NO_KEY = -1;
+
+    final SequenceWindow window;
     final OutcomeQueue outcomes;
     final FenceRequest opening;
-    final ResendQueue resends = new ResendQueue();
-    final UncomparedMessages uncompared = new UncomparedMessages();
     final Credit.Share share = new Credit.Share();
     /** What shows the leader that this publisher holds the client ID. */
     long token;
 
-    long wantedTimeNs = NO_TIME;
-    /** As {@link #confirmThrough}. */
-    long confirmedThrough;
+    /** Names it in the outbox, while it is in the {@link PublisherTable}. */
+    int key = NO_KEY;
 
+    long wantedTimeNs = NO_TIME;
+    long openedInHistory;
     boolean foundClientTableFull;
+    boolean isAttended;
+    Runnable onEnded = () -> {};
 
     private final Connection connection;
     private final int client;
-    /** Only a twin's are noted. Its message is never refused, so a number is new to it only once. */
-    private final OfferedNumbers offered = new OfferedNumbers();
 
     private State state = State.OPENING;
     private volatile Failure endedBy;
-    private long lastSequenced;
-    private long highestOffered;
-    /** A copy of any number up to this one may still be on its way, though a leader has turned another down. */
-    private long highestUnsettled;
-
-    /** The last number that a leader has said is committed. Outcomes may be far behind it, as for a twin that lags. */
-    private long highestAtLeader;
-
-    private int unanswered;
-    /** The last of the unanswered messages that were sent ahead of {@link #firstUnsent}, or 0. */
-    private long highestAhead;
-
-    private boolean numberWasRefused;
     private boolean opensAgain;
 
-    Publisher(Connection connection, int index, int client, boolean twin, FenceRequest opening, Listener listener) {
+    Publisher(Connection connection, int client, SequenceWindow window, FenceRequest opening, Listener listener) {
         this.connection = connection;
-        this.index = index;
         this.client = client;
-        this.twin = twin;
+        this.window = window;
         this.opening = opening;
-        this.lastSequenced = opening.knownLastSeq();
-        this.outcomes = new OutcomeQueue(this, listener);
+        this.outcomes = new OutcomeQueue(window, listener);
     }
 
     public int client() {
@@ -136,12 +119,12 @@ public final class Publisher {
 
     /** Once open: the highest number known to be in the stream, an earlier process's included; 0 for a new client. */
     public long lastSequenced() {
-        return lastSequenced;
+        return window.lastSequenced();
     }
 
     /** The number that the next new message takes. */
     public long nextSeq() {
-        return resends.firstFreeFrom(firstUnsent());
+        return window.nextSeq();
     }
 
     /** Offers a new message, as number {@link #nextSeq}. */
@@ -188,19 +171,21 @@ public final class Publisher {
         if (state != State.OPEN) {
             return state == State.OPENING ? Offer.OPENING : Offer.ENDED;
         }
-        return seq > nextSeq() && !twin && isReady()
+        return !window.twin && seq > nextSeq() && isReady()
                 ? Offer.SKIPS_AHEAD
                 : send(seq, false, topic, buffer, offset, length);
     }
 
     /**
      * For a twin that reads its client's messages from the stream: says that all through that number are there, and equal to this twin's. The leader then
-     * need not compare them. Any that it would have to look up in its archive, which holds up all behind it, is dropped with {@link Failure#NOT_COMPARED}.
+     * need not compare them. Any that it would have to look up in its archive, which holds up those behind
+     * it, is dropped with {@link Failure#NOT_COMPARED}.
      */
     public void confirmThrough(long seq) {
-        confirmedThrough = Math.max(confirmedThrough, seq);
-        onLeaderHas(seq);
-        uncompared.removeThrough(seq);
+        window.confirmThrough(seq);
+        if (window.keepsAny()) {
+            attend();
+        }
     }
 
     /**
@@ -223,81 +208,41 @@ public final class Publisher {
     }
 
     /**
-     * Takes a number that skips ahead too, so that the leader rules on it.
+     * Takes a number that skips ahead too, so that the leader rules on it. If this publisher {@link #mayOnlyCompare},
+     * the leader only says whether the stream has those bytes under that number.
      *
      * @param overdraws the message needs only room in the outbox, and no credit
      */
     Offer send(long seq, boolean overdraws, long topic, DirectBuffer buffer, int offset, int length) {
-        if (state != State.OPEN) {
-            return state == State.OPENING ? Offer.OPENING : Offer.ENDED;
-        }
-        boolean waitsForResends = !isInStream(seq)
-                && ((resends.isNext(this) && !resends.isPaused(connection.nowNs()))
-                        || resends.hasOther(seq, topic, buffer, offset, length));
-        boolean isNew =
-                seq > highestOffered && (twin ? !offered.has(seq) : seq > highestUnsettled) && !resends.has(seq);
-        if (waitsForResends || !enqueue(seq, isNew ? Outbox.NEW : 0, overdraws, topic, buffer, offset, length)) {
-            return Offer.BACK_PRESSURED;
-        }
-        if (twin) {
-            offered.add(seq, lastSequenced);
-        }
-        return Offer.ACCEPTED;
+        return !outcomes.holdsOffersBack() && connection.offer(this, seq, overdraws, topic, buffer, offset, length)
+                ? Offer.ACCEPTED
+                : Offer.BACK_PRESSURED;
     }
 
-    /** Whether it has ended, but a leader would still answer {@link #compare}. */
+    /** Whether it has ended, but a leader would still compare its messages with the stream. */
     boolean mayOnlyCompare() {
         return state == State.FENCED || state == State.LOST;
     }
 
-    /** Asks whether the stream has those bytes under that number. Returns false if the question must wait. */
-    boolean compare(long seq, boolean overdraws, long topic, DirectBuffer bytes) {
-        boolean isSent = connection.enqueue(this, seq, 0, overdraws, topic, bytes, 0, bytes.capacity());
-        unanswered += isSent ? 1 : 0;
-        return isSent;
-    }
-
-    /** Returns false if the message must wait. */
-    boolean enqueue(long seq, int flags, boolean overdraws, long topic, DirectBuffer buffer, int offset, int length) {
-        boolean isAhead = seq > firstUnsent();
-        // A message that is ahead does not advance nextSeq, so no other may take its number until it is answered. Nor
-        // may a
-        // lone publisher fill the gap, as that message might then get in on being resent.
-        boolean waits = seq <= highestAhead && (isAhead || (!twin && seq == firstUnsent()));
-        int allFlags = isAhead ? flags | Outbox.AHEAD | (seq > nextSeq() ? Outbox.BEYOND_RESENDS : 0) : flags;
-        if (seq > uncompared.first()) {
-            // While the earlier message cannot be sent either, this one goes as a repeat, to learn how far the stream
-            // is.
-            waits |= isInStream(uncompared.first())
-                    || (uncompared.first() <= firstUnsent() && !resends.isPaused(connection.nowNs()));
-        }
-        if (!isReady() || waits || !connection.enqueue(this, seq, allFlags, overdraws, topic, buffer, offset, length)) {
-            return false;
-        }
-        unanswered++;
-        if (isAhead) {
-            highestAhead = seq;
-        } else {
-            highestOffered = Math.max(highestOffered, seq);
-            resends.onOffered(seq);
-        }
-        return true;
-    }
-
-    /** Sees to it that a message which was sent gets in. */
-    void keep(long seq, Content content) {
-        resends.add(seq, content);
+    /** Has the next poll send what this publisher owes, and report what it holds. */
+    void attend() {
         connection.attendTo(this);
     }
 
-    /** The number after those that are in the stream or on their way there. */
-    long firstUnsent() {
-        return highestOffered + 1;
+    /** Reports the oldest offer that has had no outcome, which is that message, before its deadline. */
+    void timeOutOldest(MessageCopy message) {
+        connection.requests.lateAnswers.add(window, message, LateAnswers.NONE);
+        attend();
+        outcomes.timeOutOldest(message.seq);
     }
 
-    /** Whether a message under that number is unanswered. A twin's are all the same, so none need keep its place. */
-    boolean isOnItsWay(long seq) {
-        return seq <= highestOffered && !twin && !isInStream(seq);
+    /** Whether it has ended, and nothing more is to be sent for it or told to it. */
+    boolean isSpent() {
+        return endedBy != null
+                && !opening.isAsking
+                && !window.awaitsAnswer()
+                && !window.keepsAny()
+                && outcomes.isEmpty();
     }
 
     /** For a {@link Gateway}, which opens only while somebody waits for it, and tries again after a refusal. */
@@ -305,7 +250,7 @@ public final class Publisher {
         opensAgain = true;
         state = state == State.REFUSED && endedBy == null ? State.OPENING : state;
         opening.deadlineNs = deadlineNs;
-        connection.attendTo(this);
+        attend();
     }
 
     boolean wantsToOpen(long nowNs) {
@@ -318,13 +263,22 @@ public final class Publisher {
 
     void onOpened(long lastSeq, int generation) {
         state = state == State.OPENING ? State.OPEN : state;
-        opening.history = history();
-        token = twin ? Open.twinToken(generation, history()) : token;
+        openedInHistory = history();
+        token = window.twin ? Open.twinToken(generation, history()) : token;
         opening.ownCode = Open.resumeCode(token);
         opening.obstacle = null;
         opening.deadlineNs = Long.MAX_VALUE;
         opening.generation = generation;
-        onSequencedThrough(lastSeq);
+        window.onReached(lastSeq);
+        attend();
+    }
+
+    /** A later opening on this connection has taken the client ID, and was told that last number. */
+    void onDisplaced(long lastSeq) {
+        if (!precedesLoss() && lastSeq < lastSequenced()) {
+            onRollback();
+        }
+        end(precedesLoss() ? Failure.LOST : Failure.FENCED);
     }
 
     /** The obstacle may pass, so a {@link Gateway} asks again when it is next used. Any other publisher ends, and can have lacked only room. */
@@ -339,7 +293,7 @@ public final class Publisher {
 
     /** Once open: whether the cluster is known to have accepted a loss since. The {@link #state} shows that only once a message is answered, or the time is asked for. */
     public boolean precedesLoss() {
-        return history() != opening.history;
+        return history() != openedInHistory;
     }
 
     /** The ID of the history in which the connection's leader is. */
@@ -351,26 +305,13 @@ public final class Publisher {
     void onRollback() {
         if (endedBy == null) {
             end(Failure.LOST);
-            connection.reportRollback(client, lastSequenced);
+            connection.reportRollback(client, lastSequenced());
         }
     }
 
     /** Whether an offer that the connection has room for would be taken, or turned down for good. */
     boolean isReady() {
-        return state == State.OPEN ? !numberWasRefused : state != State.OPENING;
-    }
-
-    boolean awaitsAnswer() {
-        return unanswered > 0;
-    }
-
-    void onLeaderHas(long lastSeq) {
-        highestAtLeader = Math.max(highestAtLeader, lastSeq);
-    }
-
-    /** Whether that is known, and so for good. */
-    boolean isInStream(long seq) {
-        return seq <= Math.max(lastSequenced, highestAtLeader);
+        return state == State.OPEN ? !window.isDraining() && !outcomes.holdsOffersBack() : state != State.OPENING;
     }
 
     /** What to say of a number that skips ahead of that one. */
@@ -384,11 +325,6 @@ public final class Publisher {
     String whyFenced() {
         String loss = ", unless it is only the record of this one that the cluster has lost";
         return Failure.FENCED.reason() + (opening.resumes() && history() != 0 ? loss : "");
-    }
-
-    void onSequencedThrough(long seq) {
-        lastSequenced = Math.max(lastSequenced, seq);
-        highestOffered = Math.max(highestOffered, seq);
     }
 
     void end(Failure why) {
@@ -408,27 +344,15 @@ public final class Publisher {
             default -> State.REFUSED;
         };
         token = Request.NO_TOKEN;
-        uncompared.removeThrough(Long.MAX_VALUE);
+        Failure untold = switch (why) {
+            case LOST -> Failure.INTERRUPTED;
+            case REVOKED, FULL -> Failure.TIMED_OUT;
+            default -> why;
+        };
+        window.end(untold, mayOnlyCompare() && why != Failure.OTHER_STREAM);
         endedBy = why;
-        connection.hasEndedPublisher = true;
+        onEnded.run();
+        attend();
         connection.onPublishersChanged();
-    }
-
-    /** After a hole in the numbers, nothing more is taken until all that followed it has been answered. */
-    void onAnswered(long seq, boolean wasAhead, Failure failure) {
-        boolean numberIsTaken = failure == null || failure.isNumberTaken();
-        if (failure == Failure.UNSETTLED) {
-            highestUnsettled = Math.max(highestUnsettled, seq);
-        }
-        if (numberIsTaken) {
-            onSequencedThrough(seq);
-        }
-        highestAhead = wasAhead && seq == highestAhead ? 0 : highestAhead;
-        numberWasRefused |= !numberIsTaken;
-        if (--unanswered == 0 && numberWasRefused) {
-            numberWasRefused = false;
-            highestOffered = lastSequenced;
-            outcomes.onAllAnswered();
-        }
     }
 }

@@ -7,16 +7,13 @@ import io.kestrel.log.Ring;
 import io.kestrel.log.Topic;
 import io.kestrel.transport.Answer;
 import io.kestrel.transport.Grant;
-import io.kestrel.transport.Handshake;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Open;
 import io.kestrel.transport.Pipe;
 import io.kestrel.transport.Request;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -26,28 +23,35 @@ import org.agrona.concurrent.UnsafeBuffer;
  * leaves the answer's meaning to {@link MessageSettler}, {@link OpenRequests} or {@link CommandRequests}.
  */
 final class RequestTracker {
+    /** How soon a publisher tries again if the outbox had no room for its opening or its resend. */
+    private static final long ATTEND_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    private static final long ATTEND_NS = ResendQueue.PAUSE_NS / 4;
+    /** A leader says again in each round trip that it is looking a retry up. */
+    private static final long LOOK_UP_NEWS_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     final Outbox outbox;
     final Credit credit;
     final CommandRequests commands;
+    final LateAnswers lateAnswers;
+    final PublisherTable publishers = new PublisherTable();
+
     private final Ring ring;
     private final Host host;
     private final Grant grant;
     private final long timeoutNs;
-    final List<Publisher> publishers = new ArrayList<>();
-    /** Those that have something to send of their own accord: a request to open, or their {@link ResendQueue}. */
-    private final Set<Publisher> attended = new LinkedHashSet<>();
+    /** Those that are to ask for their client IDs, keep messages or hold outcomes, and those that have just ended. */
+    private final List<Publisher> attended = new ArrayList<>();
 
-    private final TwinComparisons twins;
     private final MessageSettler messages;
     private final OpenRequests openings;
     private final LastNumberQueries queries = new LastNumberQueries();
-    private final LongPredicate skipIfInStream = this::skipIfInStream;
+    private final LongPredicate skips = this::skips;
+    private final UnsafeBuffer view = new UnsafeBuffer();
 
-    /** Every publisher before this index is a twin or has ended. */
-    private int firstLive;
+    private long looksUpUntilNs = Long.MIN_VALUE;
+
+    /** The time of the last poll, which the connection sets. */
+    long nowNs;
 
     RequestTracker(Host host, Grant grant, Connection.Options options, int maxPayloadBytes) {
         this.credit = new Credit(maxPayloadBytes);
@@ -56,9 +60,10 @@ final class RequestTracker {
         this.timeoutNs = Math.min(options.timeoutNs(), Long.MAX_VALUE / 4);
         this.ring = new Ring(host.memory().allocate(options.outboxBytes()));
         this.outbox = new Outbox(ring);
-        this.twins = new TwinComparisons(outbox, ring, host.clock());
-        this.messages = new MessageSettler(outbox, ring, credit, twins);
-        this.openings = new OpenRequests(outbox, ring, host.clock(), grant, timeoutNs);
+        // A copy weighs a little more than its entry, and all of the outbox may time out.
+        this.lateAnswers = new LateAnswers(2L * options.outboxBytes());
+        this.messages = new MessageSettler(outbox, ring, credit, lateAnswers);
+        this.openings = new OpenRequests(outbox, ring, host.clock(), grant, timeoutNs, publishers);
         this.commands = new CommandRequests(outbox, ring, host.clock(), grant, timeoutNs);
     }
 
@@ -69,89 +74,86 @@ final class RequestTracker {
         }
     }
 
-    boolean isEmpty() {
-        return outbox.isEmpty();
-    }
-
-    /** The client ID of the oldest publisher that has not ended. Twins do not count, as they live side by side. */
-    int firstGateway() {
-        for (; firstLive < publishers.size(); firstLive++) {
-            Publisher publisher = publishers.get(firstLive);
-            if (!publisher.twin && publisher.endedBy().isEmpty()) {
-                return publisher.client();
-            }
+    static void requireRoomForControl(Outbox outbox) {
+        if (!outbox.hasRoomForControl()) {
+            throw new KestrelException("Too much is unanswered on this connection; poll it, then try again.");
         }
-        return Handshake.NO_GATEWAY;
     }
 
-    long deadlineNs(long nowNs) {
-        return Math.min(outcomeDueNs(), attended.isEmpty() ? Long.MAX_VALUE : nowNs + ATTEND_NS);
+    /** Whether the leader has just said that it is searching its archive for a retry's first copy. */
+    boolean awaitsLookUp() {
+        return nowNs < looksUpUntilNs;
     }
 
-    Publisher open(
-            Connection connection, int client, boolean twin, FenceRequest fenceRequest, Publisher.Listener listener) {
-        requireMayPublish(grant, client);
+    long deadlineNs() {
+        long dueNs = outbox.firstWasSkipped() ? nowNs : outcomeDueNs();
+        for (int i = 0; i < attended.size(); i++) {
+            dueNs = Math.min(
+                    dueNs, Math.min(nowNs + ATTEND_NS, attended.get(i).window.dueNs(nowNs)));
+        }
+        return dueNs;
+    }
+
+    void open(Publisher publisher) {
+        requireMayPublish(grant, publisher.client());
         requireRoomForControl(outbox);
-        Publisher publisher = new Publisher(connection, publishers.size(), client, twin, fenceRequest, listener);
-        publisher.token = fenceRequest.tokenFrom(host.random().nextLong());
+        publisher.token = publisher.opening.tokenFrom(host.random().nextLong());
         publishers.add(publisher);
         openings.add(publisher, Open.NO_TICKET);
-        return publisher;
     }
 
-    /** With {@code overdraws}, only the outbox's room can keep the message out. */
-    boolean add(
-            Publisher owner,
-            long seq,
-            int flags,
-            boolean overdraws,
-            long topic,
-            DirectBuffer buffer,
-            int offset,
-            int length) {
-        long nowNs = host.clock().nanoTime();
-        int payloadBytes = Topic.bytes(topic) + length;
-        if (overdraws && payloadBytes <= outbox.roomBytes()) {
-            credit.overdraw(owner.share, payloadBytes);
-        } else if (!credit.tryAcquire(owner.share, payloadBytes, outbox.roomBytes(), nowNs)) {
-            return false;
+    /** Returns false if the message must wait. With {@code overdraws}, it needs no credit. */
+    boolean offer(
+            Publisher owner, long seq, boolean overdraws, long topic, DirectBuffer bytes, int offset, int length) {
+        SequenceWindow window = owner.window;
+        if (window.wasOffered(seq) && lateAnswers.has(window, seq, topic, bytes, offset, length)) {
+            // The retry only takes its turn among the outcomes, by when its first copy has been answered.
+            return !window.isDraining() && add(owner, seq, Outbox.SKIPPED, false, topic, bytes, offset, length) >= 0;
         }
-        long at = outbox.add(owner.index, flags, payloadBytes, nowNs + timeoutNs);
-        int type = topic == Topic.NONE ? Request.MESSAGE : Request.TOPIC_MESSAGE;
-        Request.putHeader(ring, at, type, owner.client(), seq, owner.token, payloadBytes);
-        if (topic != Topic.NONE) {
-            ring.putLong(at + Request.HEADER_BYTES, topic);
+        int flags = window.admit(seq, topic, bytes, offset, length, nowNs);
+        long at = flags == SequenceWindow.WAIT ? -1 : add(owner, seq, flags, overdraws, topic, bytes, offset, length);
+        if (at >= 0 && (flags & Outbox.SKIPPED) != 0) {
+            window.keep(MessageCopy.of(ring, at));
+            attendTo(owner);
         }
-        ring.put(at + Request.HEADER_BYTES + Topic.bytes(topic), buffer, offset, length);
-        if (owner.isOnItsWay(seq)) {
-            Request.markRepeat(ring, at);
-        } else {
-            twins.onAdded(owner, at, seq);
-        }
-        return true;
+        return at >= 0;
     }
 
     void attendTo(Publisher publisher) {
-        attended.add(publisher);
+        if (!publisher.isAttended) {
+            publisher.isAttended = true;
+            attended.add(publisher);
+        }
     }
 
-    void attend(long nowNs) {
-        if (!attended.isEmpty()) {
-            attended.removeIf(publisher -> attend(publisher, nowNs));
+    /** Lets each attended publisher send what it owes, and forgets those that have ended. */
+    void attend() {
+        if (attended.isEmpty()) {
+            return;
+        }
+        boolean isAnySpent = false;
+        for (int i = 0; i < attended.size(); i++) {
+            Publisher publisher = attended.get(i);
+            publisher.isAttended = !sendOwed(publisher);
+            isAnySpent |= publisher.isSpent();
+        }
+        attended.removeIf(publisher -> !publisher.isAttended);
+        if (isAnySpent) {
+            publishers.removeSpent();
         }
     }
 
     void onNewLeader() {
-        publishers.forEach(publisher -> publisher.opening.onNewLeader(ring));
-        publishers.forEach(Publisher::endIfTimeRequestIsLost);
+        publishers.all.forEach(publisher -> publisher.opening.onNewLeader(ring));
+        publishers.all.forEach(Publisher::endIfTimeRequestIsLost);
     }
 
-    void relaxCut(long roundTripNs, long nowNs) {
-        credit.relaxCut(outbox.isEmpty() ? 0 : waitedNs(nowNs) - roundTripNs, nowNs);
+    void relaxCut(long roundTripNs) {
+        credit.relaxCut(outbox.isEmpty() ? 0 : waitedNs() - roundTripNs, nowNs);
     }
 
     void endAll(Failure why) {
-        publishers.forEach(publisher -> publisher.end(why));
+        publishers.all.forEach(publisher -> publisher.end(why));
     }
 
     void resendAll() {
@@ -161,78 +163,65 @@ final class RequestTracker {
 
     int sendInto(Pipe pipe) {
         int count = queries.sendInto(pipe);
-        if (queries.hasUnsent()) {
-            return count;
-        }
-        do {
-            count += outbox.sendInto(pipe, skipIfInStream);
-        } while (removeSkipped());
-        return count;
+        return queries.hasUnsent()
+                ? count
+                : count + outbox.sendInto(pipe, skips, !attended.isEmpty() || awaitsLookUp());
     }
 
     /** How long the oldest request has waited, if it has been sent and the next answer is its own. */
-    long waitedNs(long nowNs) {
-        return outbox.awaitsAnswer() && !queries.awaitsAnswer()
+    long waitedNs() {
+        return outbox.awaitsAnswer() && !queries.awaitsAnswer() && !outbox.firstWasSkipped()
                 ? nowNs - (outbox.firstDeadlineNs() - timeoutNs)
                 : Long.MAX_VALUE;
     }
 
     void onAnswer(Answer kind, int count, long value) {
+        looksUpUntilNs = kind == Answer.LOOKING_UP ? nowNs + LOOK_UP_NEWS_NS : looksUpUntilNs;
         long position = value;
-        for (int i = queries.onAnswer(kind, count, value); i < count && outbox.awaitsAnswer(); i++) {
+        for (int i = queries.onAnswer(kind, count, value); i < count; i++) {
+            settleSkipped();
+            if (!outbox.awaitsAnswer()) {
+                return;
+            }
             long at = outbox.first();
             int type = Request.type(ring, at);
             if (Request.isMessage(type)) {
                 int frameBytes = Frame.bytes(Request.payloadBytes(ring, at));
-                messages.settle(publishers.get(outbox.owner(at)), at, kind, position);
+                messages.settle(ownerOf(at), kind, position, nowNs);
                 position += kind.isPositioned() ? frameBytes : 0;
             } else if (type == Request.OPEN) {
-                openings.settle(publishers.get(outbox.owner(at)), at, kind, value);
+                openings.settle(ownerOf(at), at, kind, value);
             } else {
                 commands.settle(kind, value);
             }
-            removeSkipped();
         }
     }
 
-    /** The leader is looking the oldest request up. If that is a message, it has said how far its client has got. Returns whether it is a retry. */
-    boolean onLookUp(long lastSeq) {
-        outbox.awaitLookUp();
-        boolean isRetry = false;
-        if (outbox.awaitsAnswer() && Request.isMessage(Request.type(ring, outbox.first()))) {
-            Publisher publisher = publishers.get(outbox.owner(outbox.first()));
-            long seq = Request.seq(ring, outbox.first());
-            isRetry = seq <= lastSeq;
+    /**
+     * The leader has ended the attempt at the oldest request. If that is a message, the leader has said how far its
+     * client has got. A leader of version 8 answers so in the place of {@link Answer#LOOKING_UP}.
+     */
+    void onAgain(long lastSeq) {
+        settleSkipped();
+        long at = outbox.first();
+        if (!outbox.awaitsAnswer() || !Request.isMessage(Request.type(ring, at))) {
+            outbox.startSlowly();
+        } else if (Request.seq(ring, at) <= lastSeq) {
+            SequenceWindow window = ownerOf(at).window;
             // This message's answer was lost, and so probably were other publishers'. Each would take a round trip to
             // find out.
-            if (isRetry && !publisher.twin && outbox.firstWasGivenUp() && !publisher.isInStream(seq)) {
-                queries.askFor(publishers);
+            if (!window.twin && outbox.firstWasGivenUp() && !window.isInStream(Request.seq(ring, at))) {
+                queries.askFor(publishers.all);
             }
-            publisher.onLeaderHas(lastSeq);
-            // A twin's probe has started the look-up, and need not hold up the connection until that is done.
-            if (publisher.uncompared.isStalled()
-                    && outbox.has(outbox.first(), Outbox.RESENT)
-                    && !outbox.firstWasGivenUp()) {
-                outbox.giveUp();
-            }
-        }
-        giveUpConfirmed();
-        return isRetry;
-    }
-
-    private void giveUpConfirmed() {
-        while (outbox.firstAwaited() >= 0 && isConfirmed(outbox.firstAwaited())) {
-            giveUpFirst(Failure.NOT_COMPARED);
+            looksUpUntilNs = nowNs + LOOK_UP_NEWS_NS;
+            messages.settle(ownerOf(at), Answer.LOOKING_UP, lastSeq, nowNs);
+            outbox.startSlowly();
         }
     }
 
-    private boolean isConfirmed(long at) {
-        return Request.isMessage(Request.type(ring, at))
-                && Request.seq(ring, at) <= publishers.get(outbox.owner(at)).confirmedThrough;
-    }
-
-    int expire(long nowNs) {
-        return giveUpBefore(nowNs, Failure.TIMED_OUT);
+    /** Reports what needs no answer: the requests that were passed over, and those whose time has run out. */
+    int expire() {
+        return settleSkipped() + giveUpBefore(nowNs, Failure.TIMED_OUT);
     }
 
     /** No poll follows, so it reports every outcome before it throws what a listener threw first. */
@@ -256,81 +245,123 @@ final class RequestTracker {
         }
     }
 
-    /** Returns whether the publisher has nothing more to send of its own accord. */
-    private boolean attend(Publisher publisher, long nowNs) {
+    private Publisher ownerOf(long request) {
+        return publishers.get(outbox.owner(request));
+    }
+
+    /** Returns where the request is, or -1 if the credit or the outbox has no room for it. */
+    private long add(
+            Publisher owner,
+            long seq,
+            int flags,
+            boolean overdraws,
+            long topic,
+            DirectBuffer bytes,
+            int offset,
+            int length) {
+        long addedNs = host.clock().nanoTime();
+        int payloadBytes = Topic.bytes(topic) + length;
+        boolean isUnpaid = (flags & Outbox.SKIPPED) != 0;
+        if (isUnpaid) {
+            if (payloadBytes > outbox.roomBytes()) {
+                return -1;
+            }
+        } else if (overdraws && payloadBytes <= outbox.roomBytes()) {
+            credit.overdraw(owner.share, payloadBytes);
+        } else if (!credit.tryAcquire(owner.share, payloadBytes, outbox.roomBytes(), addedNs)) {
+            return -1;
+        }
+        if (owner.window.hasEnded()) {
+            publishers.add(owner);
+            attendTo(owner);
+        }
+        long at = outbox.add(owner.key, flags | (isUnpaid ? Outbox.UNPAID : 0), payloadBytes, addedNs + timeoutNs);
+        int type = topic == Topic.NONE ? Request.MESSAGE : Request.TOPIC_MESSAGE;
+        Request.putHeader(ring, at, type, owner.client(), seq, owner.token, payloadBytes);
+        if (topic != Topic.NONE) {
+            ring.putLong(at + Request.HEADER_BYTES, topic);
+        }
+        ring.put(at + Request.HEADER_BYTES + Topic.bytes(topic), bytes, offset, length);
+        if ((flags & Outbox.REPEAT) != 0) {
+            Request.markRepeat(ring, at);
+        }
+        owner.window.onAdded(seq, flags);
+        return at;
+    }
+
+    /** Returns whether the publisher needs no further attention. */
+    private boolean sendOwed(Publisher publisher) {
+        SequenceWindow window = publisher.window;
         if (!publisher.opening.isAsking && publisher.wantsToOpen(nowNs)) {
             if (!outbox.hasRoomForControl()) {
                 return false;
             }
             openings.add(publisher, Open.NO_TICKET);
         }
-        publisher.resends.update(publisher, nowNs);
-        for (Map.Entry<Long, Content> due; (due = nextResend(publisher, nowNs)) != null; ) {
-            UnsafeBuffer bytes = new UnsafeBuffer(due.getValue().bytes);
-            if (!publisher.enqueue(
-                    due.getKey(), Outbox.RESENT, true, due.getValue().topic, bytes, 0, bytes.capacity())) {
+        if (publisher.state() != Publisher.State.OPEN && !window.hasEnded()) {
+            return true;
+        }
+        for (MessageCopy copy; (copy = window.due(nowNs)) != null; ) {
+            int flags = window.flagsToResend(copy);
+            view.wrap(copy.bytes);
+            if (add(publisher, copy.seq, flags, window.isProbing(), copy.topic, view, 0, copy.bytes.length) < 0) {
                 break;
             }
+            window.onResent(copy, flags);
         }
-        return publisher.resends.isEmpty() && publisher.uncompared.isEmpty();
-    }
-
-    private static Map.Entry<Long, Content> nextResend(Publisher publisher, long nowNs) {
-        Map.Entry<Long, Content> forComparison = publisher.uncompared.due(publisher, nowNs);
-        return forComparison != null ? forComparison : publisher.resends.due(publisher, nowNs);
+        return window.hasEnded() ? publisher.isSpent() : !window.keepsAny() && publisher.outcomes.isEmpty();
     }
 
     /**
-     * A message that has timed out is not sent if its number is in the stream, as nobody waits for its answer. Sending it would
-     * hold up all behind it for a look-up in the archive, which may be why it timed out. A twin's must still be compared,
-     * so that one goes to the back of the queue.
+     * Whether to pass a request over. One that has timed out, or that its twin has confirmed, is not worth a look-up.
+     * One that would pass an uncompared message of its twin is kept instead, at once, so that none passes it in turn.
      */
-    private boolean skipIfInStream(long at) {
+    private boolean skips(long at) {
         if (!Request.isMessage(Request.type(ring, at))) {
             return false;
         }
-        Publisher publisher = publishers.get(outbox.owner(at));
-        boolean skips = publisher.isInStream(Request.seq(ring, at));
-        if (skips && publisher.twin && !isConfirmed(at)) {
-            twins.keepForComparison(publisher, at);
-            publisher.uncompared.onStalled(host.clock().nanoTime());
+        SequenceWindow window = ownerOf(at).window;
+        long seq = Request.seq(ring, at);
+        if (window.wouldPassKept(seq)) {
+            window.keep(MessageCopy.of(ring, at));
+            return true;
         }
-        return skips;
+        boolean isUnawaited = outbox.wasGivenUp(at) && !window.twin && !window.hasEnded();
+        return window.isConfirmed(seq) ? awaitsLookUp() : isUnawaited && window.isInStream(seq);
     }
 
-    private boolean removeSkipped() {
-        boolean any = false;
-        for (; outbox.firstWasSkipped(); any = true) {
-            long at = outbox.first();
-            publishers.get(outbox.owner(at)).onAnswered(Request.seq(ring, at), outbox.has(at, Outbox.AHEAD), null);
-            credit.release(Request.payloadBytes(ring, at));
-            outbox.removeFirst();
-        }
-        return any;
-    }
-
-    static void requireRoomForControl(Outbox outbox) {
-        if (!outbox.hasRoomForControl()) {
-            throw new KestrelException("Too much is unanswered on this connection; poll it, then try again.");
-        }
-    }
-
-    private long outcomeDueNs() {
-        return Math.min(outbox.deadlineNs(), messages.heldUntilNs());
-    }
-
-    private int giveUpBefore(long nowNs, Failure failure) {
-        int count = messages.reportHeld(nowNs);
-        for (; outbox.deadlineNs() <= nowNs; count++) {
-            giveUpFirst(failure);
+    private int settleSkipped() {
+        int count = 0;
+        for (; outbox.firstWasSkipped(); count++) {
+            messages.settleSkipped(ownerOf(outbox.first()), nowNs);
         }
         return count;
     }
 
-    private void giveUpFirst(Failure failure) {
-        long at = outbox.giveUp();
-        if (Request.isMessage(Request.type(ring, at)) && !outbox.has(at, Outbox.RESENT)) {
-            publishers.get(outbox.owner(at)).outcomes.report(Request.seq(ring, at), failure, 0, false);
+    private long outcomeDueNs() {
+        long dueNs = outbox.deadlineNs();
+        for (int i = 0; i < attended.size(); i++) {
+            dueNs = Math.min(dueNs, attended.get(i).outcomes.dueNs());
         }
+        return dueNs;
+    }
+
+    /** A listener may close the connection, which calls this again. */
+    private int giveUpBefore(long untilNs, Failure failure) {
+        int count = 0;
+        for (int i = 0; i < attended.size(); i++) {
+            count += attended.get(i).outcomes.reportDue(untilNs, failure);
+        }
+        for (; outbox.deadlineNs() <= untilNs; count++) {
+            long at = outbox.giveUp();
+            boolean isOffer = Request.isMessage(Request.type(ring, at)) && (outbox.flags(at) & Outbox.RESENT) == 0;
+            if (isOffer && ownerOf(at).outcomes.claimTurn()) {
+                if (failure == Failure.TIMED_OUT) {
+                    lateAnswers.add(ownerOf(at).window, MessageCopy.of(ring, at), LateAnswers.NONE);
+                }
+                ownerOf(at).outcomes.report(Request.seq(ring, at), failure, 0, false);
+            }
+        }
+        return count;
     }
 }

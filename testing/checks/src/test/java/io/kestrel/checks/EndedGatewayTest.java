@@ -8,6 +8,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.client.Publisher;
 import io.kestrel.sim.world.Machine;
+import java.lang.ref.WeakReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +91,20 @@ class EndedGatewayTest {
         rig.world.runFor(10 * SECOND);
 
         assertThat(sender.publisher.endedBy()).contains(Failure.REVOKED);
+    }
+
+    @Test
+    void idlePublisherThatItsOwnConnectionHasReplacedEndsAndIsFreed() {
+        Sender sender = new Sender(rig, rig.outside, 2).awaitOpen();
+        WeakReference<Publisher> second = new WeakReference<>(sender.connection.publisher(2, sender));
+        Publisher third = sender.connection.publisher(2, sender);
+        rig.await("the third is open", () -> third.state() == Publisher.State.OPEN);
+        rig.world.runFor(SECOND);
+
+        System.gc();
+
+        assertThat(sender.publisher.endedBy()).contains(Failure.FENCED);
+        assertThat(second.get()).isNull();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.kestrel.checks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Failure;
+import io.kestrel.client.Outcome;
 import io.kestrel.client.PlainClient.Caller;
 import io.kestrel.client.Publisher;
 import io.kestrel.client.status.NodeState;
@@ -10,13 +11,14 @@ import io.kestrel.log.Counter;
 import io.kestrel.sim.world.World;
 import io.kestrel.transport.Address;
 import io.kestrel.transport.Grant;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A retry whose first copy has left memory is looked up in the archive, and its connection waits for that. */
+/** A retry whose first copy has left memory is looked up in the archive, and only its own publisher waits. */
 class OldRetryTest {
     private static final int MESSAGES = 300;
 
@@ -29,7 +31,7 @@ class OldRetryTest {
     }
 
     @Test
-    void retryThatCannotBeLookedUpDoesNotBlameTheMajorityAndNorDoesTheMessageBehindIt() {
+    void retryThatCannotBeLookedUpDoesNotBlameTheMajorityAndTheMessageBehindItGetsIn() {
         Desk desk = new Desk(rig, World.SECOND);
         Caller gateway = desk.awaitOpen(desk.client.gateway(1));
         holdArchiveReaders(3600 * World.SECOND);
@@ -37,12 +39,64 @@ class OldRetryTest {
         gateway.publish(1, Desk.message("old"));
         desk.publish(gateway, "new");
 
-        assertThat(gateway.outcomes)
-                .allSatisfy(outcome -> assertThat(outcome.join())
-                        .asString()
-                        .contains("archive")
-                        .doesNotContain("majority"));
+        assertThat(gateway.outcomes.getFirst().join())
+                .asString()
+                .contains("archive")
+                .doesNotContain("majority");
+        assertThat(gateway.outcomes.getLast().join()).isInstanceOf(Outcome.Sequenced.class);
         assertThat(desk.cutOff().publish(gateway, "cut off")).asString().contains("majority");
+    }
+
+    @Test
+    void otherClientIdOnTheConnectionDoesNotWaitForALookUp() {
+        Desk desk = new Desk(rig, 5 * World.SECOND);
+        Caller retrying = desk.awaitOpen(desk.client.gateway(1));
+        Caller neighbour = desk.awaitOpen(desk.client.gateway(2));
+        holdArchiveReaders(World.SECOND);
+
+        retrying.publish(1, new byte[Sender.PAYLOAD_BYTES]);
+        retrying.publish(Desk.message("new"));
+        for (int i = 0; i < 100; i++) {
+            long startNs = rig.world.nowNs();
+            assertThat(desk.publish(neighbour, "order")).isInstanceOf(Outcome.Sequenced.class);
+            assertThat(rig.world.nowNs() - startNs).isLessThan(8 * World.MS);
+        }
+
+        assertThat(retrying.lastSequenced()).isEqualTo(MESSAGES + 1);
+        assertThat(retrying.outcomes).noneMatch(CompletableFuture::isDone);
+        assertThat(desk.awaitLast(retrying)).isInstanceOf(Outcome.Sequenced.class);
+        assertThat(retrying.outcomes.getFirst())
+                .isCompletedWithValue(new Outcome.Sequenced(1, sender.positions.get(1L), true));
+    }
+
+    @Test
+    void fencedGatewayHasItsOldRetriesLookedUp() {
+        Desk desk = new Desk(rig, 5 * World.SECOND);
+        Caller fenced = desk.awaitOpen(desk.client.gateway(1));
+        new Sender(rig, rig.outside, 1).awaitOpen().publish(10);
+        holdArchiveReaders(World.SECOND);
+        desk.publish(fenced, "new");
+
+        fenced.publish(1, new byte[Sender.PAYLOAD_BYTES]);
+
+        assertThat(desk.awaitLast(fenced)).isEqualTo(new Outcome.Sequenced(1, sender.positions.get(1L), true));
+        assertThat(desk.publish(fenced, 2, "other")).isInstanceOf(Outcome.Refused.class);
+        assertThat(fenced.lastSequenced()).isEqualTo(MESSAGES);
+    }
+
+    @Test
+    void closingReportsARetryThatIsBeingLookedUpAndThenTheTrueOutcomeBehindIt() {
+        holdArchiveReaders(3600 * World.SECOND);
+        retry(1);
+        assertThat(sender.offer()).isTrue();
+        rig.world.runFor(100 * World.MS);
+        assertThat(sender.positions).hasSize(MESSAGES);
+
+        sender.program.execute(sender.connection::close);
+        rig.world.runFor(World.MS);
+
+        assertThat(sender.failures).containsExactly(Failure.CLOSED);
+        assertThat(sender.positions).hasSize(MESSAGES + 1);
     }
 
     @Test

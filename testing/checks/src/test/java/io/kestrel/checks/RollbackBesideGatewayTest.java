@@ -105,6 +105,18 @@ class RollbackBesideGatewayTest extends LossScenario {
     }
 
     @Test
+    void idleGatewayLearnsOfItsLossFromTheOpeningThatReplacesIt() {
+        Caller idle = publishThrough(client.gateway(CLIENT), 10);
+        takeSnapshots();
+        publishThrough(idle, 20);
+        rollBack();
+
+        publishThrough(client.gateway(CLIENT), 11);
+
+        assertEndedLoudly(idle, 20);
+    }
+
+    @Test
     void resumptionFromBeforeAnAcceptedLossFencesNobodyAndRaisesNoAlert() {
         Holder saved = publishThrough(client.gateway(CLIENT), 1).holder();
         acceptTheLossOfEveryDisk();

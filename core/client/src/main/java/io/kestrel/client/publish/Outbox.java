@@ -23,7 +23,14 @@ public final class Outbox {
     /** A flag, with {@link #AHEAD}: nor is the number before it that of a message which is to be resent. */
     public static final int BEYOND_RESENDS = 8;
 
-    private static final int SKIPPED = 16;
+    /** A flag: the request is passed over, so that no answer to it will come. */
+    public static final int SKIPPED = 16;
+
+    /** A flag: the message was never meant to be sent, and has taken no credit. */
+    public static final int UNPAID = 32;
+
+    /** A flag: the leader may only compare the message, as {@link Request#markRepeat} says. */
+    public static final int REPEAT = 64;
 
     /** Messages leave this much free, so that what must follow an answer always fits. */
     private static final int RESERVE_BYTES = 2 * entryBytes(Open.PAYLOAD_BYTES);
@@ -39,7 +46,7 @@ public final class Outbox {
     /** Entries before this have been reported as unknown. */
     private long givenUp;
 
-    /** The entry that the leader last had to look up, or -1. The leader ignores all that is sent behind such an entry. */
+    /** The entry that followed the last one for whose look-up a leader ended the attempt, or -1. */
     private long lookedUp = -1;
 
     public Outbox(Ring ring) {
@@ -92,15 +99,17 @@ public final class Outbox {
     /**
      * Writes as many unsent requests as the pipe takes, and returns how many.
      *
-     * @param isNeedless is asked of each request that has been given up, before any later one is written; once true of one, it must stay so
+     * @param skips is asked of each request that has been given up, or of each if {@code asksAll}, before any later one
+     *     is written. A request that is skipped once stays so.
      */
-    public int sendInto(Pipe pipe, LongPredicate isNeedless) {
+    public int sendInto(Pipe pipe, LongPredicate skips, boolean asksAll) {
         int count = 0;
         long end = sendableEnd();
         for (int room = pipe.writable(); sent < end; count++) {
             int bytes = requestBytes(sent);
-            if (sent < givenUp && isNeedless.test(sent + ENTRY_HEADER_BYTES)) {
-                ring.putInt(sent + FLAGS, ring.getInt(sent + FLAGS) | SKIPPED);
+            int flags = ring.getInt(sent + FLAGS);
+            if ((flags & SKIPPED) != 0 || ((asksAll || sent < givenUp) && skips.test(sent + ENTRY_HEADER_BYTES))) {
+                ring.putInt(sent + FLAGS, flags | SKIPPED);
             } else if (bytes <= room) {
                 pipe.out().put(pipe.written(), ring, sent + ENTRY_HEADER_BYTES, bytes);
                 pipe.write(bytes);
@@ -113,7 +122,10 @@ public final class Outbox {
         return count;
     }
 
-    /** Any request that is sent again may need the next look-up. So no more is put at risk than has been settled since the last. */
+    /**
+     * Slow start. A leader of version 8 drops all that follows a retry which it must look up, and any request that is
+     * resent may be one. So the window restarts at one request, and doubles in each round trip.
+     */
     private long sendableEnd() {
         boolean mayNeedLookUp = head == lookedUp || (lookedUp >= 0 && head < sentBefore);
         return mayNeedLookUp ? Math.min(tail, head + 1 + (head - lookedUp)) : tail;
@@ -124,14 +136,13 @@ public final class Outbox {
         sent = head;
     }
 
-    /** Until the oldest request has been answered, it is sent alone. What is resent behind it then doubles with each round trip. */
-    public void awaitLookUp() {
+    public void startSlowly() {
         lookedUp = isEmpty() ? -1 : head;
     }
 
     /** Whether the oldest request was passed over, so that no answer to it will come. */
     public boolean firstWasSkipped() {
-        return head < sent && has(first(), SKIPPED);
+        return head < sent && (flags(first()) & SKIPPED) != 0;
     }
 
     /** The oldest request. */
@@ -139,18 +150,12 @@ public final class Outbox {
         return head + ENTRY_HEADER_BYTES;
     }
 
-    /** The request after that one, or -1 if it is the newest. */
-    public long after(long request) {
-        long entry = request + requestBytes(request - ENTRY_HEADER_BYTES);
-        return entry == tail ? -1 : entry + ENTRY_HEADER_BYTES;
-    }
-
     public int owner(long request) {
         return ring.getInt(request - ENTRY_HEADER_BYTES + OWNER);
     }
 
-    public boolean has(long request, int flag) {
-        return (ring.getInt(request - ENTRY_HEADER_BYTES + FLAGS) & flag) != 0;
+    public int flags(long request) {
+        return ring.getInt(request - ENTRY_HEADER_BYTES + FLAGS);
     }
 
     public long firstDeadlineNs() {
@@ -165,6 +170,10 @@ public final class Outbox {
         return head < givenUp;
     }
 
+    public boolean wasGivenUp(long request) {
+        return request - ENTRY_HEADER_BYTES < givenUp;
+    }
+
     public void removeFirst() {
         head += ENTRY_HEADER_BYTES + requestBytes(head);
         givenUp = Math.max(givenUp, head);
@@ -175,12 +184,7 @@ public final class Outbox {
         return givenUp == tail ? Long.MAX_VALUE : ring.getLong(givenUp + DEADLINE);
     }
 
-    /** The oldest request that has not been given up, or -1. */
-    public long firstAwaited() {
-        return givenUp == tail ? -1 : givenUp + ENTRY_HEADER_BYTES;
-    }
-
-    /** Marks that request as reported, and returns it. It is still sent, unless that is needless. */
+    /** Gives up the oldest request that is still awaited, and returns it. It is still sent, unless it is skipped. */
     public long giveUp() {
         long request = givenUp + ENTRY_HEADER_BYTES;
         givenUp = request + requestBytes(givenUp);
