@@ -59,6 +59,21 @@ class WriteTopicsIT {
         }
     }
 
+    /** A backup's manifest has no room for the limit, so no restore could check that key's signature. */
+    @Test
+    void limitedWriterIsToldThatItCanNeitherTakeABackupNorVerify() {
+        try (ProcessCluster cluster = ProcessCluster.started(3)) {
+            Path key = cluster.addKey("desk", "--role=publish-subscribe", "--client=600", "--read=all", "--write=own");
+            Path backup = cluster.folder.resolve("backup");
+            cluster.publish(1, "order\n");
+
+            cluster.run("backup", "--key", key, "--to", backup).failsWith(1, "--role subscribe");
+            cluster.run("verify", "--key", key).failsWith(1, "--role subscribe");
+
+            assertThat(backup.resolve("manifest")).doesNotExist();
+        }
+    }
+
     @Test
     void widerRightsAreAskedForAndListed() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {

@@ -2,6 +2,7 @@ package io.kestrel.server.integrity;
 
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.client.Cluster;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.feed.SourceDiagnosis;
 import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.log.MemberList;
@@ -56,6 +57,11 @@ public final class ArchiveStatusClient {
 
     public ArchiveStatusClient(
             Host host, Network network, MemberDirectory directory, Key key, Consumer<ArchiveStatus> listener) {
+        // Neither a query nor a backup's manifest names that limit, so nobody could derive such a key's secret.
+        if (key.grant().writeLimit().isLimited()) {
+            throw new KestrelException("A key whose topics are limited by --write cannot verify or back up the stream;"
+                    + " make one for that with `kestrel key add --role subscribe`.");
+        }
         Cluster cluster = directory.cluster();
         this.directory = directory;
         this.key = key;
