@@ -37,6 +37,7 @@ class ArchiveIT {
     Path cold;
 
     @Test
+    @AsInProduction
     void streamCrossesS3AndDiskWithNoSeamThroughAnOutageAFailOverAndAWipedNode() throws IOException {
         try (S3Proxy s3 = new S3Proxy(cold);
                 ProcessCluster cluster = ProcessCluster.started(3, s3.settings(SMALL_DISK))) {

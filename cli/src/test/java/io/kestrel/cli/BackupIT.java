@@ -25,6 +25,7 @@ class BackupIT {
     Path folder;
 
     @Test
+    @AsInProduction
     void backupAndRestoreThatAreKilledUnderLoadKeepWhatClientsWereTold() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3);
                 Kestrel kestrel = cluster.connect(Via.UDP)) {
@@ -85,6 +86,7 @@ class BackupIT {
     }
 
     @Test
+    @AsInProduction
     void dayThatIsSealedWhileTheUploaderDiesIsRestoredFromTheBucketAlone() throws IOException {
         try (S3Proxy s3 = new S3Proxy(folder);
                 ProcessCluster cluster = ProcessCluster.started(3, s3.settings());

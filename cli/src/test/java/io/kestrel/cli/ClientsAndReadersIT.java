@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 /** {@code clients} and {@code readers} against real processes. */
 class ClientsAndReadersIT {
     @Test
+    @AsInProduction
     void readersThatHangAreNamedFirstOnSharedMemoryAndBehindAnUnlistedRelay() throws Exception {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             String parent = "127.0.0.1:" + ProcessCluster.freePorts(1);

@@ -35,6 +35,7 @@ class CopiedFolderIT {
 
     /** The old bytes go back into the same files, beside the present anchor, so nothing marks a folder as a copy. */
     @Test
+    @AsInProduction
     void subscriberRevealsARollbackThatTheFoldersDoNotShow() throws Exception {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             cluster.publish(1, "kept\n");

@@ -31,6 +31,11 @@ public final class CoreSharing implements BeforeAllCallback, BeforeEachCallback,
         }
     }
 
+    /** For a program that is started without the launcher. */
+    static String compilerFlag() {
+        return "-XX:TieredStopAtLevel=" + (Boolean.TRUE.equals(IS_THRIFTY.get()) ? 1 : 4);
+    }
+
     static List<String> withPriority(List<String> command) {
         return Boolean.TRUE.equals(IS_THRIFTY.get())
                 ? Stream.concat(YIELDING.stream(), command.stream()).toList()
@@ -39,7 +44,8 @@ public final class CoreSharing implements BeforeAllCallback, BeforeEachCallback,
 
     @Override
     public void beforeAll(ExtensionContext context) {
-        IS_THRIFTY.set(!AnnotationSupport.isAnnotated(context.getRequiredTestClass(), AsInProduction.class));
+        IS_THRIFTY.set(!AnnotationSupport.isAnnotated(context.getRequiredTestClass(), AsInProduction.class)
+                && !AnnotationSupport.isAnnotated(context.getTestMethod(), AsInProduction.class));
     }
 
     @Override

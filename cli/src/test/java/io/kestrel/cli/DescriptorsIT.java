@@ -75,6 +75,7 @@ class DescriptorsIT {
     }
 
     @Test
+    @AsInProduction
     void restartedNodeWithTooFewDescriptorsToWarmUpGivesThatUpAndServes() {
         try (ProcessCluster cluster = ProcessCluster.started(3, "spin=10us")) {
             int id = (cluster.leader() + 1) % 3;

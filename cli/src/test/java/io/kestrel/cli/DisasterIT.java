@@ -36,6 +36,7 @@ class DisasterIT {
     Path cold;
 
     @Test
+    @AsInProduction
     void majorityOfEmptyDisksWaitsForTheOperatorAndThenNobodyIsMisled() throws IOException, InterruptedException {
         try (ProcessCluster cluster = ProcessCluster.started(3);
                 Kestrel kestrel = cluster.connect(Via.AUTO)) {
@@ -123,6 +124,7 @@ class DisasterIT {
     }
 
     @Test
+    @AsInProduction
     void coldTierAloneIsEnoughToGoOnFromButNotToFormatOver() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3, "cold_store=" + cold, SMALL_DISK)) {
             List<JsonNode> acks = publish(cluster, 1, 14);
@@ -192,6 +194,7 @@ class DisasterIT {
 
     /** Nothing is committed in the new history until another node has copied the stream, which takes most of a minute at this rate. */
     @Test
+    @AsInProduction
     void whileTheOthersCopyTheOneFolderStatusSaysToWaitAndTheFlagMayBeTakenOut() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3, "election_timeout=500ms", "replay_per_second=1MiB")) {
             publish(cluster, 1, 14);

@@ -50,6 +50,7 @@ class ExamplesIT {
     }
 
     @Test
+    @AsInProduction
     void pythonPublisherSettlesItsMessageAfterAnOutageInWhichItsLoginWasRejected() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             try (Run writer = pythonPublisher(cluster)) {
@@ -88,6 +89,7 @@ class ExamplesIT {
     }
 
     @Test
+    @AsInProduction
     void engineThatStartsWhileItsResultsClusterIsAwayPublishesOnceThatIsBack()
             throws IOException, InterruptedException {
         try (ProcessCluster orders = ProcessCluster.started(3);
@@ -127,6 +129,7 @@ class ExamplesIT {
 
     /** One engine's book starts with an offer that the other's lacks. They agree on the low bids, and differ from the first high one on. An order that rests has two results, and one that trades has three. */
     @Test
+    @AsInProduction
     void ofTwoEnginesThatDifferOneStopsAndTheOtherCarriesOn() throws IOException {
         try (ProcessCluster orders = ProcessCluster.started(3);
                 ProcessCluster results = ProcessCluster.started(3)) {

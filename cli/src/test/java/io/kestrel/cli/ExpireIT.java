@@ -106,6 +106,7 @@ class ExpireIT {
     }
 
     @Test
+    @AsInProduction
     void timeForWhichEveryProcessWasStoppedCounts() throws InterruptedException {
         Duration retention = Duration.ofSeconds(20);
         try (ProcessCluster cluster = ProcessCluster.started(3, "retention=20s")) {
@@ -124,6 +125,7 @@ class ExpireIT {
     }
 
     @Test
+    @AsInProduction
     void rollingRestartWarnsOfNoClockAndMessagesExpireNoSoonerThanTheRetention() {
         try (ProcessCluster cluster = ProcessCluster.started(3, "retention=20s")) {
             long startNs = System.nanoTime();

@@ -139,6 +139,7 @@ class FixGatewayIT extends FixVenue {
     }
 
     @Test
+    @AsInProduction
     void nothingIsLostOrDoubledWhenBothLeadersAndTheGatewayDieUnderLoad() {
         int each = 250;
         List<Integer> ordersLeader = List.of(orders.leader());
@@ -194,6 +195,7 @@ class FixGatewayIT extends FixVenue {
     }
 
     @Test
+    @AsInProduction
     void orderWaitsOutTheLossOfAMajorityAndIsThenEnteredOnce() {
         int leader = orders.leader();
         List<Integer> followers =
@@ -209,6 +211,7 @@ class FixGatewayIT extends FixVenue {
     }
 
     @Test
+    @AsInProduction
     void ordersThatWaitForAMajorityWhenTheGatewayDiesAreEnteredOnceAfterItsRestart() {
         orders.kill(orders.ids());
         alice.send(limit("a1", SELL, "100", "10")).send(limit("a2", SELL, "100", "10"));
@@ -286,6 +289,7 @@ class FixGatewayIT extends FixVenue {
     }
 
     @Test
+    @AsInProduction
     void outageLongerThanTheHeartbeatEntersEachOrderOnceAndLeavesAnIdleSessionAlone() throws IOException {
         for (Broker broker : List.of(alice, bob)) {
             broker.send(limit("first", SELL, "100", "1")).expect("150=0");

@@ -253,6 +253,7 @@ class FixSessionIT extends FixVenue {
     }
 
     @Test
+    @AsInProduction
     void cancellationAtTheCloseIsReportedOnceOnTheNextDay() throws IOException {
         Instant close = Instant.now().plusSeconds(20);
         Instant opening = close.plusSeconds(5);
@@ -269,6 +270,7 @@ class FixSessionIT extends FixVenue {
     }
 
     @Test
+    @AsInProduction
     void gatewayThatStartsOnANewDayRepeatsOnlyWhatWasNeverConfirmedAndFlagsIt() throws IOException {
         restartWith(hoursFrom(Instant.now().minusSeconds(600)));
         RawFixConnection today = connect().send(RESET, order(2, "a1"));
@@ -293,6 +295,7 @@ class FixSessionIT extends FixVenue {
     }
 
     @Test
+    @AsInProduction
     void initiatorThatLogsOutUnderLoadGetsEachReportOnceThoughEachLogoutResetsTheStore() throws Exception {
         bob.trader.close();
         restartWith("NonStopSession=Y\nResetOnLogout=Y");
@@ -370,6 +373,7 @@ class FixSessionIT extends FixVenue {
     }
 
     @Test
+    @AsInProduction
     void sessionThatResetsItselfEntersAllThatItReadDuringAnOutage() throws IOException {
         restartWith("NonStopSession=Y\nResetOnLogon=Y");
         RawFixConnection connection = connect().send(RESET);

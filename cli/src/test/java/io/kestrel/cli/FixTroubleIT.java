@@ -22,6 +22,7 @@ import quickfix.SystemTime;
 import quickfix.SystemTimeSource;
 
 /** Trouble on the FIX gateway's host, and at a counterparty. ALICE is played over a bare socket. */
+@AsInProduction
 class FixTroubleIT extends FixVenue {
     private static final String RESET = "35=A 34=1 49=ALICE 98=0 108=30 554=alice-example 141=Y";
     private static final String OFFER = "35=D 34=2 49=ALICE 11=a1 55=KES 54=2 38=1 40=2 44=100 60=20270101-00:00:00";

@@ -175,7 +175,7 @@ abstract class FixVenue {
         ProcessBuilder java = new ProcessBuilder(
                 System.getProperty("java.home") + "/bin/java",
                 "-Xmx256m",
-                "-XX:TieredStopAtLevel=1",
+                CoreSharing.compilerFlag(),
                 "@examples/java.args",
                 "@examples/fix.args",
                 main.getName(),

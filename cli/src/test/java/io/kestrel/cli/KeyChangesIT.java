@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 /** The procedures of docs/runbook.md#change-the-nodes-key, with real processes under load. */
 class KeyChangesIT {
     @Test
+    @AsInProduction
     void capWorksAtOnceAndHoldsUnderALeaderThatWasDownWhenItWasSet() {
         try (ProcessCluster cluster = ProcessCluster.started(3);
                 Kestrel kestrel = cluster.connect(Via.UDP)) {
@@ -58,6 +59,7 @@ class KeyChangesIT {
     }
 
     @Test
+    @AsInProduction
     void nodesKeyChangesUnderLoadWhileOneNodeIsDownAndTheOldKeysThenOpenNothing() throws IOException {
         Path store = ProcessCluster.temporaryFolder();
         try (ProcessCluster cluster = ProcessCluster.started(5, "cold_store=" + store, "disk_budget=12MiB")) {

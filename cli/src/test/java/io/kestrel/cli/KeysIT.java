@@ -102,6 +102,7 @@ class KeysIT {
     }
 
     @Test
+    @AsInProduction
     void revokingWhatMayBeARelaysKeyReturnsOnlyOnceItsTicketsHaveRunOut() {
         Path key = add("stolen-relay.key", "--role=relay");
         Grant other = KeyFile.read(add("lost-relay.key", "--role=relay")).grant();
@@ -117,6 +118,7 @@ class KeysIT {
     }
 
     @Test
+    @AsInProduction
     void aKeyIsHeldToItsRateInTheClusterFile() throws IOException {
         try (ProcessCluster capped = ProcessCluster.planned(3)) {
             Path file = capped.folder.resolve("capped.key");
@@ -261,6 +263,7 @@ class KeysIT {
     }
 
     @Test
+    @AsInProduction
     void oneNodesWordThatAKeyIsBadDoesNotEndASubscriber() {
         try (ProcessCluster mixed = ProcessCluster.started(3)) {
             mixed.publish(1, "kept\n");

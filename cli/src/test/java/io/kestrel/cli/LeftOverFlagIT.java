@@ -12,6 +12,7 @@ class LeftOverFlagIT {
     private static final String[] FLAGS = {"--accept-loss", "--no-revocations"};
 
     @Test
+    @AsInProduction
     void flagThatHasServedGivesUpNoAbsentNodeEvenOnceItsOwnDiskIsLost() {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             cluster.kill(List.of(0));

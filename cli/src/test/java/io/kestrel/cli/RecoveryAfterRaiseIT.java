@@ -65,6 +65,7 @@ class RecoveryAfterRaiseIT extends TwoReleases {
     }
 
     @Test
+    @AsInProduction
     void standbysTakeOverAtTheRaisedVersionThoughOneIsStartedWithTheOlderRelease() {
         try (ProcessCluster cluster = ProcessCluster.started(3)) {
             List<Integer> standbys = List.of(3, 4, 5);

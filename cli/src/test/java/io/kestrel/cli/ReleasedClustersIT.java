@@ -113,6 +113,7 @@ class ReleasedClustersIT {
     }
 
     @Test
+    @AsInProduction
     void releasedStoreExpiresOnceTheRetentionHasPassedSinceTheUpgrade() throws IOException {
         withCluster(unpackColdCluster("15s"), cluster -> {
             List<Path> oldest = objectsOfTheFirstSegment(cluster);

@@ -181,6 +181,7 @@ class ServiceIT {
     }
 
     @Test
+    @AsInProduction
     void freshHostStartsFromTheNewestSoundSnapshotInABucketWhoseOutageIsAnAlert() throws IOException {
         List<String> alerts = new CopyOnWriteArrayList<>();
         try (ProcessCluster cluster = ProcessCluster.started(3);
@@ -435,6 +436,7 @@ class ServiceIT {
     }
 
     @Test
+    @AsInProduction
     void copyStartsWhileItsOutputsClusterHasOneNodeUp() {
         List<String> alerts = new CopyOnWriteArrayList<>();
         try (ProcessCluster inputs = ProcessCluster.started(3);

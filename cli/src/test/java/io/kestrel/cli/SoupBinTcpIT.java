@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 
 /** A relay's SoupBinTCP, as outside clients see it. The tests share a cluster; each has client IDs of its own. */
 @OneAtATime
+@AsInProduction
 class SoupBinTcpIT {
     private static final Map<String, String> PASSWORDS = new HashMap<>();
 

@@ -67,6 +67,7 @@ class TopicsAndEventsIT {
     }
 
     @Test
+    @AsInProduction
     void streamReportsClosedAndKilledGatewaysButNoneForAChangeOfLeader() {
         Run live = cluster.run("sub", "--json", "--events", "--from=start", "--topic=999", "--via=udp");
         cluster.pub("a\n", "--client=20").succeeds();
@@ -92,6 +93,7 @@ class TopicsAndEventsIT {
     }
 
     @Test
+    @AsInProduction
     void gatewayThatAsksForATimeSeesItInTheStream() {
         try (Kestrel kestrel = cluster.connect(Via.UDP);
                 Subscription events = kestrel.subscribe(From.LIVE, Filter.NONE.withEvents())) {
