@@ -139,11 +139,7 @@ public final class CommitHistory {
     /** By how much a reader on that host may overstate that position's age: a follower's share, the relays' and its own. */
     long greatestExcessNs(long position, Machine reader) {
         long sinceNs = world.nowNs() - ageNs(appended, position, 0);
-        return questions.greatestAtFollowersNs(sinceNs)
-                + relayHosts.stream()
-                        .mapToLong(host -> questions.greatestAtNs(host, sinceNs))
-                        .sum()
-                + questions.greatestAtNs(reader, sinceNs);
+        return questions.greatestNs(reader, relayHosts, sinceNs);
     }
 
     boolean hasLeftSomeMemory(long position) {

@@ -10,10 +10,14 @@ import io.kestrel.transport.wire.OfferDecoder;
 import io.kestrel.transport.wire.ReportDecoder;
 import io.kestrel.transport.wire.VoteDecoder;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
+import java.util.stream.Collectors;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -21,8 +25,11 @@ import org.agrona.concurrent.UnsafeBuffer;
  * source's clock has lost since. It goes by when the network's datagrams were sent and read, not by what they say.
  */
 public final class QuestionDelays {
-    /** Stands for every follower, as a reader may get its dates through any. */
-    private static final int FOLLOWERS = -1;
+    /** Stands for whichever node led, in the place of a follower's source. */
+    private static final int LEADER = -1;
+
+    /** The host that asks, and the one whose feed it asks. */
+    private record Hop(int asker, int source) {}
 
     /** A reader's socket or a follower's host, and the host that it asks. */
     private record Path(long asker, int source) {}
@@ -44,8 +51,8 @@ public final class QuestionDelays {
     private final Map<Datagram, Sent> sent = new WeakHashMap<>();
     private final Map<Path, Exchanges> paths = new HashMap<>();
 
-    /** By asking host: from a time to the greatest excess since then. */
-    private final Map<Integer, NavigableMap<Long, Long>> excesses = new HashMap<>();
+    /** From a time to the greatest excess since then. */
+    private final Map<Hop, NavigableMap<Long, Long>> excesses = new HashMap<>();
 
     private double greatestLag;
     private long skippedNs;
@@ -94,16 +101,37 @@ public final class QuestionDelays {
         }
         if (path.inForce != null) {
             long driftNs = (long) Math.ceil(greatestLag * (world.nowNs() - path.inForce.sentNs));
-            record(isBetweenNodes(type) ? FOLLOWERS : Machine.indexOf(datagram.to()), path.inForce.delayNs + driftNs);
+            int source = isBetweenNodes(type) ? LEADER : Machine.indexOf(datagram.from());
+            record(new Hop(Machine.indexOf(datagram.to()), source), path.inForce.delayNs + driftNs);
         }
     }
 
-    long greatestAtFollowersNs(long sinceNs) {
-        return greatestNs(FOLLOWERS, sinceNs);
+    /** The greatest sum along any way by which dates can have reached a reader on that host since that time. */
+    long greatestNs(Machine reader, Set<Machine> relayHosts, long sinceNs) {
+        Set<Integer> relays = relayHosts.stream().map(QuestionDelays::indexOf).collect(Collectors.toSet());
+        return greatestAtNs(indexOf(reader), relays, Set.of(), sinceNs);
     }
 
-    long greatestAtNs(Machine reader, long sinceNs) {
-        return greatestNs(Machine.indexOf(reader.address(0)), sinceNs);
+    /** Only a relay passes on what its host has asked another feed, and a way uses each hop once. */
+    private long greatestAtNs(int host, Set<Integer> relays, Set<Hop> used, long sinceNs) {
+        long greatestNs = greatestNs(new Hop(host, LEADER), sinceNs).orElse(0);
+        if (!used.isEmpty() && !relays.contains(host)) {
+            return greatestNs;
+        }
+        for (Hop hop : excesses.keySet()) {
+            OptionalLong ownNs =
+                    hop.asker == host && !used.contains(hop) ? greatestNs(hop, sinceNs) : OptionalLong.empty();
+            if (ownNs.isPresent()) {
+                Set<Hop> way = new HashSet<>(used);
+                way.add(hop);
+                greatestNs = Math.max(greatestNs, ownNs.getAsLong() + greatestAtNs(hop.source, relays, way, sinceNs));
+            }
+        }
+        return greatestNs;
+    }
+
+    private static int indexOf(Machine host) {
+        return Machine.indexOf(host.address(0));
     }
 
     /** Of the questions that one answer may be to, the slowest counts. One that was overtaken excuses nothing. */
@@ -117,18 +145,18 @@ public final class QuestionDelays {
         }
     }
 
-    private void record(int host, long excessNs) {
-        NavigableMap<Long, Long> since = excesses.computeIfAbsent(host, _ -> new TreeMap<>());
+    private void record(Hop hop, long excessNs) {
+        NavigableMap<Long, Long> since = excesses.computeIfAbsent(hop, _ -> new TreeMap<>());
         while (!since.isEmpty() && since.lastEntry().getValue() <= excessNs) {
             since.pollLastEntry();
         }
         since.putIfAbsent(world.nowNs(), excessNs);
     }
 
-    private long greatestNs(int host, long sinceNs) {
+    private OptionalLong greatestNs(Hop hop, long sinceNs) {
         Map.Entry<Long, Long> greatest =
-                excesses.getOrDefault(host, new TreeMap<>()).ceilingEntry(sinceNs);
-        return greatest == null ? 0 : greatest.getValue();
+                excesses.getOrDefault(hop, new TreeMap<>()).ceilingEntry(sinceNs);
+        return greatest == null ? OptionalLong.empty() : OptionalLong.of(greatest.getValue());
     }
 
     private int typeOf(Datagram datagram) {
