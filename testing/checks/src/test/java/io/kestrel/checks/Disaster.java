@@ -413,6 +413,7 @@ final class Disaster {
         final TreeMap<Long, String> delivered = new TreeMap<>();
         final Program program;
         long lastNumber;
+        long lastTimeNs;
         String error;
 
         /** With no feeds it reads from the relay, or through shared memory if its host has any. */
@@ -426,6 +427,7 @@ final class Disaster {
             Rig.subscribe(program, cluster, key(Grant.Role.SUBSCRIBE, 0), from, options, message -> {
                 String payload = new String(message.bytes(), StandardCharsets.US_ASCII).strip();
                 lastNumber = message.number();
+                lastTimeNs = message.timeNs();
                 delivered.put(message.position(), payload);
                 requireUnique(byPosition, message.position(), payload);
                 requireUnique(byNumber, message.number(), payload);

@@ -57,6 +57,17 @@ class ExpiryClockTest {
     @CsvSource({"8760, 0", "8760, -8760", "8760, -1", "-8760, 8760", "0, -8760", "8760, 8760"})
     void stepsOfTheWallClocksNeitherHastenNorDelayExpiry(long before, long after) {
         stepWallClocks(before * HOUR_NS);
+        requireTimelyExpiryOfANewSegmentAcrossAStep(after);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -8760, -1, 8760})
+    void timestampsThatHaveFollowedAStepNeitherHastenNorDelayExpiry(long after) {
+        stepClocksAndTimestamps(YEAR_NS);
+        requireTimelyExpiryOfANewSegmentAcrossAStep(after);
+    }
+
+    private void requireTimelyExpiryOfANewSegmentAcrossAStep(long after) {
         cluster.world.runFor(70 * SECOND);
         String young = publishAndNameASegment();
 
@@ -299,7 +310,7 @@ class ExpiryClockTest {
     void restoreGoesOnFromTheLastStoredReadingThoughClocksAndTimestampsAreAhead(int nodes) {
         cluster = filled(nodes);
         cluster.world.runFor(25 * SECOND);
-        stepWallClocks(YEAR_NS);
+        stepClocksAndTimestamps(YEAR_NS);
         publish(3000);
         cluster.world.runFor(SECOND);
 
@@ -383,11 +394,21 @@ class ExpiryClockTest {
 
     /** Timestamps never go back, so all later ones are a year ahead too. */
     private void putTheTimestampsAhead() {
-        stepWallClocks(YEAR_NS);
+        stepClocksAndTimestamps(YEAR_NS);
         cluster.world.runFor(2 * SECOND);
         publish(1);
         stepWallClocks(-YEAR_NS);
         cluster.world.runFor(2 * SECOND);
+    }
+
+    /** Timestamps follow a step at once only after a power loss, and otherwise later than the retention. */
+    private void stepClocksAndTimestamps(long byNs) {
+        restartAllAfter(true, () -> stepWallClocks(byNs));
+        long steppedNs = cluster.sites.getFirst().host.wallTimeNs();
+        long position = publish(1).acknowledged.firstKey();
+        Disaster.Reader reader = cluster.reader(From.position(position)).awaitOrError(position);
+        assertThat(reader.lastTimeNs).isGreaterThan(steppedNs - HOUR_NS);
+        reader.program.kill();
     }
 
     private void replaceDisk(Site site) {

@@ -146,6 +146,30 @@ class FencingTest {
         assertThat(second.publish(newer, "fresh")).isInstanceOf(Outcome.Sequenced.class);
     }
 
+    /** Timestamps follow a step of the clocks after two minutes, which here end just after the newer opening. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void openingThatWasHeldUpFencesNoNewerOneBecauseTheTimestampsStepped(boolean leaderChanges) {
+        rig.hosts.forEach(host -> host.jumpWallClock(10 * SECOND));
+        rig.world.runFor(116 * SECOND);
+        Desk patient = new Desk(rig, 60 * SECOND).cutOff();
+        Caller older = patient.client.gateway(1);
+        older.publish(Desk.message("stale"));
+        rig.world.runFor(3 * SECOND);
+        Caller newer = second.awaitOpen(second.client.gateway(1));
+        rig.world.runFor(2 * SECOND);
+        second.publish(newer, "stamped after the step");
+        if (leaderChanges) {
+            rig.programs[rig.leader()].kill();
+            rig.world.runFor(SECOND);
+        }
+
+        patient.mend();
+        patient.awaitLast(older);
+
+        assertThat(second.publish(newer, "fresh")).isInstanceOf(Outcome.Sequenced.class);
+    }
+
     /** The outage is not counted, so the holder seems as young in both cases, though it is the older publisher in one. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

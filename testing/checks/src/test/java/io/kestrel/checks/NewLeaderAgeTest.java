@@ -12,6 +12,8 @@ import io.kestrel.transport.wire.ReplicateDecoder;
 import io.kestrel.transport.wire.SupplyDecoder;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change of leader neither makes recent messages look old nor stops the stream. All times are virtual. */
 class NewLeaderAgeTest {
@@ -36,11 +38,13 @@ class NewLeaderAgeTest {
         assertThat(rig.leader()).isEqualTo(heir);
     }
 
-    @Test
-    void restartedLeaderRaisesNoNoticeThoughItsPredecessorsTimestampsTrailed() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 122})
+    void restartedLeaderRaisesNoNoticeThoughItsPredecessorsTimestampsTrailed(int waitS) {
         rig.hosts.get(heir).jumpWallClock(170 * SECOND);
         rig.hosts.get(other).jumpWallClock(170 * SECOND);
-        rig.world.runFor(2 * SECOND);
+        // Timestamps follow a step only after two minutes.
+        rig.world.runFor(waitS * SECOND);
         long publishedNs = commitWithoutTheOtherFollower();
         rig.programs[leader].kill();
         rig.programs[heir].kill();

@@ -225,11 +225,13 @@ class UnheardCommitTest {
     }
 
     /** The last leader's clock is far behind the others', so it stamps as early as it may. */
-    @Test
-    void restartedLeaderWhosePredecessorsClockWasBehindGivesNoNeedlessNotice() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 122})
+    void restartedLeaderWhosePredecessorsClockWasBehindGivesNoNeedlessNotice(int waitS) {
         rig.hosts.get(first).jumpWallClock(150 * SECOND);
         rig.hosts.get(second).jumpWallClock(150 * SECOND);
-        rig.world.runFor(2 * SECOND);
+        // Timestamps follow a step only after two minutes.
+        rig.world.runFor(waitS * SECOND);
         acknowledgeUnheard(true);
         IntStream.range(0, Rig.NODES).forEach(id -> rig.programs[id].kill());
 

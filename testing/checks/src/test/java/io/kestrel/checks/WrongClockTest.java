@@ -18,6 +18,7 @@ import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node is down, and one of the other two has a wrong clock. All times are virtual. */
@@ -73,15 +74,17 @@ class WrongClockTest {
         assertThat(errorOfNextStampNs()).isBetween(-3 * SECOND, 0L);
     }
 
-    @Test
-    void stampsThatWereAheadDoNotGoAheadAgainAfterARestartOnceMostClocksAreCorrected() {
+    /** Timestamps follow a step only after two minutes, and then take twice the error to come right. */
+    @ParameterizedTest
+    @CsvSource({"1, 15", "121, 25"})
+    void stampsThatWereAheadDoNotGoAheadAgainAfterARestartOnceMostClocksAreCorrected(int waitS, int slewS) {
         rig.hosts.forEach(host -> host.jumpWallClock(10 * SECOND));
-        rig.world.runFor(SECOND);
+        rig.world.runFor(waitS * SECOND);
         sender.publish(1);
         rig.world.runFor(SECOND);
         rig.hosts.get(first).jumpWallClock(-10 * SECOND);
         rig.hosts.get((first + 1) % Rig.NODES).jumpWallClock(-10 * SECOND);
-        rig.world.runFor(15 * SECOND);
+        rig.world.runFor(slewS * SECOND);
         sender.publish(1);
         rig.world.runFor(5 * SECOND);
 
