@@ -271,3 +271,5 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Eased tests, and what became of each](eased-tests.md)
 - [A saved position that can be checked](bookmarks.md)
 - [A notice of falling behind is never late, and may be early](never-late.md)
+- [An independent check of the new rules of 0.3.0](check-of-the-rules-of-0.3.0.md)
+- [Tests that were changed for 0.3.0](tests-changed-for-0.3.0.md)

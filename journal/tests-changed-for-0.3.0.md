@@ -1,0 +1,53 @@
+# Tests that were changed for 0.3.0
+
+An independent check read each changed, replaced or deleted test against its diff, and asked whether it is as strict in limits, timing, workload and seed.
+One weakening was allowed: [a notice of falling behind](never-late.md) may be early by the question's delay plus the source's drift since.
+
+## The release, and tests side by side
+
+| test | verdict |
+|---|---|
+| `UnprovenSegmentTest.onlyCopyIsServedToRecoveringPeersThatGiveNoAccount`, deleted | Sound. It imitated a node of wire version 7, which no node of 0.3.0 talks to. Its sibling stays. |
+| `TwoReleases.startedAtOldVersion`, deleted | As strict. A new cluster already has that version. |
+| `ClusterFileTest` | As strict. One more setting is only for tests. |
+| Programs without the optimising compiler, and at a lower priority | **Was too loose, and is mended.** 34 tests that kill, pause or time something, `SoupBinTcpIT` and `FixTroubleIT` had lost the launcher's flags, and so had every FIX gateway and engine. They are `@AsInProduction` again. Tests that stop a node only to edit its files stay cheap. |
+| Tests of one class at once; the simulator at the lowest priority | As strict. No limit changed, the host is busier, and the simulator's time is virtual. |
+
+## Keys, SoupBinTCP and S3
+
+| test | verdict |
+|---|---|
+| `FixVenue`, `ServiceIT` and the audit kit: `--write=all` | As strict. The keys have the rights that they had. |
+| `KeyNamesIT.listAndLog...` | Stricter, by one column. |
+| `SoupBinTcpIT.aMessageThatIsTooLarge...` and `aTimedSession...` | As strict. The sizes are the same, and the old tests demanded the bug. |
+| `S3StoreTest`'s mock | As strict. It only gains faults. |
+| `RenewedKeyTest`'s known issue access-251, deleted | Sound. Its replacement has the same renewal and two changes on real nodes, and shows that a success would have been false. |
+| `KeyChangesIT.revocationFailsBesideARegister...`, replaced | As strict. The stale register is real now. |
+| `KeyChangesIT.revocationDuringAChange...` | As strict. The step that now succeeds must also shut the old ID out, and the failure that remains has a test of its own. |
+| `ReaderNameTest` | Sound. It follows a change that the changelog names. |
+
+## Notices and bookmarks
+
+| test | verdict |
+|---|---|
+| `DriftingAgeTest`, all seven | Weaker only as allowed, with the old margin of 10 ms. They now also fail if a notice is late. |
+| The simulator's `Timeliness` | **Was looser than allowed, and is mended.** It excused the worst follower plus every relay, whichever the reader used. It now adds only the hops of one way to that reader. Readers on one host still share a figure, and the worst exchange since the append counts, as the network does not show which one dated a message. The late limit is unchanged. |
+| `FollowerClockAheadTest`, both | Weaker only as allowed, and now exact to the nanosecond. |
+| `CurrentSourceTest.pauseInTheMiddleOfAPoll...` | Weaker only as allowed: its question waits 300 ms. It gains a limit on the late side. |
+| `StalenessTrackerTest.aRemoteClock...`, deleted with its class | Sound. `SourceClockTest` has its drift and its reboot, and `DriftingAgeTest` its slow answer. |
+| `BehindByAgeTest`'s known issue other-846 | Stricter. The body is unchanged, and must pass. |
+| `BehindByAgeTest.aUdpSubscriberThatPollsOnceInFourSeconds...` | New. It was eased from 8 s before it was committed, so the limit that it met must stay in the manual. |
+| `CheckerTest`, `CursorTest`, `ServiceTest.damagedSnapshot...`, seed 1773 | As strict. No assertion changed. |
+
+## Clocks, services and FIX
+
+| test | verdict |
+|---|---|
+| `WrongClockTest.timestampsThatStayAhead...` | As strict. It waits until the wrong time is stamped, and asserts the same. |
+| Unchanged tests that step the clocks to get wrong timestamps | **Had stopped meeting their case, and are mended.** A step now reaches the timestamps only after two minutes or a power loss. `ExpiryClockTest` gets there by a power loss, and asserts that it has. `FencingTest`, `NewLeaderAgeTest`, `UnheardCommitTest` and `WrongClockTest` keep their old cases, and gain ones that wait. |
+| `WrongClockTest.stampsThatWereAhead...`, the case that waits | With the old pause of 15 s it failed: a timestamp was 2.0 s ahead. Timestamps that are 10 s ahead now take 20 s to come right, [by design](stepped-clocks.md), so that case pauses for 25 s. Its limits are the old ones. |
+| `SnapshotFolderTest.snapshotHasTheMode...`, replaced | Sound. It demanded the leak. |
+| `SlowHandlerTest`'s known issue hang-847 | Stricter. The body is unchanged, and must pass. |
+| `FixGatewayIT.logonWithAWrongPassword...` | As strict. It waits for the same line, which another thread now writes. |
+| `FixSessionIT.passwordIsNotLogged...` | Stricter. It reads the whole log. |
+| `MembershipTest`, `SnapshotMirrorTest` | As strict. They only pass a new argument. |
