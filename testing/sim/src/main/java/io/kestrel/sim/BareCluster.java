@@ -14,7 +14,10 @@ import io.kestrel.client.Via;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.Counter;
 import io.kestrel.server.Node;
+import io.kestrel.server.integrity.ArchiveStatusClient;
 import io.kestrel.server.replica.StartMode;
+import io.kestrel.server.retention.ArchiveStatus;
+import io.kestrel.server.retention.ExpiryOrder;
 import io.kestrel.sim.world.Bucket;
 import io.kestrel.sim.world.Drive;
 import io.kestrel.sim.world.Fabric;
@@ -28,6 +31,7 @@ import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,6 +47,7 @@ final class BareCluster {
     private static final int PORT = 7000;
     private static final int MAX_MESSAGE_BYTES = 600;
     private static final long LIMIT_NS = 20 * SECOND;
+    private static final long ASK_GAP_NS = 20 * MS;
 
     /** What every folder and store held at one moment. */
     record Snapshot(List<Folder> folders, List<Map<String, byte[]>> objects) {}
@@ -218,6 +223,24 @@ final class BareCluster {
             left -= payload.length;
         }
         await("every message has an outcome", () -> unanswered[0] == 0);
+        program.kill();
+    }
+
+    /** An operator orders that all before that segment expires, and waits until every disk has let it go. */
+    void expireBefore(long segment) {
+        Program program = clientHost.start("expire");
+        Network network = program.host().networks().get();
+        List<ArchiveStatus> answers = new ArrayList<>();
+        ArchiveStatusClient nodes =
+                new ArchiveStatusClient(program.host(), network, cluster, issue(Grant.Role.ADMIN, 0), answers::add);
+        program.run(new Poller("main", network, nodes::poll, MS));
+        await("the order has been carried out", () -> {
+            ExpiryOrder last =
+                    answers.isEmpty() ? ExpiryOrder.NONE : answers.getLast().expiryOrder();
+            nodes.order(new ExpiryOrder(last.streamId(), last.history(), answers.isEmpty() ? 0 : segment));
+            world.runFor(ASK_GAP_NS);
+            return sites.stream().allMatch(site -> site.state().oldest() >= segment);
+        });
         program.kill();
     }
 

@@ -79,6 +79,9 @@ final class Forks {
         // Equal counts of elections give the two streams the same epochs, so that only their bytes differ.
         int elections = random.nextInt(3);
         goOnFrom(common, random.chance(0.7) ? elections : random.nextInt(3), 2 * MAX_SEGMENTS);
+        if (random.chance(0.4)) {
+            orderExpiry();
+        }
         Snapshot fork = cluster.snapshot();
         goOnFrom(common, elections, MAX_SEGMENTS);
         meet(fork);
@@ -95,6 +98,15 @@ final class Forks {
         cluster.publish(random.nextLong(1, geometry.bytesOf(maxSegments)));
         cluster.holdElections(random.oneOf(List.of(0, 0, 1, 2, 5)));
         world.runFor(SETTLING_NS);
+    }
+
+    private void orderExpiry() {
+        long limit = Retention.expirableEnd(geometry, cluster.leader().state().commit());
+        if (limit > 0) {
+            world.mark(Mark.FORK_GIVEN_AN_ORDER);
+            cluster.expireBefore(geometry.segmentStart(random.nextLong(geometry.segmentBytes(), limit + 1)));
+            world.runFor(SETTLING_NS);
+        }
     }
 
     private void meet(Snapshot fork) {
