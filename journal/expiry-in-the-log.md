@@ -21,7 +21,10 @@ That first failed, because a file that was set aside went only once the order ha
 
 **A fork's log can become the node's own.** Random forks in the simulator showed, in 9 seeds of 150, that records alone do not end the loss. If a fork has expired past the true node's end, nothing is left to compare the logs by.
 The node sets its own aside and copies the fork, whose order then deleted the last true copy. So an order takes such a file only if the file's own SHA-256 is the digest in the present log's seal.
-The node's catalog would not do, as it takes the fork's seals once it has the fork's log. The cost is that the file of an unfinished segment stays until its age, with a warning.
+The node's catalog would not do, as it takes the fork's seals once it has the fork's log. 
+That still lost messages in 15 seeds of 400: the part that both streams share has the right hash, and only the fork had ordered it away. So these files fall under the same exception as a full disk.
+An order takes them only once they have left the node no room, and then only those with the right hash. No seed of 400 fails. The cost is that a node with room, which was down while an order passed its end, keeps its old files until their age.
+It does not serve them, and its log says that they may be deleted.
 
 **Nothing shows whether a restore is meant to undo an order.** So a record binds only the history that wrote it. If a folder within reach, or the store, holds messages before the furthest order that any of them knows,
 `--accept-loss` refuses until it is given `--expired=keep` or `--expired=drop`. The founders carry the answer, and the first leader logs it. A leader that was not told deletes nothing.
@@ -74,5 +77,5 @@ Orders need version 9, because an old leader could not log one. Until then `expi
 
 ## Size
 
-We had expected some 700 lines fewer, and have about 780 more. The patches that went were about 480 lines. The record, its proposer, the proofs, the question at a restore and the reading of what earlier releases left are all new,
+We had expected some 700 lines fewer, and have about 800 more. The patches that went were about 480 lines. The record, its proposer, the proofs, the question at a restore and the reading of what earlier releases left are all new,
 and the two removals above that would have helped gave wrong answers.

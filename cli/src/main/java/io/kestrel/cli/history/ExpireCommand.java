@@ -111,7 +111,10 @@ public final class ExpireCommand implements Runnable {
             lines.add("Nothing has been deleted. To delete it for good, run this again with `--before " + plan.end()
                     + " --yes`.");
         }
-        pending.forEach(node -> lines.add("Node " + node + " has yet to delete its copy, and will when it can."));
+        pending.forEach(
+                node -> lines.add(
+                        "Node " + node
+                                + " has yet to delete its copy, and will when it can; its log warns of any files that it keeps aside."));
         if (yes && client.cluster().settings().cold().exists()) {
             lines.add("The cold tier's copy is being deleted in the background.");
         }

@@ -7,15 +7,13 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Tells whether a file that was {@linkplain SetAside set aside} may expire. The log's own segment at that position must be due, and
  * the file itself must not look younger, because it may be of a fork or of another stream. It belongs to one thread.
  */
 public final class AsideAges {
-    private static final Logger LOG = LoggerFactory.getLogger(AsideAges.class);
+
     private static final long NO_BATCH = Long.MIN_VALUE;
     private static final long UNREADABLE = Long.MAX_VALUE;
 
@@ -46,9 +44,7 @@ public final class AsideAges {
         Contents file = contents.computeIfAbsent(name, this::read);
         long next = SetAside.segmentOf(name) + geometry.segmentBytes();
         long nextInLog = Math.max(next, logStart);
-        return file.lastTimestampNs == NO_BATCH
-                || (looksOld(file, nextInLog) && logAges.mayExpireBefore(nextInLog))
-                || (next <= rule.orderedEnd() && isOfThisLog(name));
+        return file.lastTimestampNs == NO_BATCH || (looksOld(file, nextInLog) && logAges.mayExpireBefore(nextInLog));
     }
 
     /** For when a file has gone, as another may take its name. */
@@ -57,7 +53,7 @@ public final class AsideAges {
         unproven.removeIf(name -> !aside.isPresent(name));
     }
 
-    /** The first file that an order has not had to leave; null if it has left none. */
+    /** The first file that has not failed {@link #isOfThisLog}; null if none has. */
     String afterUnproven() {
         String name = unproven.isEmpty() ? null : aside.firstFrom(0);
         for (int i = 0; i < unproven.size() && name != null && unproven.contains(name); i++) {
@@ -66,13 +62,15 @@ public final class AsideAges {
         return name;
     }
 
-    /**
-     * A node may have set the last true copy aside to follow a fork, whose order is then in its log. Only the file's own
-     * hash tells, so the file of an unfinished segment waits for its age.
-     */
-    private boolean isOfThisLog(String name) {
+    /** Whether an order to expire reaches past that file. */
+    boolean isOrdered(String name) {
+        return SetAside.segmentOf(name) + geometry.segmentBytes() <= rule.orderedEnd();
+    }
+
+    /** By the file's own hash, so the file of an unfinished segment never is. */
+    boolean isOfThisLog(String name) {
         long segment = SetAside.segmentOf(name);
-        Hash sealed = unproven.contains(name) ? null : rule.sealedDigest(segment);
+        Hash sealed = unproven.contains(name) || !aside.canOpen(name) ? null : rule.sealedDigest(segment);
         if (sealed == null) {
             return false;
         }
@@ -88,9 +86,6 @@ public final class AsideAges {
             return true;
         }
         unproven.add(name);
-        LOG.warn(
-                "An order to expire leaves {}, which is unfinished, damaged or of another stream; it goes for its age, or delete it if the stream is sound",
-                name);
         return false;
     }
 

@@ -3,15 +3,26 @@ package io.kestrel.archive;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Decides for {@link Retention} when a file that was {@linkplain SetAside set aside} may go. */
+/**
+ * Decides for {@link Retention} when a file that was {@linkplain SetAside set aside} may go.
+ *
+ * <p>The files may be the last true copy, set aside to follow a fork whose order to expire is now in the log. So an
+ * order takes them only once they have left the node no room, and only those that the present log has sealed alike.
+ */
 final class AsideExpiry {
+    private static final Logger LOG = LoggerFactory.getLogger(AsideExpiry.class);
+
     private final Segments segments;
     private final Geometry geometry;
     private final StreamReader reader;
     private final UnsafeBuffer stride;
     private final AsideAges asideAges;
     private final AsideCheck asideCheck;
+    private boolean hasBeenFull;
+    private boolean hasWarned;
 
     AsideExpiry(Segments segments, StreamReader reader, Memory memory, UnsafeBuffer stride, AsideAges asideAges) {
         this.segments = segments;
@@ -24,8 +35,10 @@ final class AsideExpiry {
     }
 
     /** Age and size take the oldest file first, and the newest files are spares. The janitor has the proof by the store. */
-    boolean releaseOne(boolean isOverBudget, long settled, int resets) {
+    boolean releaseOne(boolean isOverBudget, boolean isFull, long settled, int resets) {
         SetAside aside = segments.aside();
+        hasBeenFull = !aside.isEmpty() && (hasBeenFull || isFull);
+        hasWarned &= !aside.isEmpty();
         if (aside.isEmpty()) {
             asideAges.forget();
             return false;
@@ -36,11 +49,18 @@ final class AsideExpiry {
             if (name != null
                     && (isOverBudget
                             || asideAges.isOldOrEmpty(name, segments.oldest())
+                            || (hasBeenFull && asideAges.isOrdered(name) && asideAges.isOfThisLog(name))
                             || isInLogAgain(name, settled, resets))) {
                 aside.release(name);
                 asideAges.forget();
                 return true;
             }
+        }
+        String first = aside.firstFrom(0);
+        if (!hasWarned && first != null && asideAges.isOrdered(first)) {
+            hasWarned = true;
+            LOG.warn(
+                    "Files *.aside hold messages that an operator has ordered to expire. They are not served, but nothing shows that they are of this stream, so some may stay until their age; delete them if the other nodes' folders are current");
         }
         return false;
     }

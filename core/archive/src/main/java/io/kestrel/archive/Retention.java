@@ -174,7 +174,7 @@ public final class Retention {
 
     /** For any thread: whether no message fits after a log that ends there. */
     public boolean isFull(long durable) {
-        return gauge.measuredNs() != 0 && durable >= room().end();
+        return room().end() != RoomGauge.UNMEASURED && durable >= room().end();
     }
 
     /** For any thread: whether files that were {@linkplain SetAside set aside} take some of the room. */
@@ -291,7 +291,7 @@ public final class Retention {
         boolean isOverBudget = policy.expireBySize()
                 && (wantedBytes + segments.aside().bytesBefore(NEVER) > sizeLimitBytes()
                         || wantedBytes > gauge.capacityBytes());
-        return asideExpiry.releaseOne(isOverBudget, settled, resets) || expires;
+        return asideExpiry.releaseOne(isOverBudget, isFull(durable), settled, resets) || expires;
     }
 
     private boolean expiresByAge(long end, long durable, long nowNs) {

@@ -24,6 +24,8 @@ final class RoomGauge {
     /** This node's checking or sealing is no longer counted on once it has not advanced for this long. */
     private static final long STALL_NS = TimeUnit.SECONDS.toNanos(3);
 
+    static final long UNMEASURED = -1;
+
     private static final long NEVER = Long.MAX_VALUE;
     private static final Logger LOG = LoggerFactory.getLogger(RoomGauge.class);
 
@@ -37,7 +39,7 @@ final class RoomGauge {
     private final StallTimer checking = new StallTimer();
     private final StallTimer sealing = new StallTimer();
 
-    private volatile Room room = new Room(-1, -1, 0, false);
+    private volatile Room room = new Room(UNMEASURED, UNMEASURED, 0, false);
     /** How much of the log fits on the disk and in the budget, in whole segments. */
     private volatile long capacityBytes;
 

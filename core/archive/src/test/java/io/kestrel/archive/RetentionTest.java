@@ -173,7 +173,7 @@ class RetentionTest {
     }
 
     @Test
-    void orderTakesASetAsideCopyOfTheLogButNotAForkWithLaterMessages(@TempDir Path forkFolder) throws IOException {
+    void orderTakesASetAsideCopyOfTheLogOnlyForRoomAndNeverAFork(@TempDir Path forkFolder) throws IOException {
         try (Archive fork = new Archive(forkFolder)) {
             fork.timeNs = archive.timeNs;
             fork.commitUntil(SEGMENT + 100);
@@ -187,6 +187,10 @@ class RetentionTest {
 
         orderedEnd = 2L * SEGMENT;
         review(new Retention.Policy(NEVER, false, 1));
+
+        assertThat(archive.disk.list()).contains(forked, copy);
+
+        review(new Retention.Policy(SEGMENT, false, 1));
 
         assertThat(archive.disk.list()).contains(forked).doesNotContain(copy);
     }

@@ -113,6 +113,7 @@ class ExpiryBesideForkTest extends ForkScenario {
         assertThat(survivor.state().oldest()).isGreaterThan(writer.acknowledged.lastKey());
         survivor.kill();
         assertThat(textOf(survivor)).contains(writer.acknowledged.values());
+        assertThat(survivor.drive.folder().names()).anyMatch(name -> name.matches("0+\\..*aside"));
     }
 
     @Test
