@@ -9,6 +9,7 @@ import io.kestrel.archive.Segments;
 import io.kestrel.archive.SetAside;
 import io.kestrel.archive.cold.Index;
 import io.kestrel.checks.Disaster.Site;
+import io.kestrel.client.Cluster;
 import io.kestrel.client.Connection;
 import io.kestrel.client.status.NodeState;
 import io.kestrel.log.From;
@@ -212,23 +213,30 @@ class ManualExpiryTest {
                 .findFirst()
                 .orElseThrow();
         cluster.sites.forEach(site -> cluster.fabric.cut(site.host, cutOff.host));
-        Key revoked = cluster.key(Grant.Role.ADMIN, 0);
-        Program operator = cluster.outside.start("operator");
-        Host host = operator.host();
-        Network network = host.networks().get();
-        Connection connection = new Connection(
-                host, network, cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), Connection.Options.DEFAULTS);
-        Rig.run(operator, network, connection::poll);
-        CompletableFuture<Void> revocation = connection.revoke(revoked.grant().keyId());
-        cluster.await("it is revoked", revocation::isDone);
-        assertThat(revocation).isCompleted();
-
-        new ArchiveStatusClient(host, host.networks().get(), cluster.cluster, revoked, _ -> {}).order(order);
-        cluster.world.runFor(SECOND);
+        sendWithARevokedKey(order);
         cluster.sites.forEach(site -> cluster.fabric.mend(site.host, cutOff.host));
         cluster.world.runFor(5 * SECOND);
 
         requireStreamStartsAt(0);
+    }
+
+    @Test
+    void revokedKeyExpiresNothingThroughAFullNodeThatStillBelievesThatItLeads() {
+        start(false);
+        cluster.sites.forEach(site -> site.start(withBudget(70L * SEGMENT_BYTES), StartMode.NORMAL));
+        cluster.awaitHealthy();
+        fillUp();
+        ExpiryOrder order = plan(From.position(CUT)).order();
+        Site deposed = cluster.sites.stream()
+                .filter(site -> site.is(NodeState.Role.LEADER))
+                .findFirst()
+                .orElseThrow();
+        deposed.hold("core", 5 * SECOND);
+
+        sendWithARevokedKey(order);
+        cluster.world.runFor(10 * SECOND);
+
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() == 0);
     }
 
     @Test
@@ -442,6 +450,31 @@ class ManualExpiryTest {
     private void start(boolean hasColdTier) {
         cluster = new Disaster(1, 3, hasColdTier);
         writer = cluster.writer(1).publish(3000);
+        cluster.world.runFor(SECOND);
+    }
+
+    private Cluster withBudget(long bytes) {
+        Cluster file = cluster.cluster;
+        return new Cluster(
+                file.id(),
+                file.nodes(),
+                file.relays(),
+                file.settings().toBuilder().diskBudgetBytes(bytes).build());
+    }
+
+    private void sendWithARevokedKey(ExpiryOrder order) {
+        Key revoked = cluster.key(Grant.Role.ADMIN, 0);
+        Program operator = cluster.outside.start("operator");
+        Host host = operator.host();
+        Network network = host.networks().get();
+        Connection connection = new Connection(
+                host, network, cluster.cluster, cluster.key(Grant.Role.ADMIN, 0), Connection.Options.DEFAULTS);
+        Rig.run(operator, network, connection::poll);
+        CompletableFuture<Void> revocation = connection.revoke(revoked.grant().keyId());
+        cluster.await("it is revoked", revocation::isDone);
+        assertThat(revocation).isCompleted();
+
+        new ArchiveStatusClient(host, host.networks().get(), cluster.cluster, revoked, _ -> {}).order(order);
         cluster.world.runFor(SECOND);
     }
 
