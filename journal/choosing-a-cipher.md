@@ -38,6 +38,8 @@ The last three rows had `-XX:UseAVX=2` and `OPENSSL_ia32cap=':~0x600C0230000'`. 
 
 By these figures the peak costs a leader 0.05 of a core more with OpenSSL 3.5, 0.26 with 3.0, and 0.4 with the JDK, which also makes 1.4 GB of garbage a second.
 
+Whole clusters were tried only beside other work, at a load of 60 to 97. There the same build gave a p50 of 37 ms in one run and 249 ms in the next, so those runs say nothing about the aims. With the JDK's cipher they ran, and broke no promise.
+
 **A forged datagram** costs what a genuine one does with OpenSSL. The JDK throws an exception for it, which makes that 1.3 to 1.8 µs. One that names a new salt or generation costs 0.6 to 0.8 µs more, and 370 bytes, for the key.
 
 **The simulator** uses the real cipher, and records each nonce. Its first 60 seeds took 64.9 and 63.4 s of processor time before, and 69.3 and 64.2 s after, side by side. A stand-in that encrypts nothing would be cheaper, but could not

@@ -59,4 +59,8 @@ It was held against RFC 9001 and WireGuard before it was built.
 A busy relay hashed the stream once for all readers ([sharing-a-datagrams-digest.md](sharing-a-datagrams-digest.md)). Each reader's datagram must now be encrypted anyway, so that is gone, but for the check of an older relay's tags.
 One key for all of a relay's readers, with a tag for each, would save the encryption. Every revocation would then have to reach thousands of readers, and each would pay for SHA-256.
 
-**A wrong guess.** We expected the simulator's timing tests to move. With the same sizes, and salts from a stream of their own, none of the quick tier's 2,713 did.
+## The simulator's timing
+
+We expected many timing tests to move. With the same sizes for all but tools' and archives' exchanges, and salts from a stream of their own, none of the quick tier's 2,713 did on its default seed.
+On all seeds one did: `FairShareTest.theLinkStaysFullAndGatewaysBelowTheirShareWaitForThreeCommitsAtMost` was slow on 3 of its 16, where 2 are allowed. Its links are full, and the nodes' accounts are 8 bytes longer. On 112 seeds it was slow on 4 before and 9 after, which looked like a cost.
+On 400 it was slow on 17 before and 17 after. The slow figure is mostly the wait of a gateway behind a runaway on its own connection (slow-2), whose tail lies near the limit. At that rate any change that moves timing has a chance of 3% to fail the test.
