@@ -60,14 +60,22 @@ Without the leader's guard a diverged twin gets in (`pub-bare-look-up`); with `A
 
 All in the simulator, in ms. "Normal" is when the last message was slow, counted from the outage's end (`RetriesAfterOutageTest`); 12,000 is the end of the run.
 
-| | no retries | before | the nodes' index alone |
-|---|--:|--:|--:|
-| followers paused 6 s | 2,095 to 2,573 | 12,000 | 3,277 |
-| the same, with fast disks | 98 to 303 | 340 | 163 |
-| half the gateways cut off 6 s | 1,197 | 11,243 | 1,515 |
-| disks stalled 8 s | 2,768 | 12,000 | 3,638 |
-| one old retry from each of 400 gateways: longest wait | | 15 answered in 1,000; 283 MB read | 3; 2 MB read |
-| 400 twins 80 ms away, after cuts of 3, 8 and 12 s | | over 3,000 | 977, 2,059, 2,102 |
+| | no retries | before | the nodes' index alone | with the client's half |
+|---|--:|--:|--:|--:|
+| followers paused 6 s | 2,094 to 2,573 | 12,000 | 3,277 | 2,081 |
+| the same, with fast disks | 98 to 303 | 340 | 163 | 268 |
+| half the gateways cut off 6 s | 1,178 to 1,197 | 11,243 | 1,515 | 1,199 |
+| disks stalled 8 s | 2,768 to 2,823 | 12,000 | 3,638 | 2,831 |
+| one old retry from each of 400 gateways: longest wait | | 15 answered in 1,000; 283 MB read | 3; 2 MB read | 3 |
+| 400 twins 80 ms away, after cuts of 3, 8 and 12 s | | over 3,000 | 977, 2,059, 2,102 | 434, 1,108, 978 |
+
+The client's half is two things. It takes `LOOKING_UP`. And it remembers the late answer to a message that had timed out, so that the retry of that message never leaves the client.
+
+**The nodes' half alone is not enough under overload.** On real processes at 800,000 messages a second, on a host with three times as many runnable threads as cores, the leader read 160 to 280 strides a second.
+With the earlier client, messages were still timing out 20 s after the outage, in either order of reads. A gateway with a twentieth of the stream needs a read for every 380 retries, and its new messages time out behind those.
+With the client's half, no message timed out after the outage.
+
+**Cost.** Indexing takes 205 µs a stride with 400 clients, which is 5% of a core on each node at the peak, and none of it on a message's path. Hashing a stride that was read takes 160 µs, and a hit 30 ns on the consensus thread.
 
 ## Wrong guesses
 
