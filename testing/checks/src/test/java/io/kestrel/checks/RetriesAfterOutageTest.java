@@ -23,6 +23,8 @@ class RetriesAfterOutageTest {
     private static final int PAYLOAD_BYTES = 2000;
     private static final long BYTES_PER_SECOND = 8 << 20;
     private static final long WATCHED_NS = 12 * SECOND;
+    /** A gateway waits this long before it retries. */
+    private static final long RETRY_PAUSE_NS = 100 * MS;
 
     enum Outage {
         FOLLOWERS_PAUSED,
@@ -33,11 +35,11 @@ class RetriesAfterOutageTest {
 
     @ParameterizedTest
     @EnumSource
-    void serviceIsNormalAgainNearlyAsSoonAsWithoutRetries(Outage outage) {
+    void serviceIsNormalAgainAsSoonAsWithoutRetries(Outage outage) {
         long withoutNs = recoveryNs(outage, false);
         long withNs = recoveryNs(outage, true);
 
-        assertThat(withNs).isLessThan(withoutNs * 2 + 200 * MS);
+        assertThat(withNs).isLessThan(withoutNs + RETRY_PAUSE_NS);
     }
 
     private static long recoveryNs(Outage outage, boolean retries) {

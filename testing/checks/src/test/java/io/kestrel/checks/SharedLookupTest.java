@@ -40,6 +40,28 @@ class SharedLookupTest {
     }
 
     @Test
+    void twinsOnTheConnectionOfOneThatWaitsForALookUpGoOnAndItsOwnLaterMessagesWait() {
+        Flow.Socket shared = new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, 0, 9));
+        List<Flow> twins = IntStream.range(0, 10)
+                .mapToObj(id -> shared.steady(id, true, 120, MS))
+                .toList();
+        long old = numbersThatLeaveMemory(twins).getFirst();
+        Flow waiting = twins.getFirst();
+        rig.holdAtLeader("disk-reader", 2 * SECOND);
+        twins.forEach(Flow::startMeasuring);
+
+        waiting.retry(old);
+        rig.world.runFor(20 * MS);
+        long sequenced = waiting.publisher.lastSequenced();
+        rig.world.runFor(SECOND);
+
+        assertThat(waiting.publisher.lastSequenced()).isEqualTo(sequenced);
+        rig.world.runFor(2 * SECOND);
+        assertThat(twins).allMatch(twin -> twin.failures.isEmpty() && twin.bytes() > 2900L * twin.payloadBytes);
+        assertThat(twins.subList(1, twins.size())).allMatch(twin -> twin.longestWaitNs() < 20 * MS);
+    }
+
+    @Test
     void newLeaderHasTheIndexToo() {
         List<Flow> flows = startGateways(1);
         long old = numbersThatLeaveMemory(flows).getFirst();
