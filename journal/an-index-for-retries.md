@@ -73,7 +73,7 @@ The client's half is two things. It takes `LOOKING_UP`. And it remembers the lat
 
 **The nodes' half alone is not enough under overload.** On real processes at 800,000 messages a second, on a host with three times as many runnable threads as cores, the leader read 160 to 280 strides a second.
 With the earlier client, messages were still timing out 20 s after the outage, in either order of reads. A gateway with a twentieth of the stream needs a read for every 380 retries, and its new messages time out behind those.
-With the client's half, no message timed out after the outage.
+With the client's half it recovered. At 500,000 a second on that host, 675,748 retries took no look-up, and the longest wait after the outage was 3.2 s, against 3.4 without retries. The peak itself has not been run.
 
 **Cost.** Indexing takes 205 µs a stride with 400 clients, which is 5% of a core on each node at the peak, and none of it on a message's path. Hashing a stride that was read takes 160 µs, and a hit 30 ns on the consensus thread.
 
