@@ -2,6 +2,7 @@ package io.kestrel.archive;
 
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
+import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
 import java.util.HashSet;
@@ -12,9 +13,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares files that were set aside with the stream's bytes, in the store or in the log. A file that differs may go only if all
- * its differing messages are in a tail that was never committed. Such a tail lies beyond what its node knew to be committed, and is
- * of another epoch than the stream is there. Any other difference is a fork, as old copies make when they go on by themselves, and the
- * files may then be all that is left of acknowledged messages.
+ * its differing batches are in a tail that was never committed. Such a tail lies beyond what its node knew to be
+ * committed, and is of another epoch than the stream is there. Any other difference is a fork, as old copies make when
+ * they go on by themselves, and the files may then be all that is left of acknowledged messages.
  */
 public final class AsideCheck {
     private static final Logger LOG = LoggerFactory.getLogger(AsideCheck.class);
@@ -98,7 +99,7 @@ public final class AsideCheck {
         for (long at = file.oldest() + geometry.segmentBytes(); at > file.oldest() && !hasMet; ) {
             at -= ours.capacity();
             chain.startAt(at);
-            if (!file.read(at, ours, ours.capacity()) || !nextOfOurs(at)) {
+            if (!file.read(at, ours, ours.capacity()) || !nextOfOurs(at, tailStart)) {
                 continue;
             }
             if (!stream.read(at, theirs)) {
@@ -112,12 +113,12 @@ public final class AsideCheck {
                 }
                 if (stored.position() == own.position() && stored.crc() == own.crc()) {
                     hasMet = true;
-                } else if (stored.epoch() == own.epoch() || (own.position() < tailStart && own.skipToMessage())) {
+                } else if (stored.epoch() == own.epoch() || own.position() < tailStart) {
                     return Finding.OTHER_STREAM;
                 } else {
                     finding = Finding.OTHER_EPOCH;
                 }
-            } while (nextOfOurs(at));
+            } while (nextOfOurs(at, tailStart));
         }
         return finding == Finding.OTHER_EPOCH && !hasMet ? judgeByFileBefore(file.oldest()) : finding;
     }
@@ -133,8 +134,21 @@ public final class AsideCheck {
         return earlier == Finding.SAME ? Finding.OTHER_EPOCH : earlier;
     }
 
-    private boolean nextOfOurs(long stride) {
-        int offset = (int) (chain.position() - stride);
-        return chain.extend(ours, offset, ours.capacity() - offset) == Chain.Link.JOINED;
+    /**
+     * Moves to the stride's next sound batch. In what was committed it looks past damage, as the streams may part
+     * behind that.
+     */
+    private boolean nextOfOurs(long stride, long tailStart) {
+        long searchEnd = Math.min(tailStart, stride + ours.capacity());
+        for (long at = chain.position(); ; chain.startAt(at)) {
+            int offset = (int) (at - stride);
+            if (chain.extend(ours, offset, ours.capacity() - offset) == Chain.Link.JOINED) {
+                return true;
+            }
+            at += Frame.ALIGNMENT;
+            if (at >= searchEnd) {
+                return false;
+            }
+        }
     }
 }
