@@ -1,5 +1,6 @@
 package io.kestrel.server.integrity;
 
+import io.kestrel.consensus.Membership;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.SegmentDigester;
@@ -106,9 +107,7 @@ public final class ExpiryExchange {
         }
         if (heard.imprint() != null && orders.seals.wasAskedFor(heard.imprint().segment())) {
             needsProof = true;
-            if (heard.leads() || hasThisLog.test(heard)) {
-                orders.seals.onHeard(heard.imprint());
-            }
+            orders.seals.onHeard(heard.imprint(), heard.slot(), heard.leads() || hasThisLog.test(heard), this::makesMajority);
         }
         if (heard.leads()) {
             long streamId = heard.expiryOrder().streamId();
@@ -154,5 +153,9 @@ public final class ExpiryExchange {
      */
     private long sharedEnd(SegmentDigest theirs) {
         return theirs != null && theirs.equals(digester.get(theirs.segment())) ? theirs.end() : 0;
+    }
+
+    private boolean makesMajority(int peers) {
+        return node.members().hasMajorityThat(slot -> slot == node.slot() || Membership.contains(peers, slot));
     }
 }

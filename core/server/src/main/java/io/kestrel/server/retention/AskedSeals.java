@@ -2,16 +2,25 @@ package io.kestrel.server.retention;
 
 import io.kestrel.archive.Hash;
 import io.kestrel.archive.SegmentDigest;
+import io.kestrel.consensus.Membership;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.IntPredicate;
 
 /**
  * Fetches the present log's seals of segments whose files this node has set aside. Its own seals of those may be of
  * the log that it has given up. For any thread.
  */
 public final class AskedSeals {
+    private record Bearers(int voters, boolean anyHasPresentLog) {
+        Bearers and(Bearers other) {
+            return new Bearers(voters | other.voters, anyHasPresentLog || other.anyHasPresentLog);
+        }
+    }
+
+    private final Map<SegmentDigest, Bearers> bearers = new ConcurrentHashMap<>();
     private final NavigableSet<Long> wanted = new ConcurrentSkipListSet<>();
     private final NavigableSet<Long> asked = new ConcurrentSkipListSet<>();
     private final Map<Long, Hash> heard = new ConcurrentHashMap<>();
@@ -34,6 +43,7 @@ public final class AskedSeals {
     /** Whatever is still wanted is then asked for again. */
     public void forgetQuestions() {
         asked.clear();
+        bearers.clear();
     }
 
     /** The next segment to ask the peers for, or null. */
@@ -49,8 +59,16 @@ public final class AskedSeals {
         return asked.contains(segment);
     }
 
-    public void onHeard(SegmentDigest seal) {
-        if (asked.remove(seal.segment())) {
+    /**
+     * Another node may have given up the same log as this one, and still have its seals. Such nodes are a minority, so
+     * a seal counts once those that bear it make a majority with this node. One of them must be known to have the
+     * present log.
+     *
+     * @param isMajority whether this node and that set of voters are one
+     */
+    public void onHeard(SegmentDigest seal, int slot, boolean hasPresentLog, IntPredicate isMajority) {
+        Bearers all = bearers.merge(seal, new Bearers(Membership.setOf(slot), hasPresentLog), Bearers::and);
+        if (all.anyHasPresentLog && isMajority.test(all.voters) && asked.remove(seal.segment())) {
             heard.put(seal.segment(), seal.digest());
         }
     }
