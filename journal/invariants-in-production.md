@@ -24,3 +24,5 @@ That makes 0.7 in 1,000 lines. We did not pad the count: a check that repeats th
 and a batch that breaks a client's order. Each means that the stream is already in doubt.
 
 **A wrong guess.** "A vote is never changed within an epoch" failed at once. A recovering node that follows a leader overwrites its vote with one that no incarnation can use, on purpose. The check now says so.
+
+**Seeds.** None of the checks failed in 3,600 seeds of the simulator, or in 2,000 random forks.

@@ -80,6 +80,13 @@ the strides before it stay unrepaired on this node.
 Seeds 628 and 899, of the first 900, found a third way. The survivor's last file began with a checkpoint and markers of another epoch, which is what a deposed leader's tail looks like. There was a rule that a file which follows a
 fork is kept too. But when the file before could not be compared, as it lay before the new log's start, "unknown" counted as "no fork". The file now stays until that is known (`AsideCheckTest`).
 
+Two more seeds found two more gaps in that comparison. It stopped at a damaged batch, so a file that parted from the stream *behind* rot passed for the same; it now looks for the next sound batch. And a committed batch counted as a
+fork only if it held a message, so committed records, which include revocations, could go; any committed batch now counts.
+
+With orders in the act, 9 seeds of 150 lost everything in one more way. The fork had expired past the survivor's end, the survivor set its log aside and followed, and the order, now in its own log, released those files.
+An order now releases such a file only on a node that has been full, and only if its hash is the stream's seal. We first thought of excusing the segments that both streams share, and kept the stricter check instead. Before the first condition, one voter's seal proved not to be enough, in 3 seeds of 600: with five nodes it came from the *other* survivor, which had followed the fork too
+and still had the true seals. Those that bear the seal must make a majority with this node.
+
 ## What the checks catch
 
 `fork.pml` fails with each rule taken out. The simulator's `Forks` ends one run in ten, and `RandomForksTest` plays it alone. These are failures in its first 100 seeds:
@@ -97,4 +104,5 @@ At first the act checked only that no byte was destroyed, and the second row was
 
 - A follower learns of a commit a moment after it has acknowledged it, and its disk records that up to 10 ms later. A fork's leader can cut that last moment off as a tail. Nothing in the node can tell it from one.
 - If the fork has recycled or expired past the survivor's end, no byte is left to compare. The survivor sets its log aside and joins the fork.
+- If such a survivor's disk is full, it also carries out the fork's order on the whole segments that both streams share.
 - Two different logs have the same checksum at a given position once in 2^32 times.

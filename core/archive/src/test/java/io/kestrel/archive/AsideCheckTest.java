@@ -63,7 +63,8 @@ class AsideCheckTest {
     /** Sets the survivor's log aside, all of which is committed. */
     private static boolean firstFileMayGo(Archive survivor, Archive fork) {
         survivor.segments.reset(4L * Archive.SEGMENT, survivor.end());
-        return checkFrom(0, survivor, fork).mayGoByItself(survivor.segments.aside().firstFrom(0));
+        return checkFrom(0, survivor, fork)
+                .mayGoByItself(survivor.segments.aside().firstFrom(0));
     }
 
     /** The fork can be read from that position on. */

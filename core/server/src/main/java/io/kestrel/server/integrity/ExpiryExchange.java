@@ -1,10 +1,10 @@
 package io.kestrel.server.integrity;
 
-import io.kestrel.consensus.Membership;
 import io.kestrel.archive.Retention;
 import io.kestrel.archive.SegmentDigest;
 import io.kestrel.archive.SegmentDigester;
 import io.kestrel.archive.SetAside;
+import io.kestrel.consensus.Membership;
 import io.kestrel.server.replica.NodeStorage;
 import io.kestrel.server.retention.ArchiveStatus;
 import io.kestrel.server.retention.ExpiryOrder;
@@ -107,7 +107,8 @@ public final class ExpiryExchange {
         }
         if (heard.imprint() != null && orders.seals.wasAskedFor(heard.imprint().segment())) {
             needsProof = true;
-            orders.seals.onHeard(heard.imprint(), heard.slot(), heard.leads() || hasThisLog.test(heard), this::makesMajority);
+            orders.seals.onHeard(
+                    heard.imprint(), heard.slot(), heard.leads() || hasThisLog.test(heard), this::makesMajority);
         }
         if (heard.leads()) {
             long streamId = heard.expiryOrder().streamId();

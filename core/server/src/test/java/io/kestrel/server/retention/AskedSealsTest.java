@@ -8,8 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class AskedSealsTest {
     private static final SegmentDigest GIVEN_UP = new SegmentDigest(0, 1024, Hash.ORIGIN, Hash.ORIGIN);
-    private static final SegmentDigest PRESENT =
-            new SegmentDigest(0, 1024, Hash.ORIGIN, GIVEN_UP.head());
+    private static final SegmentDigest PRESENT = new SegmentDigest(0, 1024, Hash.ORIGIN, GIVEN_UP.head());
 
     @Test
     void sealThatOnePeerHasKeptFromTheLogThatItGaveUpDoesNotCount() {
