@@ -46,6 +46,8 @@ One weakening was allowed: [a notice of falling behind](never-late.md) may be ea
 | `WrongClockTest.timestampsThatStayAhead...` | As strict. It waits until the wrong time is stamped, and asserts the same. |
 | Unchanged tests that step the clocks to get wrong timestamps | **Had stopped meeting their case, and are mended.** A step now reaches the timestamps only after two minutes or a power loss. `ExpiryClockTest` gets there by a power loss, and asserts that it has. `FencingTest`, `NewLeaderAgeTest`, `UnheardCommitTest` and `WrongClockTest` keep their old cases, and gain ones that wait. |
 | `WrongClockTest.stampsThatWereAhead...`, the case that waits | With the old pause of 15 s it failed: a timestamp was 2.0 s ahead. Timestamps that are 10 s ahead now take 20 s to come right, [by design](stepped-clocks.md), so that case pauses for 25 s. Its limits are the old ones. |
+| The simulator's `Aftermath.requireEvents` | **Weaker in one state, as the product is.** After every clock has stepped forward, a time that is asked for by those clocks may be written two minutes late. No test can be as strict beside [the hold](stepped-clocks.md), so the changelog must call it a weaker limit. It excused any timestamps that trailed; it now does so only if clocks did step. A timer must still fire within the old 5 s. |
+| `ServiceRestoreIT.serviceOfTwoClusters...` | Stricter. Its wait has a limit. |
 | `SnapshotFolderTest.snapshotHasTheMode...`, replaced | Sound. It demanded the leak. |
 | `SlowHandlerTest`'s known issue hang-847 | Stricter. The body is unchanged, and must pass. |
 | `FixGatewayIT.logonWithAWrongPassword...` | As strict. It waits for the same line, which another thread now writes. |

@@ -121,7 +121,13 @@ final class Aftermath {
         }
         // The delay goes by the slowest clock, as timestamps are slow while they are ahead of the clocks.
         long leadNs = slowestClocksLeadNs();
-        requireTimeIn(Math.max(0, leadNs + TIMER_NS), leadNs > STEP_NS ? STEPOUT_NS + LIMIT_NS : LIMIT_NS);
+        // Timestamps that trail though no clock has stepped have no excuse.
+        boolean mayHoldStep = leadNs > STEP_NS
+                && venue.members.stream()
+                                .mapToLong(member -> member.machine.wallStepsNs())
+                                .sum()
+                        > STEP_NS;
+        requireTimeIn(Math.max(0, leadNs + TIMER_NS), mayHoldStep ? STEPOUT_NS + LIMIT_NS : LIMIT_NS);
     }
 
     /** How far the slowest node's wall clock is ahead of the last timestamp. */

@@ -22,6 +22,7 @@ public final class Machine {
     private long bootId;
     private long clockOffsetNs;
     private long bootOffsetNs;
+    private long wallStepsNs;
     private long wallOffsetNs;
     private long furthestWallOffsetNs;
     private long pausedNs;
@@ -92,7 +93,7 @@ public final class Machine {
     /** Sleeps that long within an instant of the world's time. If every host does, days can pass. */
     public void sleep(long durationNs) {
         jumpBootClock(durationNs);
-        jumpWallClock(durationNs);
+        moveWallClock(durationNs);
     }
 
     /** A fault of the hardware or the hypervisor, as nobody can set that clock. */
@@ -108,6 +109,16 @@ public final class Machine {
     }
 
     public void jumpWallClock(long byNs) {
+        wallStepsNs += Math.abs(byNs);
+        moveWallClock(byNs);
+    }
+
+    /** The sum of its wall clock's steps in either direction. A sleep is no step. */
+    public long wallStepsNs() {
+        return wallStepsNs;
+    }
+
+    private void moveWallClock(long byNs) {
         furthestWallOffsetNs = Math.max(furthestWallOffsetNs, wallOffsetNs);
         wallOffsetNs += byNs;
     }
