@@ -172,7 +172,9 @@ public final class LogClock {
             // Nor may a vote bring back what a change of leader has lost.
             minOffsetNs = UNKNOWN;
         }
-        lastAllowedNs = allowedNs;
+        // After a set-back, the leader's bound is of a clock that stands at the gap, but its dates are of one that
+        // runs.
+        lastAllowedNs = readingNs == UNKNOWN ? allowedNs : plus(allowedNs, Math.min(0, readingNs - newGapNs));
         offsetNs = Math.max(atMost(offsetNs, allowedNs), heardNs);
         minOffsetNs = Math.max(atMost(minOffsetNs, allowedNs), heardNs);
         maxOffsetNs = atLeast(maxOffsetNs == UNKNOWN ? allowedNs : atMost(maxOffsetNs, allowedNs), offsetNs);
