@@ -155,6 +155,23 @@ class RetryLookupsTest {
     }
 
     @Test
+    void searchLeavesNoCopyOfItsStrideOnTheHeap() {
+        write(1, 40L * SEGMENT);
+        publishThrough(end);
+        messages.forEach(this::assertFound);
+        long readBefore = counters.get(Counter.REPLAY_BYTES_READ);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        long before = threads.getCurrentThreadAllocatedBytes();
+        Status status = await(messages.getFirst());
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - before;
+
+        assertThat(status).isEqualTo(Status.FOUND);
+        assertThat(counters.get(Counter.REPLAY_BYTES_READ)).isGreaterThan(readBefore);
+        assertThat(allocatedBytes).isLessThan(SEGMENT / 4);
+    }
+
+    @Test
     void indexOfAnotherLogMisleadsNoRetry() {
         write(1, 12L * SEGMENT);
         publishThrough(end);
