@@ -204,10 +204,13 @@ final class SequenceWindow {
         return nowNs < appends.pausedUntilNs() ? Failure.UNSETTLED : null;
     }
 
-    /** Returns the copy that is now kept for that message. A lone publisher's first copy of a free number has it. */
+    /**
+     * Returns the copy that is now kept for that message. A lone publisher's first copy of a free number has it, until
+     * the publisher ends. From then on a copy is only compared, so none may stand in for other bytes.
+     */
     MessageCopy keep(MessageCopy copy) {
         hasKept = true;
-        MessageCopy first = twin || isInStream(copy.seq) ? null : kept.at(copy.seq);
+        MessageCopy first = twin || end != null || isInStream(copy.seq) ? null : kept.at(copy.seq);
         return first != null ? first : kept.add(copy);
     }
 

@@ -59,6 +59,17 @@ class SequenceWindowTest {
         assertThat(window.keeps(1000)).isTrue();
     }
 
+    /** The caller awaits the copy that is returned, so the answer to other bytes would be taken for its own. */
+    @Test
+    void endedPublisherComparesARetryByItsOwnBytes() {
+        SequenceWindow lone = new SequenceWindow(false, 0);
+        MessageCopy first = lone.keep(message(1, 1));
+        assertThat(lone.keep(message(1, 2))).isSameAs(first);
+        lone.end(Failure.FENCED, true);
+
+        assertThat(lone.keep(message(1, 2)).bytes).hasSize(2);
+    }
+
     @Test
     void answerToNoRequestBreaksTheInvariant() {
         assertThatThrownBy(() -> window.onRemoved(1, Outbox.NEW)).hasMessageContaining("inconsistent");
