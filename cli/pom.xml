@@ -12,6 +12,11 @@
   <artifactId>kestrel-cli</artifactId>
   <description>The command line, as one runnable jar.</description>
 
+  <properties>
+    <!-- Tests that run side by side keep their clients' records in one heap. -->
+    <tests.memory>-XX:MaxRAMPercentage=15 -XX:MaxDirectMemorySize=16g</tests.memory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
@@ -228,10 +233,10 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <properties>
-            <!-- One test at a time for every two cores, as each runs a cluster of real processes that mostly wait. -->
+            <!-- One test at a time for every three cores, as each runs a cluster of real processes that mostly wait. -->
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled = true
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.5
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.34
               junit.jupiter.execution.parallel.mode.default = concurrent
               junit.jupiter.extensions.autodetection.enabled = true
               junit.jupiter.testclass.order.default = io.kestrel.cli.CoreSharing
