@@ -19,6 +19,9 @@ public final class Handshake {
 
     private static final long MAX_COOKIE_NS = TimeUnit.SECONDS.toNanos(8);
 
+    /** As many as a server that is paused for 40 s finds waiting. */
+    private static final int MAX_QUEUED_HELLOS = 256;
+
     private final long id;
     private final Key key;
     private final long server;
@@ -55,7 +58,8 @@ public final class Handshake {
     /** Since the last Hello, the server has seemed to be of version 8. Anyone could have made it seem so. */
     private boolean seemsOlder;
 
-    private boolean lastHadOldTag;
+    /** How many of the rejections to come may answer a Hello that a server of version 8 cannot verify. */
+    private int unansweredNewHellos;
 
     public Handshake(long id, Key key, Secret proof, long server, Wire wire, Socket socket) {
         this.id = id;
@@ -217,7 +221,7 @@ public final class Handshake {
                 .pass(pass);
         wire.out().putBytes(wire.extend(ticket.length), ticket);
         wire.send(socket, target, helloKey, seemsOlder ? VersionRange.CURRENT.oldest() : Encryption.SINCE_VERSION);
-        lastHadOldTag = seemsOlder;
+        unansweredNewHellos = Math.min(MAX_QUEUED_HELLOS, unansweredNewHellos + (seemsOlder ? 0 : 1));
         seemsOlder = false;
         probe.onRequest(wire, nowNs);
         dueNs = nowNs + Math.min(MAX_RETRY_NS, FIRST_RETRY_NS << Math.min(tries++, TRIES_PER_COOKIE));
@@ -232,8 +236,9 @@ public final class Handshake {
         seemsOlder |= wire.commonVersion() < Encryption.SINCE_VERSION;
         if (type == RejectDecoder.TEMPLATE_ID && wire.read(reject)) {
             Rejection claimed = Rejection.of(reject.reason());
-            if (claimed == Rejection.BAD_KEY && seemsOlder && !lastHadOldTag) {
+            if (claimed == Rejection.BAD_KEY && seemsOlder && unansweredNewHellos > 0) {
                 // Version 8 takes the HMAC for a wrong key's tag. The session's form follows from the Welcome alone.
+                unansweredNewHellos--;
                 dueNs = nowNs;
                 return null;
             }
@@ -253,6 +258,7 @@ public final class Handshake {
                 running = false;
                 rejection = null;
                 fullEpoch = 0;
+                unansweredNewHellos = 0;
                 wire.heedVersions();
                 Secret secret = Session.secretOf(proof, id, attempt, welcome.nonce());
                 return new Session(
