@@ -56,6 +56,22 @@ A member is logged as keeping nothing when it is added, or given up by a loss. O
 Our first run failed three cases of 267 for real reasons, each a use of the peers' record that we had missed. A damaged first segment was set aside on it, which now goes by the logged limits.
 Voters on new disks called missing what a silent standby kept. And a gap in the store that was too old still waited for a silent member.
 
+### A founder that never told its limit
+
+Seed 5055 of the simulator left a reader from the start waiting beside a sound majority. One of five founders had been killed at the moment when it caught up.
+A node gives no account before it has a commit, and is asked only every 300 ms, so nobody had heard its limit. It had no entry, and so was taken to keep everything until its removal. The earlier release had not waited for such a voter.
+
+| option | result |
+|---|---|
+| Ask for accounts sooner. | Not built. It only narrows the window. |
+| Take a voter without an entry to keep what the others do. | Not built. That is wrong-532 again, for a voter that has been down since before an upgrade. |
+| Enter founders as keeping nothing, like members that are added. | Ends the wait, but alone it gives a wrong answer: a member whose digest thread hangs copies the stream, tells no limit, and is then not awaited. Added members already had that hole. |
+| **Every new member starts as keeping nothing, and loses that entry once it has taken the log for 2 s without telling its limit.** | Chosen. The two tests `RaisedBudgetTest.founderThat...` each fail without their half. |
+
+The founders' entries are in the first checkpoint, so no leader can die before it has logged them. They are written only if the first leader has `expire_by_size`, as other clusters would pay a record for nothing.
+If that setting comes later, a founder that has never been heard is still awaited, which is the safe side.
+One gap is left: a member that tells no limit, and falls silent within 2 s of its first report to a leader, is not awaited for what it copied in that time.
+
 ## Upgrades
 
 The start and the limits are logged at version 8 too, as the earlier release skips the record. The alternative was to keep the old code beside the new until the raise.

@@ -74,6 +74,11 @@ public final class FollowerProgress {
         return echoNs;
     }
 
+    /** The time from this incarnation's first report to the latest heartbeat that it has seen. */
+    public long reportedForNs() {
+        return Math.max(echoNs, firstHeardNs) - firstHeardNs;
+    }
+
     /** How far the node's archive has room for the log. */
     public long roomEnd() {
         return roomEnd;

@@ -41,6 +41,16 @@ public final class LoggedExpiry extends LoggedValue<LoggedExpiry.State> {
             return new State(history, orderedEnd, start, limits);
         }
 
+        public State withoutSizeLimit(int member) {
+            Map<Integer, Integer> limits = new TreeMap<>(sizeLimits);
+            limits.remove(member);
+            return new State(history, orderedEnd, start, limits);
+        }
+
+        public boolean keepsNothing(int member) {
+            return sizeLimits.getOrDefault(member, -1) == 0;
+        }
+
         private int bytes() {
             return LIMITS + sizeLimits.size() * ENTRY_BYTES;
         }
@@ -62,6 +72,16 @@ public final class LoggedExpiry extends LoggedValue<LoggedExpiry.State> {
     /** For any thread: the committed state. */
     public State inForce() {
         return Objects.requireNonNullElse(committed(), State.NONE);
+    }
+
+    /** For the leader that is about to write position 0, whose checkpoint then says that no member keeps anything. */
+    public void found(Membership members) {
+        State first = State.NONE;
+        for (int slot = 0; slot < Membership.SLOTS; slot++) {
+            first = members.isMember(slot) ? first.withSizeLimit(members.idAt(slot), 0) : first;
+        }
+        clear();
+        onValue(first, 0);
     }
 
     /** For a leader, once the record before is committed. */

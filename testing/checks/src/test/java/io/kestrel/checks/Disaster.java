@@ -50,6 +50,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -97,6 +98,10 @@ final class Disaster {
     }
 
     private Disaster(long seed, int nodes, Settings settings) {
+        this(seed, nodes, settings, Site::start);
+    }
+
+    private Disaster(long seed, int nodes, Settings settings, Consumer<Site> firstStart) {
         world = new World(
                 seed,
                 Boolean.getBoolean("sim.trace")
@@ -119,7 +124,7 @@ final class Disaster {
                 sites.stream().map(site -> site.host.address(7000)).toList();
         cluster = new Cluster(42, addresses, List.of(relayHost.address(8000)), settings);
         sites.forEach(Site::format);
-        sites.forEach(Site::start);
+        sites.forEach(firstStart);
         relay = relayHost.start("relay");
         new Relay(
                         relay.host(),
@@ -130,6 +135,15 @@ final class Disaster {
                 .workers()
                 .forEach(relay::run);
         awaitHealthy();
+    }
+
+    /** Three nodes that expire by size from their founding on, and are each started in that way. */
+    static Disaster foundedWithSizeLimit(Consumer<Site> firstStart) {
+        Settings settings = settings(false, Long.MAX_VALUE, SEGMENT_BYTES).toBuilder()
+                .expireBySize(true)
+                .diskBudgetBytes(12L * SEGMENT_BYTES)
+                .build();
+        return new Disaster(6, 3, settings, firstStart);
     }
 
     /** Three nodes whose cluster's version has yet to be raised. */

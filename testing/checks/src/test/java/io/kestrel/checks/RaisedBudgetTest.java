@@ -186,6 +186,43 @@ class RaisedBudgetTest extends UnequalDisksScenario {
         requireReplayOfWhatIsKept();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void founderThatDiesBeforeItHasToldItsLimitHoldsUpNoReplay(int founder) {
+        foundWithOneThatTellsNoLimit(founder);
+
+        cluster.sites.get(founder).kill();
+        publish(900);
+
+        requireReplayOfWhatIsKept();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void founderThatHasCopiedTheStreamWithoutTellingItsLimitIsAwaited(int founder) {
+        foundWithOneThatTellsNoLimit(founder);
+        publish(300);
+        cluster.world.runFor(2 * SECOND);
+
+        cluster.sites.get(founder).kill();
+        publish(600);
+        Disaster.Reader reader = cluster.reader(From.START);
+        cluster.world.runFor(8 * SECOND);
+
+        assertThat(reader.delivered).isEmpty();
+        cluster.sites.get(founder).start();
+        assertThat(reader.awaitOrError(writer.acknowledged.lastKey()).error).isNull();
+    }
+
+    private void foundWithOneThatTellsNoLimit(int founder) {
+        begin(Disaster.foundedWithSizeLimit(site -> {
+            site.start();
+            if (site.id == founder) {
+                site.hold("disk-notary", 60 * SECOND);
+            }
+        }));
+    }
+
     private void requireReplayOfWhatIsKept() {
         Disaster.Reader reader = cluster.reader(From.START);
         // The cold tier's start is reviewed every 10 s.

@@ -56,6 +56,9 @@ final class Leader implements StatusService.ReadIndex {
 
     private static final long STAMP_GAP_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long IN_TOUCH_NS = TimeUnit.SECONDS.toNanos(2);
+    /** Several rounds of the questions by which a member's size limit is learned. */
+    private static final long LIMIT_OVERDUE_NS = TimeUnit.SECONDS.toNanos(2);
+
     private static final long WARNING_GAP_NS = TimeUnit.SECONDS.toNanos(1);
 
     final LeaderMembers members;
@@ -79,6 +82,7 @@ final class Leader implements StatusService.ReadIndex {
     private final Runnable[] progressSignals;
     private final LeadershipTransfer handover;
     private final long timeoutNs;
+    private final long electedNs;
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
     private final FollowerLink[] links;
     private final LeaderAdmissions admissions;
@@ -125,12 +129,16 @@ final class Leader implements StatusService.ReadIndex {
         this.peers = peers;
         this.election = election;
         this.timeoutNs = node.settings().electionTimeoutNs();
+        this.electedNs = nowNs;
         int epoch = election.epoch();
         if (replica.end() == 0) {
             boolean isFounding = replica.history().id() == 0;
             replica.replicatedState.foundStream(
                     isFounding ? StreamId.draw(node.host().random()) : StreamId.UNKNOWN);
             replica.replicatedState.version().found(foundingVersion());
+            if (isFounding && node.settings().expireBySize()) {
+                replica.replicatedState.expiry().found(node.members());
+            }
         }
         this.leadership =
                 new Leadership(epoch, replica.replicatedState.loggedStreamId(), replica.history(), replica.end());
@@ -324,11 +332,31 @@ final class Leader implements StatusService.ReadIndex {
                 });
     }
 
-    private void appendExpiryIfDue() {
-        LoggedExpiry.State next = hasCommitted() ? expiry.take() : null;
-        if (next != null) {
-            appendForOperator(appender -> replica.replicatedState.expiry().append(appender, next));
+    private void appendExpiryIfDue(long nowNs) {
+        LoggedExpiry logged = replica.replicatedState.expiry();
+        if (!hasCommitted() || logged.isChanging()) {
+            return;
         }
+        LoggedExpiry.State proposed = expiry.take();
+        LoggedExpiry.State next = proposed != null ? proposed : withoutOverdueLimit(logged.inForce(), nowNs);
+        if (next != null) {
+            appendForOperator(appender -> logged.append(appender, next));
+        }
+    }
+
+    /** A new member that goes on taking the log, and does not say how much it keeps, may keep it all. Null if none does. */
+    private LoggedExpiry.State withoutOverdueLimit(LoggedExpiry.State logged, long nowNs) {
+        for (int slot = 0; slot < Membership.SLOTS; slot++) {
+            if (node.members().isMember(slot)
+                    && logged.keepsNothing(node.members().idAt(slot))) {
+                FollowerProgress progress = quorum.progress(slot);
+                long ranNs = slot == node.slot() ? nowNs - electedNs : progress.reportedForNs();
+                if (progress.durable() > 0 && ranNs > LIMIT_OVERDUE_NS) {
+                    return logged.withoutSizeLimit(node.members().idAt(slot));
+                }
+            }
+        }
+        return null;
     }
 
     private void appendMarkerIfNeeded() {
@@ -458,7 +486,7 @@ final class Leader implements StatusService.ReadIndex {
 
         quorum.onHeartbeat(nowNs);
         members.review(nowNs);
-        appendExpiryIfDue();
+        appendExpiryIfDue(nowNs);
         lease.renew(confirmedNs(nowNs), nowNs);
         clockSync.review(nowNs);
         sequencer.setTimestampsUncertain(clockSync.areTimestampsUncertain());
