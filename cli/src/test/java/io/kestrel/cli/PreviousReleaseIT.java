@@ -144,6 +144,16 @@ class PreviousReleaseIT {
     }
 
     @Test
+    void readerThatIsTiedToAnOlderNodeIsToldWhyItCannotStartAtASequenceNumber() {
+        try (ProcessCluster cluster = foundedByPreviousRelease()) {
+            PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();
+            KeyChangesIT.restart(cluster, 0);
+
+            cluster.run("sub", "--via=udp", "--client=1", "--seq=1", "--node=1").failsWith(1, "before 0.3.0");
+        }
+    }
+
+    @Test
     void restoreFromBeforeTheRaiseAdmitsOlderGatewaysOnlyIfAskedTo(@TempDir Path backup) {
         try (ProcessCluster cluster = foundedByPreviousRelease()) {
             PREVIOUS.in(cluster, () -> cluster.run("raise-version", "--yes")).succeeds();

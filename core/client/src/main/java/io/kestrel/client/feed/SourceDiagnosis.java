@@ -96,6 +96,18 @@ public final class SourceDiagnosis {
         return monitor.judge().rejection();
     }
 
+    /** Whether every source is of a release that cannot look for the place that is sought. */
+    public boolean areAllTooOldToSeek() {
+        for (FeedSource source : sourceSelector.sources) {
+            if (source.session == null
+                    || !monitor.seekRequest.isOn()
+                    || monitor.seekRequest.isUnderstoodIn(source.session)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** A clause for an error message, if no source serves this reader and one speaks another wire version. */
     public Optional<String> versionMismatch() {
         return monitor.isServed() ? Optional.empty() : sourceSelector.versionMismatch();
