@@ -53,3 +53,13 @@ One weakening was allowed: [a notice of falling behind](never-late.md) may be ea
 | `FixGatewayIT.logonWithAWrongPassword...` | As strict. It waits for the same line, which another thread now writes. |
 | `FixSessionIT.passwordIsNotLogged...` | Stricter. It reads the whole log. |
 | `MembershipTest`, `SnapshotMirrorTest` | As strict. They only pass a new argument. |
+
+## The mendings above, read by a second independent check
+
+| change | verdict |
+|---|---|
+| `@AsInProduction` on 34 tests and two classes; `FixVenue`'s compiler | As strict or stricter. Only marks and one flag changed, and no body, limit or workload. |
+| `QuestionDelays` sums one way | Stricter with at most one relay. With two, a way may pass a relay's host again by another hop, where the old sum counted each host once, so it can excuse more. Every term is still a question's measured delay, and the late limit is unchanged. |
+| New cases in `FencingTest`, `NewLeaderAgeTest`, `UnheardCommitTest` and `WrongClockTest` | As strict. Each old case stays with its numbers, and the pause of 25 s is only the new case's. The new cases do not assert that the timestamps did step. |
+| `ExpiryClockTest` steps during a power loss | As strict. The limits are the same, and it now asserts that the timestamps are ahead. A step forward under running nodes stays in `stepsOfTheWallClocks...`. |
+| `Aftermath` excuses a late time only if clocks did step | Stricter, by one more condition. Any member's steps of over 3 s in all meet it, even if they were undone. |
