@@ -58,7 +58,7 @@ One weakening was allowed: [a notice of falling behind](never-late.md) may be ea
 
 | change | verdict |
 |---|---|
-| `@AsInProduction` on 34 tests and two classes; `FixVenue`'s compiler | As strict or stricter. Only marks and one flag changed, and no body, limit or workload. |
+| `@AsInProduction` on 34 tests and two classes; `FixVenue`'s compiler | As strict or stricter: no body, limit or workload changed. **It missed three tests, and is mended.** In `KeysIT` and `TopicsAndEventsIT` their nodes belong to the class, and so stayed cheap. Both classes are now marked. |
 | `QuestionDelays` sums one way | Stricter with at most one relay. With two, a way may pass a relay's host again by another hop, where the old sum counted each host once, so it can excuse more. Every term is still a question's measured delay, and the late limit is unchanged. |
 | New cases in `FencingTest`, `NewLeaderAgeTest`, `UnheardCommitTest` and `WrongClockTest` | As strict. Each old case stays with its numbers, and the pause of 25 s is only the new case's. The new cases do not assert that the timestamps did step. |
 | `ExpiryClockTest` steps during a power loss | As strict. The limits are the same, and it now asserts that the timestamps are ahead. A step forward under running nodes stays in `stepsOfTheWallClocks...`. |

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** Only the holder of a key gets in, and only to do what it allows. Each test has client IDs of its own. */
+@AsInProduction
 class KeysIT {
     @AutoClose
     private static final ProcessCluster cluster = ProcessCluster.started(3);
@@ -102,7 +103,6 @@ class KeysIT {
     }
 
     @Test
-    @AsInProduction
     void revokingWhatMayBeARelaysKeyReturnsOnlyOnceItsTicketsHaveRunOut() {
         Path key = add("stolen-relay.key", "--role=relay");
         Grant other = KeyFile.read(add("lost-relay.key", "--role=relay")).grant();
@@ -118,7 +118,6 @@ class KeysIT {
     }
 
     @Test
-    @AsInProduction
     void aKeyIsHeldToItsRateInTheClusterFile() throws IOException {
         try (ProcessCluster capped = ProcessCluster.planned(3)) {
             Path file = capped.folder.resolve("capped.key");
@@ -263,7 +262,6 @@ class KeysIT {
     }
 
     @Test
-    @AsInProduction
     void oneNodesWordThatAKeyIsBadDoesNotEndASubscriber() {
         try (ProcessCluster mixed = ProcessCluster.started(3)) {
             mixed.publish(1, "kept\n");

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** Topics, filters, limited keys and events on real processes. The tests share a cluster; each has client IDs and topics of its own. */
+@AsInProduction
 class TopicsAndEventsIT {
     @AutoClose
     private static final ProcessCluster cluster = ProcessCluster.started(3);
@@ -67,7 +68,6 @@ class TopicsAndEventsIT {
     }
 
     @Test
-    @AsInProduction
     void streamReportsClosedAndKilledGatewaysButNoneForAChangeOfLeader() {
         Run live = cluster.run("sub", "--json", "--events", "--from=start", "--topic=999", "--via=udp");
         cluster.pub("a\n", "--client=20").succeeds();
@@ -93,7 +93,6 @@ class TopicsAndEventsIT {
     }
 
     @Test
-    @AsInProduction
     void gatewayThatAsksForATimeSeesItInTheStream() {
         try (Kestrel kestrel = cluster.connect(Via.UDP);
                 Subscription events = kestrel.subscribe(From.LIVE, Filter.NONE.withEvents())) {
