@@ -94,7 +94,8 @@ record Checkup(Settings settings, Path folder) {
                 .orElseGet(() -> Diagnosis.warn(
                         "cipher",
                         "AES-GCM from the JDK, which is slower, and makes garbage for each datagram",
-                        "install OpenSSL 3 or later, or name its libcrypto in " + Libcrypto.VARIABLE));
+                        "install OpenSSL 3.1 or libgcrypt 1.10, or later, or name the library in "
+                                + Libcrypto.VARIABLE));
     }
 
     /** A running node's own region counts as used, so {@code heldBytes} adds it back. */

@@ -5,20 +5,25 @@ import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsExceptio
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.management.ThreadMXBean;
+import io.kestrel.log.os.LibcFunction;
 import io.kestrel.transport.AesGcm;
 import io.kestrel.transport.JdkAesGcm;
+import io.kestrel.transport.os.Libcrypto.Library;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** The JDK's cipher, and OpenSSL's if this host has it. */
+/** The JDK's cipher, and each C library's that this host has. */
 class AesGcmTest {
     private static final String KEY = "feffe9928665731c6d6a8f9467308308";
     private static final String PLAIN = "d9313225f88406e5a55909c5aff5269a86a7a9531534f7da2e4c303d8a318a72"
@@ -46,7 +51,7 @@ class AesGcmTest {
         ByteBuffer nonce = ByteBuffer.wrap(hex(nonceHex));
         int clearBytes = hex(clear).length;
         int length = hex(clear + plain).length;
-        for (AesGcm cipher : List.of(new JdkAesGcm(), Libcrypto.newCipher())) {
+        for (AesGcm cipher : everyCipher()) {
             cipher.setKey(hex(key));
             in.putBytes(0, hex(clear + plain));
 
@@ -73,18 +78,19 @@ class AesGcmTest {
         }
     }
 
-    @Test
-    void bothLibrariesGiveTheSameBytesAtEveryLengthAndAfterEveryChangeOfKey() {
-        assumeTrue(Libcrypto.versionInUse().isPresent());
+    @ParameterizedTest
+    @EnumSource
+    void libraryAgreesWithTheJdkAtEveryLengthAndAfterEveryChangeOfKeyAndEveryForgery(Library library) {
+        assumeTrue(isInstalled(library));
         SplittableRandom random = new SplittableRandom(1);
         AesGcm jdk = new JdkAesGcm();
-        AesGcm openSsl = Libcrypto.newCipher();
+        AesGcm cipher = library.newCipher();
         for (int i = 0; i < 1600; i++) {
             byte[] message = new byte[24 + (i < 1550 ? i : random.nextInt(65_000))];
             random.nextBytes(message);
             if (i % 7 == 0) {
                 jdk.setKey(Arrays.copyOf(message, AesGcm.KEY_BYTES));
-                openSsl.setKey(Arrays.copyOf(message, AesGcm.KEY_BYTES));
+                cipher.setKey(Arrays.copyOf(message, AesGcm.KEY_BYTES));
             }
             in.putBytes(0, message);
             int end = message.length + AesGcm.TAG_BYTES;
@@ -92,17 +98,27 @@ class AesGcmTest {
             jdk.encrypt(i, -i, in, 24, message.length, out);
             byte[] expected = bytesOf(out, 24, end);
             out.setMemory(0, end, (byte) 0);
-            openSsl.encrypt(i, -i, in, 24, message.length, out);
+            cipher.encrypt(i, -i, in, 24, message.length, out);
 
             assertThat(bytesOf(out, 24, end)).isEqualTo(expected);
+
+            out.putBytes(0, message, 0, 24);
+            for (DirectBuffer from : List.of(out, new UnsafeBuffer(bytesOf(out, 0, end)))) {
+                assertThat(cipher.decrypt(i, 1 - i, from, 0, 24, message.length, in))
+                        .isFalse();
+                assertThat(cipher.decrypt(i, -i, from, 0, 24, message.length, in))
+                        .isTrue();
+                assertThat(bytesOf(in, 24, message.length)).isEqualTo(Arrays.copyOfRange(message, 24, message.length));
+            }
         }
     }
 
-    @Test
-    void openSslAllocatesNothingForAMessage() {
-        assumeTrue(Libcrypto.versionInUse().isPresent());
+    @ParameterizedTest
+    @EnumSource
+    void libraryAllocatesNothingForAMessage(Library library) {
+        assumeTrue(isInstalled(library));
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        AesGcm cipher = Libcrypto.newCipher();
+        AesGcm cipher = library.newCipher();
         cipher.setKey(hex(KEY));
         long allocatedBytes = 0;
         for (int round = 0; round < 2; round++) {
@@ -119,13 +135,38 @@ class AesGcmTest {
 
     @ParameterizedTest
     @CsvSource({"-1, 24, 24", "0, 25, 24", "0, -1, 24", "0, 24, 49", "25, 24, 24", "0, 24, 2147483647"})
-    void rangeOutsideABufferNeverReachesOpenSsl(int offset, int clearBytes, int length) {
+    void rangeOutsideABufferNeverReachesTheLibrary(int offset, int clearBytes, int length) {
         assumeTrue(Libcrypto.versionInUse().isPresent());
         AesGcm cipher = Libcrypto.newCipher();
         cipher.setKey(hex(KEY));
 
         assertThatIndexOutOfBoundsException()
                 .isThrownBy(() -> cipher.decrypt(0, 0, direct(64), offset, clearBytes, length, direct(64)));
+    }
+
+    @Test
+    void libgcryptIsChosenOverOpenSsl30AndOverNoLaterOne() {
+        assumeTrue(isInstalled(Library.OPEN_SSL) && isInstalled(Library.LIBGCRYPT));
+        boolean isSlow = Library.OPEN_SSL.version().startsWith("OpenSSL 3.0.");
+
+        assertThat(Libcrypto.versionInUse()).contains((isSlow ? Library.LIBGCRYPT : Library.OPEN_SSL).version());
+    }
+
+    /** This does not ask whether it passes its test, or a broken binding would only be skipped. */
+    private static boolean isInstalled(Library library) {
+        if (library == Library.OPEN_SSL) {
+            return Libcrypto.OPENSSL != null;
+        }
+        return Libcrypto.GCRYPT != null
+                && LibcFunction.in(Libcrypto.GCRYPT, "gcry_check_version", false)
+                                .callLong(Libcrypto.text("1.10.0"), 0, 0, 0, 0, 0)
+                        != 0;
+    }
+
+    private static List<AesGcm> everyCipher() {
+        Stream<AesGcm> libraries =
+                Stream.of(Library.values()).filter(AesGcmTest::isInstalled).map(Library::newCipher);
+        return Stream.concat(Stream.of(new JdkAesGcm()), libraries).toList();
     }
 
     private static byte[] hex(String digits) {
