@@ -37,14 +37,14 @@ class ExpiryUpgradeIT {
             cluster.start(2);
             cluster.awaitHealthy();
             cluster.run("expire", "--before", 3 * SEGMENT, "--yes").failsWith(1, "kestrel raise-version");
+            assertThat(cluster.metric(2, OLDEST)).isZero();
             upgrade(cluster, 0);
             upgrade(cluster, 1);
             cluster.run("expire", "--before", 3 * SEGMENT, "--yes").failsWith(1, "kestrel raise-version");
-            assertThat(cluster.metric(2, OLDEST)).isZero();
-
-            cluster.run("raise-version", "--yes").succeeds();
 
             Run.until("node 2 has carried the order out", () -> cluster.metric(2, OLDEST) == 2 * SEGMENT);
+            assertThat(cluster.replay()).isEqualTo(kept);
+            cluster.run("raise-version", "--yes").succeeds();
             assertThat(cluster.replay()).isEqualTo(kept);
             cluster.run("expire", "--before", 3 * SEGMENT, "--yes").succeeds();
             assertThat(verify(cluster).get("start").asLong()).isEqualTo(3 * SEGMENT);

@@ -71,7 +71,8 @@ class LoggedExpiryTest extends LossScenario {
             cluster.world.runFor(SECOND);
         }
         cluster.world.runFor(2 * SECOND);
-        assertThat(cluster.sites).extracting(site -> site.state().oldest()).containsExactly(CUT, CUT, 0L);
+        assertThat(cluster.trace).anyMatch(line -> line.contains("node 2") && line.contains("An operator has ordered"));
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() == CUT);
 
         raiseVersion();
 
@@ -79,9 +80,36 @@ class LoggedExpiryTest extends LossScenario {
         requireStart(CUT);
     }
 
+    /** A new disk would copy the messages from the node that missed the order, which one follower alone would then have. */
     @Test
-    void orderThatOneFollowerAloneHasIsNotLogged() {
-        publishIn(new Disaster(1, 3, false));
+    void orderOfAnEarlierReleaseOutlivesADiskThatIsReplacedBeforeTheRaise() {
+        publishIn(Disaster.atEarlierVersion(false));
+        ExpiryOrder order = operator.orderBefore(CUT);
+        for (Site site : List.of(site(0), site(1))) {
+            operator.leaveFile(site, ExpiryOrder.TYPE, order);
+            site.start();
+            cluster.awaitHealthy();
+        }
+        cluster.world.runFor(2 * SECOND);
+
+        site(1).wipe();
+        site(1).start();
+        cluster.awaitHealthy();
+        while (site(0).is(NodeState.Role.LEADER)) {
+            site(0).start();
+            cluster.world.runFor(SECOND);
+        }
+        cluster.world.runFor(2 * SECOND);
+        raiseVersion();
+
+        assertThat(cluster.sites).allMatch(site -> site.state().oldest() == CUT);
+        requireStart(CUT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orderThatOneFollowerAloneHasIsNotLogged(boolean isRaised) {
+        publishIn(isRaised ? new Disaster(1, 3, false) : Disaster.atEarlierVersion(false));
         Site follower = site((leader().id + 1) % 3);
         operator.leaveFile(follower, ExpiryOrder.TYPE, operator.orderBefore(CUT));
         follower.start();

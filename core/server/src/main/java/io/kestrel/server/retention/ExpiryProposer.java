@@ -18,7 +18,7 @@ import java.util.function.BooleanSupplier;
  * <p>It belongs to the digest worker's thread, and the consensus thread takes its proposals.
  */
 public final class ExpiryProposer {
-    /** The cluster's version from which orders are logged. Earlier releases would not carry them out. */
+    /** The cluster's version from which a leader takes orders. A leader of an earlier release could not log them. */
     public static final int ORDERS_VERSION = 9;
 
     private record Proposal(State base, State next) {}
@@ -73,9 +73,7 @@ public final class ExpiryProposer {
         State logged = orders.logged();
         return leads.getAsBoolean()
                 && (voter.expiry().dueStart() > Math.max(logged.start(), claimedStart)
-                        || (takesOrders()
-                                && voter.expiryOrder().end()
-                                        > Math.max(logged.orderedEnd(), unloggedEnds[voter.slot()])));
+                        || voter.expiryOrder().end() > Math.max(logged.orderedEnd(), unloggedEnds[voter.slot()]));
     }
 
     public void onProven(ArchiveStatus voter) {
@@ -109,12 +107,13 @@ public final class ExpiryProposer {
 
     /**
      * The operator's order; one that an earlier release left in this folder; or one that a majority carries out, as
-     * they had no room when it came, or ran an earlier release.
+     * they had no room when it came, or ran an earlier release. Only the first waits for the raise: until an order is
+     * logged, an upgraded node that missed it serves what has expired, and hands that to new disks.
      */
     private long unloggedOrder() {
         unloggedEnds[node.slot()] = orders.ownDiskEnd();
         long end = Math.max(orders.releasedEnd(), node.members().majorityAtLeast(unloggedEnds));
-        return takesOrders() ? Math.max(end, acceptedEnd) : 0;
+        return takesOrders() ? Math.max(end, acceptedEnd) : end;
     }
 
     private boolean haveLimitsChanged(State base) {
