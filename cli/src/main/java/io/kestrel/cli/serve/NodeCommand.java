@@ -104,6 +104,17 @@ public final class NodeCommand implements Runnable {
     boolean isFromBackup;
 
     /**
+     * Lets programs of the last release use a cluster that is restored from before its raise. Off, because their traffic
+     * is not encrypted. Turn it on if the cluster was lost in the middle of that upgrade. See
+     * journal/check-of-encryption-and-expiry.md.
+     */
+    @Option(
+            names = "--allow-unencrypted",
+            description = "If the folder is a backup from before the raise to version 9, admit programs of version 8,"
+                    + " which do not encrypt. Give it to every node.")
+    boolean allowsUnencrypted;
+
+    /**
      * Lets a copied folder count as the original. Off, because the node cannot tell a current copy from an old one.
      * Turn it on once, after moving the folder of a stopped node. See journal/copied-folders.md.
      */
@@ -206,6 +217,7 @@ public final class NodeCommand implements Runnable {
     public void run() {
         StartMode mode = skipColdCheck ? mode().skippingColdCheck() : mode();
         mode = isFromBackup ? mode.fromBackup() : wasMoved ? mode.moved() : mode;
+        mode = allowsUnencrypted ? mode.allowingUnencrypted() : mode;
         mode = (trustUnsigned ? mode.trustingUnsigned() : mode).withVoters(voters);
         Cluster cluster = ClusterFile.forNode(clusterWithThisNode(), id);
         AddressCheck.onThisHost(cluster.nodes())

@@ -206,6 +206,10 @@ final class Disaster {
             this.host = host;
         }
 
+        boolean requiresEncryption() {
+            return program.host().encryption().isRequired();
+        }
+
         void format() {
             Program format = host.start("format");
             var store = connect(cluster, mounted, format);

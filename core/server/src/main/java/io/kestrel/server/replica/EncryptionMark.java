@@ -22,6 +22,11 @@ public final class EncryptionMark {
         }
     }
 
+    /** For a running node, which a full disk must not stop. */
+    static void setIfRoom(SmallFiles files) {
+        boolean _ = files.open(TYPE).writeIfRoom((long) Encryption.SINCE_VERSION);
+    }
+
     /** Only the file's presence counts, so damage to it cannot turn encryption off. */
     static void apply(SmallFiles files, Encryption encryption) {
         if (files.disk().has(TYPE.name())) {

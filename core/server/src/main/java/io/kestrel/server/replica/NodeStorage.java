@@ -30,6 +30,7 @@ import io.kestrel.server.retention.ExpiryOrders;
 import io.kestrel.server.runtime.NodeContext;
 import io.kestrel.server.runtime.SharedStream;
 import io.kestrel.server.tiering.StoredOrder;
+import io.kestrel.transport.Encryption;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
 import java.util.Objects;
@@ -65,6 +66,7 @@ public final class NodeStorage implements AutoCloseable {
     public final TailClearance clearance;
 
     private final NodeContext node;
+    private final SmallFiles files;
     public final SharedStream stream;
     private final AtomicLong knownCommit = new AtomicLong();
     private final Startup startup;
@@ -81,7 +83,7 @@ public final class NodeStorage implements AutoCloseable {
         Memory memory = node.host().memory();
         this.node = node;
         this.mode = mode;
-        SmallFiles files = new SmallFiles(disk, memory, node.cluster().id(), node.id());
+        this.files = new SmallFiles(disk, memory, node.cluster().id(), node.id());
         RestoreMark.requireAbsent(disk);
         Migration.run(node.cluster(), files);
         this.identity = new HardStateFile(node.cluster(), files);
@@ -92,6 +94,9 @@ public final class NodeStorage implements AutoCloseable {
         this.replicatedState = new ReplicatedState(node.cluster().id(), node.geometry());
         replicatedState.revokedKeys().followRenewals(Key::serialOf, new RenewalCache(node.key())::renewalOf);
         replicatedState.version().tellOfEach(node.host().encryption()::onClusterVersion);
+        if (mode.allowsUnencrypted()) {
+            EncryptionMark.set(files, false);
+        }
         EncryptionMark.apply(files, node.host().encryption());
         this.markerMac = new AesMarkerMac(node);
         this.guard = coldStore == null
@@ -300,5 +305,16 @@ public final class NodeStorage implements AutoCloseable {
         }
         startup.finish();
         return findings;
+    }
+
+    /** Such a folder is marked only at a loss, as one that rejoins a cluster in mid-upgrade must shut nobody out. */
+    boolean isBackupFromBeforeEncryption() {
+        return mode.isFromBackup() && replicatedState.version().inForce() < Encryption.SINCE_VERSION;
+    }
+
+    /** For the disk writer's thread. */
+    void requireEncryption() {
+        node.host().encryption().onClusterVersion(Encryption.SINCE_VERSION);
+        EncryptionMark.setIfRoom(files);
     }
 }

@@ -212,6 +212,9 @@ public final class Replica {
             storage.guard.onFounded(history);
         }
         writer.order(() -> storage.founders.writeIfRoom(new Founding.Saved(history.id(), founding)));
+        if (storage.isBackupFromBeforeEncryption() && !storage.mode.allowsUnencrypted()) {
+            writer.order(storage::requireEncryption);
+        }
         unsettle();
     }
 

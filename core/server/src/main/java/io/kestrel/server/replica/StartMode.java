@@ -25,7 +25,8 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
         TRUSTS_UNSIGNED,
         LAST_LOSS_IS_PENDING,
         KEEPS_EXPIRED,
-        DROPS_EXPIRED
+        DROPS_EXPIRED,
+        ALLOWS_UNENCRYPTED
     }
 
     /** The operator's word on messages that an order has expired, and that an accepted loss would bring back. */
@@ -102,6 +103,15 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
         return flags.contains(Flag.LAST_LOSS_IS_PENDING);
     }
 
+    /** Programs that do not encrypt may come back with a backup from before the raise. */
+    boolean allowsUnencrypted() {
+        return flags.contains(Flag.ALLOWS_UNENCRYPTED);
+    }
+
+    public StartMode allowingUnencrypted() {
+        return with(Flag.ALLOWS_UNENCRYPTED);
+    }
+
     public Expired expired() {
         return flags.contains(Flag.KEEPS_EXPIRED)
                 ? Expired.KEEP
@@ -149,7 +159,8 @@ public record StartMode(Set<Flag> flags, Origin origin, long lostHistory, Histor
 
     /** A flag that has served at an earlier start is no decision about the next loss, so this is a start without it. */
     public StartMode withFlagLeftOver() {
-        return (skipsColdCheck() ? NORMAL.skippingColdCheck() : NORMAL).from(origin);
+        StartMode plain = (skipsColdCheck() ? NORMAL.skippingColdCheck() : NORMAL).from(origin);
+        return allowsUnencrypted() ? plain.allowingUnencrypted() : plain;
     }
 
     /** With a loss that was accepted, and whose history may or may not have begun. */
