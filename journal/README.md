@@ -273,5 +273,6 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [A notice of falling behind is never late, and may be early](never-late.md)
 - [An independent check of the new rules of 0.3.0](check-of-the-rules-of-0.3.0.md)
 - [An independent check of clients' records, on 0.3.0](check-of-clients-records-on-0.3.0.md)
+- [An independent check of encryption and expiry](check-of-encryption-and-expiry.md)
 - [Tests that were changed for 0.3.0](tests-changed-for-0.3.0.md)
 - [An independent check of the manual](check-of-the-manual.md)

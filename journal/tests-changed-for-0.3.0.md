@@ -63,3 +63,44 @@ One weakening was allowed: [a notice of falling behind](never-late.md) may be ea
 | New cases in `FencingTest`, `NewLeaderAgeTest`, `UnheardCommitTest` and `WrongClockTest` | As strict. Each old case stays with its numbers, and the pause of 25 s is only the new case's. The new cases do not assert that the timestamps did step. |
 | `ExpiryClockTest` steps during a power loss | As strict. The limits are the same, and it now asserts that the timestamps are ahead. A step forward under running nodes stays in `stepsOfTheWallClocks...`. |
 | `Aftermath` excuses a late time only if clocks did step | Stricter, by one more condition. Any member's steps of over 3 s in all meet it, even if they were undone. |
+
+## Encryption
+
+| test | verdict |
+|---|---|
+| `BusyRelayTest`'s two tests of when digests are shared, deleted | **Was too loose, and is mended.** A relay still turns busy, and nothing else crossed that limit with many readers. `readersGetTheStreamWhetherOrNotTheRelayTurnsBusy` does. |
+| `BusyRelayTest`'s other three, `RelayFixture` | As strict. The limits and seeds are the same, and more datagrams are altered. |
+| `DigestTagTest` | Sound. The deleted test went with its class. No test has a busy older relay serve a new reader, so only these three cover that tag. |
+| `Forger`, and the tests that forge through it or `Counterfeit` | As strict. No assertion changed, and a forgery in a session takes an unused number, so the window does not hide it. |
+| `ForgeryIT`, `Wiretap` | As strict. Alterations are made to what travels. |
+| `LaterVersionTest` | Stricter. It must reproduce each datagram exactly before it changes it. |
+| `WireTest`, `UdpPipeTest`, `AcceptorTest`, `FeedBalancerIT` | As strict, or tighter by the salt. Duplicates still reach the pipe. |
+| `MulticastTest.alteredAndReplayed...` | As strict. |
+| The simulator's `Datagram.bytes()` | As strict. No test replays or corrupts the plain text in place of what travels. |
+| The simulator's digest of a run (not listed by its author) | As strict. It takes another 8 bytes of the tag. |
+| The bench's `CommonLoss`, `OperatorToolsIT.doctorNames...` | As strict. |
+
+## Expiry
+
+| test | verdict |
+|---|---|
+| The known issues wrong-532, wrong-632 and wrong-853 | Stricter. They must pass. |
+| `ManualExpiryTest`'s cases that accept a loss | Stricter. They also require the question, and no leader before the answer. |
+| `ManualExpiryTest.awaitStoredOrder`, deleted | Sound. `seal` puts the order's record in the store. |
+| `ManualExpiryTest.nodeThatWasDownWithAFullDisk...`, `RetentionTest.orderTakesASetAsideCopy...` | They follow a rule that changed, and that the changelog names. Both are exact about which files stay. |
+| `ManualExpiryTest.revokedKeyExpiresNothing...` | As strict. Its middle moved unchanged. |
+| `MemberScenarioTest.newMemberThatBeginsToCopy...` | As strict. Its workload changed, but so that the catch-up which it is about must happen. The seed and assertions are the same. |
+| `ReleasedClustersIT.upgradeExpiresNothing...` | As strict. It adds the refusal and the raise. |
+| `RaisedBudgetTest` | Its assertions are the same. Losing `size-limits` is no longer a fault, as nodes do not write it. |
+| `UploadLeaseTest`, `DigestQuorumTest`, `LeadershipTransferTest` | As strict. Only constructors changed. |
+
+## Seals
+
+| test | verdict |
+|---|---|
+| `OldCopiesTest`'s known issue loss-854, and its helpers | Stricter. The body is unchanged, and must pass. |
+| `Disaster.Site.mayMeetTwoLeaders` | As strict. Only the new test of forks sets it. |
+| `DigestQuorumTest` | As strict, and it gains the opposite case. |
+| `DatagramFuzzTest.lyingPeerStops...` | Stricter. |
+| `Simulation`, `Venue` | As strict. Forks come after every earlier check, and the audits stop only then. |
+| `ForkBesideRunningNodeTest`'s rot, `AsideCheckTest` (not listed; both are new in this release) | As strict. The rot now lasts until the fork comes. |

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Relays with several threads, and many readers. */
 class BusyRelayTest extends RelayFixture {
@@ -35,6 +37,20 @@ class BusyRelayTest extends RelayFixture {
         assertAllHaveTheStream(readers);
         assertThat(relayedBytes).isGreaterThan(READERS * publishedBytes / 2);
         assertThat(relay.counters().get(Counter.NAKS_RECEIVED)).isZero();
+    }
+
+    /** The relay has time to spare throughout, or turns busy in the middle. */
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MAX_VALUE, 10 << 20})
+    void readersGetTheStreamWhetherOrNotTheRelayTurnsBusy(long busyBytesPerSecond) {
+        startRelay(relayHost.start("relay"), new Relay.Options(THREADS, busyBytesPerSecond));
+        List<Reader> readers = startReaders(READERS, Subscriber.Options.DEFAULTS, relayHost);
+
+        publishBursts(1);
+        publishBursts(60);
+
+        assertAllHaveTheStream(readers);
+        assertThat(relayedBytes).isPositive();
     }
 
     @Test
