@@ -43,6 +43,7 @@ It was read against RFC 9001 and WireGuard's rules. Nothing in this table was at
 | One subscriber forging another's stream? | No, unless they share a key file. |
 | A revoked relay and the group? | A revocation counts when it is appended, and the sender looks after it has read the commit position, so nothing later goes under the old key. |
 | Cost of forgeries? | One derivation each, in a spare slot of a table of fixed size. |
+| The bindings to OpenSSL and libgcrypt? | Each range is checked before the call, and each result after it. `AesGcmTest` became stricter with the second. |
 
 ## Expiry, as an operator
 
