@@ -159,12 +159,23 @@ public final class ReceiveWindow {
                 written++;
                 reorderWait.onAsked(gap.from, gap.to, gap.asks == 0, nowNs);
                 gap.firstAskedNs = gap.asks == 0 ? nowNs : gap.firstAskedNs;
-                long waitNs = Math.max(MIN_RETRY_NS, 2 * repairTimeNs) << doublingsAfter(gap.asks++);
-                gap.dueNs = nowNs + nakDelayNs + Math.max(leastRetryNs, Math.min(MAX_RETRY_NS, waitNs));
+                gap.dueNs = nowNs + nakDelayNs + retryNs(gap.asks++);
             }
             nakDueNs = Math.min(nakDueNs, gap.dueNs);
         }
         return written;
+    }
+
+    /**
+     * How long to wait for a repair that has been asked for so often before. On a long path the round trip is known, and
+     * is nearly all of a repair's time, so the first waits allow for no more.
+     */
+    private long retryNs(int asks) {
+        if (LongPath.isLong(leastRetryNs) && asks < PROMPT_DOUBLINGS) {
+            return leastRetryNs;
+        }
+        long waitNs = Math.max(MIN_RETRY_NS, 2 * repairTimeNs) << doublingsAfter(asks);
+        return Math.max(leastRetryNs, Math.min(MAX_RETRY_NS, waitNs));
     }
 
     /**

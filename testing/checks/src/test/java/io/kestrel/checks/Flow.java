@@ -173,11 +173,16 @@ final class Flow implements Publisher.Listener {
     }
 
     long p99Ns() {
-        return latenciesNs.stream()
+        return p99Ns(List.of(this));
+    }
+
+    /** Of all those flows' messages together. */
+    static long p99Ns(List<Flow> flows) {
+        List<Long> sorted = flows.stream()
+                .flatMap(flow -> flow.latenciesNs.stream())
                 .sorted()
-                .skip(latenciesNs.size() * 99L / 100)
-                .findFirst()
-                .orElseThrow();
+                .toList();
+        return sorted.get((int) (sorted.size() * 99L / 100));
     }
 
     @Override

@@ -49,7 +49,6 @@ class SecondSiteTest {
     }
 
     @Test
-    @KnownIssue("slow-693")
     void standbyCatchesUpOverALinkThatLosesADatagramInEachMegabyte() {
         connect(1_250_000_000);
         catchUp(startStandby(), () -> rig.hosts.forEach(host -> rig.fabric.makeLossy(host, far, 0.01)), 3 * SECOND);
@@ -62,7 +61,6 @@ class SecondSiteTest {
     }
 
     @Test
-    @KnownIssue("slow-693")
     void standbyCatchesUpAsSoonOnOtherSeeds() {
         for (long seed : List.of(4, 7, 9)) {
             Seeds.runOn(
@@ -134,18 +132,18 @@ class SecondSiteTest {
                 .toList();
         rig.world.runFor(500 * MS);
 
-        flows.getFirst().startMeasuring();
+        flows.forEach(Flow::startMeasuring);
         program.tasks().forEach(task -> task.hold(SECOND));
         rig.world.runFor(SECOND);
-        long undisturbedNs = flows.getFirst().p99Ns();
+        long undisturbedNs = Flow.p99Ns(flows);
         assertThat(behindBytes(copied)).isGreaterThan(256 << 20);
 
-        flows.getFirst().startMeasuring();
+        flows.forEach(Flow::startMeasuring);
         for (long ns = 0; ns < limitNs && behindBytes(copied) >= 2 * ROUND_TRIP_BYTES; ns += 20 * MS) {
             rig.world.runFor(20 * MS);
         }
         assertThat(behindBytes(copied)).isLessThan(2 * ROUND_TRIP_BYTES);
-        assertThat(flows.getFirst().p99Ns()).isLessThan(undisturbedNs * 5 / 4);
+        assertThat(Flow.p99Ns(flows)).isLessThan(undisturbedNs * 5 / 4);
         assertThat(flows).allMatch(flow -> flow.failures.isEmpty());
     }
 
