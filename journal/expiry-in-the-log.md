@@ -86,7 +86,7 @@ Orders need version 9, because an old leader could not log one. Until then `expi
 
 ## Where else a peer's word touches expiry
 
-- `TieringContext.recordedExpiry` took any peer's record. The lead was right: a fork's record made the scrub forget an object that the store had lost (`forksRecordOfExpiryExcusesNothing...`). It has gone.
+- `TieringContext.recordedExpiry` took any peer's record. The suspicion was right: a fork's record made the scrub forget an object that the store had lost (`forksRecordOfExpiryExcusesNothing...`). It has gone.
 - That no peer has a sound copy lets a damaged first segment be set aside, which keeps the file. It also lets one go unsealed, but only for the node's own reason.
 - A peer's oldest position only holds deletions in the store back, and a peer's record of expiry only makes a reader wait.
 - A peer's word that it has just read an object spares this node the reading, but not the look at the index and the object.

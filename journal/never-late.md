@@ -51,7 +51,7 @@ reading take a tick each. Single polls cannot then finish a new handshake. That 
 
 ## Two sleeps
 
-`SleepLog` remembered one sleep, so a question from before two was dated as if it had followed the first. The lead was true, by reading: what came with that answer looked too new by the first sleep. Nothing needs such an answer, since boot clocks keep their offset through a sleep.
+`SleepLog` remembered one sleep, so a question from before two was dated as if it had followed the first. The suspicion was true, by reading: what came with that answer looked too new by the first sleep. Nothing needs such an answer, since boot clocks keep their offset through a sleep.
 `SourceClock` treats it as lost. Sending the boot clock in the question would be exact too, but the echo also times round trips and confirmations, which go by the monotonic clock.
 
 ## How we know

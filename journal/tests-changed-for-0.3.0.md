@@ -104,3 +104,33 @@ One weakening was allowed: [a notice of falling behind](never-late.md) may be ea
 | `DatagramFuzzTest.lyingPeerStops...` | Stricter. |
 | `Simulation`, `Venue` | As strict. Forks come after every earlier check, and the audits stop only then. |
 | `ForkBesideRunningNodeTest`'s rot, `AsideCheckTest` (not listed; both are new in this release) | As strict. The rot now lasts until the fork comes. |
+
+## Gateways and retries
+
+| test | verdict |
+|---|---|
+| `RollbackBesideReaderTest.votersDoNotGoOn...` | As strict. Only its mark changed. It turns a known issue into an assumption, which is a weaker promise and no fix. |
+| `FencingTest`'s two tests of resume codes | As strict. The replaced one has the same 3,000 openings, and asserts both that codes repeat and that this does no harm. |
+| `ResendQueueTest`, now `SequenceWindowTest` | As strict. The numbers, time and assertions are the same. |
+| `PlainClient`, `PublisherNameTest`, `LostAnswersTest`, `Flow` | As strict. No assertion changed. Tests that resume through `PlainClient` now cover only the earlier client's form. |
+| `OldRetryTest.retryThatCannotBeLookedUp...` | Stricter. The message behind must now be sequenced. |
+| `RetryLookupTest`'s tests of a moving commit, a number that is too old, and a continued search | As strict. The commit now moves only between cycles, but the worker reads it only once for each copy. |
+| `RetryLookupTest.searchLeavesNoCopies...` | **Was weaker, and is mended.** Its limit covered only hits. A new test holds a whole search to the old limit. |
+| `GreedyKeyTest.keyWithManyOldRetries...` | Stricter. The crowd and bounds are the same. Its workload had to change, or the crowd's read would answer the honest retry. |
+| `LostAnswersTest.distantTwins...`, `MissingOrExpiredTest`, `RetriesAfterOutageTest`, the publishers' model | Stricter. They gain cases or must now pass, and no old bound changed. |
+
+## The last changes
+
+Another independent check read these, and ran nothing.
+
+| change | verdict |
+|---|---|
+| `SecondSiteTest` takes the p99 of all eight gateways | **As strict for harm that all gateways share, and weaker for harm to the first alone,** which the other seven now dilute. Those seven were not measured before. The limit, load, timing and seeds are the same. The old measure was wrong under loss, by [its figures](bugs/slow-693-a-lossy-link-keeps-a-standby-behind.md): identical gateways differed twofold, against a limit of a quarter. No figure shows that for the cases without loss, which changed too. The p99 half of slow-693 was so closed by the new measure, and not by a fix. |
+| Its two expected failures, and the wait for a lost repair | Stricter. They must pass within the old 3 s. Only the first two waits on a long path are shorter, and never under 1.25 round trips. Readers use the same code, but only a standby's gain was measured. |
+| `LoggedExpiryTest.orderOfAnEarlierReleaseReaches...`, `ExpiryUpgradeIT` | As strict. The old tests demanded the bug: that a node keeps expired messages until the raise. The seed and later assertions stay, and an order that one follower alone has is now tried at both versions. |
+| `@AsInProduction` on `KeysIT` and `TopicsAndEventsIT`; `Disaster`'s new factory | Stricter, and as strict. No body changed, and existing clusters start as before. |
+| `SequenceWindowTest.endedPublisherCompares...`, and its fix | New, and sound. Once a publisher has ended, a kept copy stands in only for the same number, topic and bytes. |
+| `RetryLookupsTest.searchLeavesNoCopy...` | New, and as strict as the one that was lost. The search runs on the measured thread, and must read. |
+| A larger heap for the tests of real processes | No test's limit, timing, workload or seed changed. The same commit runs one test for every three cores, where it ran one for every two, so **the host is less busy than it was.** |
+| `AcceptorTest.olderServerIsBelieved...`, and its fix | New, and sound. Each Hello with the new tag excuses one rejection, up to 256, so a bad key is still reported. |
+| `ReadingBoundTest`, seed 9139, and the standstill that a follower takes off | New, and sound. It makes no notice late, beyond the microsecond by which a gap's reading is raised. No more is taken off than the bound contains, even if the report is from before the set-back, and what precedes such a gap still counts as stale. The test does not try that older report. |
