@@ -27,4 +27,7 @@ Seeds 4, 7 and 9 took 2,040 to 2,200, and seeds 1 to 3 with loss on the standby'
 **The publishers' p99 was noise.** The test compared one gateway's p99 before and during the catch-up. With 1% loss, eight identical gateways had p99s from 1,007 to 1,967 µs in the *undisturbed* second, and the ratio
 ranged from 0.58 to 1.38 by seed. The test now takes the p99 of all eight gateways' messages, with the same limit of a quarter more, the same load and the same seeds. The ratio was then 0.99 to 1.15 in five runs.
 
+An independent check found that pooling dilutes harm to one gateway, and that nothing had shown noise in the cases without that loss. So only the cases with 1% loss on every link pool; the others measure as before.
+The p99 half of this row was thus closed by a better measure, and not by a fix.
+
 Both expected failures are now ordinary tests, and the row is gone.

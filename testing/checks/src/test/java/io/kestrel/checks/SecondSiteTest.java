@@ -31,6 +31,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class SecondSiteTest {
     private static final long ROUND_TRIP_NS = 80 * MS;
     private static final long ROUND_TRIP_BYTES = 22_000_000;
+    private static final int GATEWAYS = 8;
 
     private final Rig rig = new Rig(Rig.realisticSettings(Map.of()).toBuilder()
             .segmentBytes(64 << 20)
@@ -40,6 +41,7 @@ class SecondSiteTest {
             .build());
     private final Machine far = rig.fabric.addMachine();
     private final Program program = far.start("second site");
+    private int measuredGateways = 1;
 
     @Test
     void standbyCatchesUpOverALossyLinkOnOtherSeeds() {
@@ -57,6 +59,8 @@ class SecondSiteTest {
     @Test
     void standbyCatchesUpAsSoonThoughEveryLinkLosesADatagramInEachMegabyte() {
         connect(1_250_000_000);
+        // With so much loss on its own link, one gateway's p99 varies twofold by chance.
+        measuredGateways = GATEWAYS;
         catchUp(startStandby(), 0.01, 3 * SECOND);
     }
 
@@ -127,23 +131,24 @@ class SecondSiteTest {
     private void catchUp(LongSupplier copied, Runnable startLoss, long limitNs) {
         rig.world.runFor(SECOND);
         startLoss.run();
-        List<Flow> flows = IntStream.rangeClosed(1, 8)
+        List<Flow> flows = IntStream.rangeClosed(1, GATEWAYS)
                 .mapToObj(id -> new Flow.Socket(rig, rig.key(Grant.Role.PUBLISH, id)).steady(id, 7000, 204_000))
                 .toList();
+        List<Flow> measured = flows.subList(0, measuredGateways);
         rig.world.runFor(500 * MS);
 
-        flows.forEach(Flow::startMeasuring);
+        measured.forEach(Flow::startMeasuring);
         program.tasks().forEach(task -> task.hold(SECOND));
         rig.world.runFor(SECOND);
-        long undisturbedNs = Flow.p99Ns(flows);
+        long undisturbedNs = Flow.p99Ns(measured);
         assertThat(behindBytes(copied)).isGreaterThan(256 << 20);
 
-        flows.forEach(Flow::startMeasuring);
+        measured.forEach(Flow::startMeasuring);
         for (long ns = 0; ns < limitNs && behindBytes(copied) >= 2 * ROUND_TRIP_BYTES; ns += 20 * MS) {
             rig.world.runFor(20 * MS);
         }
         assertThat(behindBytes(copied)).isLessThan(2 * ROUND_TRIP_BYTES);
-        assertThat(Flow.p99Ns(flows)).isLessThan(undisturbedNs * 5 / 4);
+        assertThat(Flow.p99Ns(measured)).isLessThan(undisturbedNs * 5 / 4);
         assertThat(flows).allMatch(flow -> flow.failures.isEmpty());
     }
 
