@@ -233,10 +233,10 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <properties>
-            <!-- One test at a time for every three cores, as each runs a cluster of real processes that mostly wait. -->
+            <!-- One test at a time for every four cores, as each runs a cluster of real processes that mostly wait. -->
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled = true
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.34
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.25
               junit.jupiter.execution.parallel.mode.default = concurrent
               junit.jupiter.extensions.autodetection.enabled = true
               junit.jupiter.testclass.order.default = io.kestrel.cli.CoreSharing

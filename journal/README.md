@@ -234,6 +234,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [Faults that 100,000 seeds had lacked](simulator-faults.md)
 - [A random stream for each part of the simulator](random-streams.md)
 - [Timing tests on many seeds](timing-tests-on-many-seeds.md)
+- [Where CI's time goes](ci-time.md)
 - [Seeds that made no progress](seeds-without-progress.md)
 - [Checking the protocol with Spin](model.md)
 - [Fuzzing behind the seal, and showing that the instruments bite](hostile-input.md)

@@ -18,8 +18,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Counts what is read, and only prints the times. {@code -Dsegments=200000} gives the journal's figures. */
+@AsInProduction
+@Isolated("a feed reads ahead until its reader has left, so a busy host raises the count")
 class LongHistoryIT {
     private static final int SEGMENTS = Integer.getInteger("segments", 2000);
     private static final int SEEKS = 200;

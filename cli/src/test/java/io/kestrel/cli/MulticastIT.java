@@ -10,9 +10,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Real nodes, relays and subscribers, whose hashes the benchmark checks. They run in a new network namespace that has only a loopback interface. */
-@OneAtATime
+@Isolated("relays that are short of cores fall back to unicast")
 @AsInProduction
 class MulticastIT {
     private static final String ROUTE = "ip route add 239.0.0.0/8 dev lo";
