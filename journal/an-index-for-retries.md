@@ -77,6 +77,21 @@ With the client's half it recovered. At 500,000 a second on that host, 675,748 r
 
 **Cost.** Indexing takes 205 µs a stride with 400 clients, which is 5% of a core on each node at the peak, and none of it on a message's path. Hashing a stride that was read takes 160 µs, and a hit 30 ns on the consensus thread.
 
+## At the peak
+
+Both followers were paused for 6 s at 2M messages a second, on disk, on a 32-core machine that ran nothing else. The builds alternated. The first round's host was contended. No record broke a promise.
+
+| three runs each | f74c9c26, with retries | now, with retries | now, without |
+|---|---|---|---|
+| unknown outcomes from 20 s after the outage, millions | 5.6, 5.3, 3.1 | 0, 0, 0 | 0, 0, 0 |
+| messages that gateways gave up on by then, millions | 6.5, 6.3, 6.5 | 0, 0, 0.9 | 0.6, 0.9, 0.7 |
+| millions acknowledged a second, in the last 8 s | 0.11, 0.27, 0.27 | 2.15, 1.86, 1.11 | 1.19, 1.11, 1.10 |
+
+So retries no longer make it worse. But no run was normal 24 s after the outage: 8 to 16 s after it, the rate fell to about 1.1M a second, with or without retries. That was not traced.
+The machine's disk, which slows after many fresh writes, is one suspect, and the cost of encryption another. f74c9c26 was not run without retries.
+
+One old retry from each of 400 gateways caused no timeout in two runs. The longest wait of a new message was 84 ms in both, against an aim of 50.
+
 ## Wrong guesses
 
 - [hang-881](bugs/hang-881-a-look-up-for-each-twin.md) was thought to need a new answer and a new client. It went with the first version, and the old client: the lost answers of 400 twins lie in the same few strides.

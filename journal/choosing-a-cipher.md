@@ -123,3 +123,13 @@ A cluster with AVX-512 and a recent OpenSSL has not been timed.
 
 - OpenSSL frees its tables in an `atexit` handler, while the JVM's threads may still be encrypting. `OPENSSL_INIT_NO_ATEXIT` turns that off.
 - A context is native memory. A `Cleaner` frees it, and a spare key is given its new key in place, so a flood of forgeries makes no new contexts.
+
+## The whole release at the peak
+
+This is all of 0.3.0 with libgcrypt against f74c9c26, alternately, by `kestrel bench --rate 2000000 --warmup 10s --seconds 8 --set disk_budget=1GiB`. The first round's host was contended.
+
+| | f74c9c26 | 0.3.0 |
+|---|---|---|
+| p50, µs | 1,080; 926; 1,015 | 1,607; 927; 901 |
+| p99, µs | 4,715; 2,535; 3,490 | 6,566; 2,599; 2,435 |
+| longest wait with `--fault 2s:kill-leader`, ms | 23; 26; 22 | 32; 42; 22 |
