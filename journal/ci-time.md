@@ -29,7 +29,8 @@ The archive was left out. It needs a step of training for each collector, and ca
 | Both neighbouring releases are built while Maven compiles. | The tests of upgrades no longer wait for them. |
 
 The changes were not timed one by one, as a whole run needs the machine to itself. Together they gave **19 min 48 s** with 11 tests at once, for 414 tests of real processes, and some other work beside it.
-The aim is missed. That run used 413 minutes of processor time, which is 13 minutes of all 32 cores, and the first three minutes of compiling use few of them.
+With 8 at once and two classes alone, as it is now set, a run took **22 min 3 s,** again with a little other work beside it.
+The aim is missed. The first run used 413 minutes of processor time, which is 13 minutes of all 32 cores, and the first three minutes of compiling use few of them.
 
 ## What went wrong
 
