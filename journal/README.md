@@ -215,6 +215,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 
 ## Measurements
 
+- [Where the time goes](where-the-time-goes.md)
 - [Measuring the work on headroom and fail-over as a whole](measuring-headroom.md)
 - [Measuring release 0.2.0](measuring-the-release.md)
 - [Closing on the floor: where the microseconds went](closing-on-the-floor.md)
