@@ -84,7 +84,13 @@ class ListOfStoresIT {
             List<Entry> stream = cluster.replay();
 
             byte[] stored = Files.readAllBytes(object(folder, 0));
-            int at = new String(stored, ISO_8859_1).indexOf(new String(messages[2], ISO_8859_1));
+            String text = new String(stored, ISO_8859_1);
+            // A message that shares a block with padding may be packed, and timing decides which of them do.
+            int at = Stream.of(messages)
+                    .mapToInt(message -> text.indexOf(new String(message, ISO_8859_1)))
+                    .filter(index -> index >= 0)
+                    .findFirst()
+                    .orElseThrow();
             ByteBuffer bytes = ByteBuffer.wrap(stored).order(ByteOrder.LITTLE_ENDIAN);
             bytes.putLong(at, bytes.getLong(at) ^ 0x1_05EC_76F1L);
             Files.write(object(folder, 0), stored);
