@@ -7,5 +7,22 @@
 **Cause,** from the traces alone. In three seeds the node has no room, and takes the leader's order directly, [as a full node may](../expiry-in-the-log.md). By then its seals are the fork's, so they limit nothing.
 In 7100233 it has room, and the order is a committed record of the log that it has just copied. It was not checked whether the deleted segments precede the point at which the streams part, and so are ones that both had.
 
-**Not fixed.** No fix was tried. The rule that a node deletes only on the word of its own log says nothing of files that belong to the log which it had before. One rule would be that no order ever takes a file that was set aside.
-That leaves a full node waiting for an operator, as in hang-130.
+**Two causes, on a closer look.** The deleted files were all from before the streams part, and so had the right hash.
+
+1. A full node took the order for such a file, on the word of a log that it had only copied.
+2. In 7100233 no order touched the file. The node copied the fork from the order's end, and took the segment before that back into its log, from the file. That made the file needless. The order's record arrived 4 ms later, and expired the segment.
+
+**Options.**
+
+| | result |
+|---|---|
+| No order ever takes such a file | Simplest, and deletes `AskedSeals`. But an order would no longer free a node that is full of old files, which it has always done, and which a test requires. |
+| Only an order that exceeds the first one that the node hears of | A new leader of the fork may first report none. Not built. |
+| **Only an order that the operator also said to this process** | `kestrel expire` already sends it to every node. A fork's order was given while the true node was elsewhere, so it cannot pass. The order must still be in force, so a revoked key gains nothing. |
+
+For the second cause, a node takes nothing back until it has caught up, and so knows every order.
+The cost is that a node which was down during the order keeps its files, even when full. Its log says that they may be deleted.
+
+**Result.** The four seeds hold. Of 4,200 forks played alone, five still failed, all with a cold tier, and the old build had failed the three of them that it ran.
+In each the node had let a file go because it had just read the segment in the store, and the fork's order then deleted the object. We considered distrusting the store until the node has caught up, but one of the five was full, and could not catch up without letting go.
+Nor would it save much: the same order deletes the 30 days before that segment, which no node has. So that check asked for what no node can give. It now forgets a batch once the node has let it go *while the store held it*, and only before the order's end. The manual states the limit.

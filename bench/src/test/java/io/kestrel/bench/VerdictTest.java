@@ -156,18 +156,16 @@ class VerdictTest {
     }
 
     private int complete(List<Sent> one) {
-        return Verdict.completeAudits(ledgers, List.of(audit(one)), violations).size();
+        return Verdict.completeSubscribers(ledgers, List.of(audit(one)), violations);
     }
 
     private int complete(List<Sent> one, List<Sent> other) {
-        return Verdict.completeAudits(ledgers, List.of(audit(one), audit(other)), violations)
-                .size();
+        return Verdict.completeSubscribers(ledgers, List.of(audit(one), audit(other)), violations);
     }
 
     private int completeBesideAnHonestOne(List<Sent> delivered) {
-        return Verdict.completeAudits(
-                        ledgers, List.of(audit(stream), audit(Audit.ITEMIZING_SUBSCRIBERS, delivered)), violations)
-                .size();
+        return Verdict.completeSubscribers(
+                ledgers, List.of(audit(stream), audit(Audit.ITEMIZING_SUBSCRIBERS, delivered)), violations);
     }
 
     private Audit audit(List<Sent> delivered) {

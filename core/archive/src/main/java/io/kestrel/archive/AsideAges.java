@@ -67,6 +67,11 @@ public final class AsideAges {
         return SetAside.segmentOf(name) + geometry.segmentBytes() <= rule.orderedEnd();
     }
 
+    /** Whether that order came to this node from the operator too, and not only with a log that it has copied. */
+    boolean isOrderWitnessed(String name) {
+        return SetAside.segmentOf(name) + geometry.segmentBytes() <= rule.witnessedEnd();
+    }
+
     /** By the file's own hash, so the file of an unfinished segment never is. */
     boolean isOfThisLog(String name) {
         long segment = SetAside.segmentOf(name);

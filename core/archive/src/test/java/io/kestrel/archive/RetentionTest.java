@@ -70,6 +70,11 @@ class RetentionTest {
         }
 
         @Override
+        public long witnessedEnd() {
+            return orderedEnd;
+        }
+
+        @Override
         public Hash sealedDigest(long segment) {
             return segment == 0 ? firstDigest : null;
         }

@@ -2,6 +2,7 @@ package io.kestrel.sim;
 
 import io.kestrel.sim.world.TraceLogging;
 import io.kestrel.sim.world.World;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,11 +15,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("slow")
 class RandomForksTest {
     private static final Long ONLY_SEED = Long.getLong("fork.seed");
+    /** In these, a survivor that had set its log aside was out of room, and took the fork's order. */
+    private static final List<Long> LOSS_883 = List.of(7_100_091L, 7_100_800L, 7_100_916L);
 
     static LongStream seeds() {
         return ONLY_SEED != null
                 ? LongStream.of(ONLY_SEED)
-                : LongStream.rangeClosed(1, Long.getLong("fork.seeds", 100));
+                : LongStream.concat(
+                        LongStream.rangeClosed(1, Long.getLong("fork.seeds", 100)),
+                        LOSS_883.stream().mapToLong(seed -> seed));
     }
 
     @ParameterizedTest

@@ -45,6 +45,7 @@ final class Forks {
     private final RandomStream random;
     private final BareCluster cluster;
     private final Geometry geometry;
+    private long orderedEnd;
 
     private Forks(World world, RandomStream random) {
         Plan plan = Plan.random(random, random);
@@ -104,7 +105,8 @@ final class Forks {
         long limit = Retention.expirableEnd(geometry, cluster.leader().state().commit());
         if (limit > 0) {
             world.mark(Mark.FORK_GIVEN_AN_ORDER);
-            cluster.expireBefore(geometry.segmentStart(random.nextLong(geometry.segmentBytes(), limit + 1)));
+            orderedEnd = geometry.segmentStart(random.nextLong(geometry.segmentBytes(), limit + 1));
+            cluster.expireBefore(orderedEnd);
             world.runFor(SETTLING_NS);
         }
     }
@@ -127,11 +129,13 @@ final class Forks {
             cluster.rollStoresBackTo(fork);
         }
         List<TrueCopy> copies = survivors.stream().map(this::survive).toList();
+        Vault vault = new Vault(cluster.buckets, geometry.segmentBytes());
+        cluster.buckets.forEach(bucket ->
+                bucket.beforeEachDeletion(() -> copies.forEach(copy -> copy.forgetHandedOver(vault, orderedEnd))));
         cluster.fabric.setWeather(random.chance(0.7) ? Weather.CALM : Weather.random(random, 0.05));
         others.forEach(site -> site.start(random.chance(0.7) ? StartMode.TRUST_DISK : StartMode.NORMAL));
         world.runFor(random.spread(2 * SECOND, 6 * SECOND));
 
-        Vault vault = new Vault(cluster.buckets, geometry.segmentBytes());
         for (int i = 0; i < survivors.size(); i++) {
             copies.get(i).requireKept(vault, survivors.get(i));
             if (survivors.get(i).count(Counter.RESETS) > 0) {

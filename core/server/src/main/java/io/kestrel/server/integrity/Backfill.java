@@ -122,7 +122,11 @@ public final class Backfill implements AutoCloseable {
         resets = segments.resets();
         long oldest = segments.oldest();
         long wanted = oldest - geometry.segmentBytes();
-        if (wanted < 0 || Math.min(durable, reader.commit()) < oldest + geometry.strideBytes()) {
+        // A log that is still being copied may lack an order to expire that segment. The order would then take a file
+        // that was set aside, by way of the log.
+        if (wanted < 0
+                || !reader.isCurrent(nowNs)
+                || Math.min(durable, reader.commit()) < oldest + geometry.strideBytes()) {
             return false;
         }
         aside = wanted == failed ? null : segments.aside().strideSourceOf(wanted);

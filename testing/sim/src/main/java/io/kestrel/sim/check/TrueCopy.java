@@ -35,6 +35,15 @@ public final class TrueCopy {
         batches.removeIf(batch -> batch.position() <= position && position < batch.end());
     }
 
+    /**
+     * Forgets the batches that the node has already let go, and that the cold tier holds now. The node was right to
+     * rely on the store, and cannot keep a majority from expiring it.
+     */
+    public void forgetHandedOver(Vault vault, long orderedEnd) {
+        batches.removeIf(
+                batch -> batch.end() <= orderedEnd && !batch.isIn(folder) && !isAside(batch) && vault.holds(batch));
+    }
+
     /** Each batch must be in the log, in a file that was set aside, or in the cold tier. */
     public void requireKept(Vault vault, Object who) {
         for (StoredBatch batch : batches) {

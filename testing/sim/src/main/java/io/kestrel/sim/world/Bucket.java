@@ -43,6 +43,7 @@ public final class Bucket {
     private Predicate<Machine> affected = machine -> false;
     private Predicate<Machine> isUnmounted = machine -> false;
     private Predicate<String> isHeld = name -> false;
+    private Runnable beforeDeletion = () -> {};
     private Predicate<String> hangs = name -> false;
     private Predicate<String> isRefused = name -> false;
     private Predicate<String> isUnlisted = name -> false;
@@ -171,6 +172,11 @@ public final class Bucket {
         downloadNs = eachNs;
     }
 
+    /** Runs that just before a program deletes an object. */
+    public void beforeEachDeletion(Runnable observer) {
+        beforeDeletion = observer;
+    }
+
     public void heal() {
         affected = machine -> false;
         isUnmounted = machine -> false;
@@ -285,6 +291,7 @@ public final class Bucket {
             if (isHeld.test(name)) {
                 throw new UncheckedIOException("it is under a legal hold", new IOException());
             }
+            beforeDeletion.run();
             seen().remove(name);
             world.note("expires %s", name);
             if (Index.segmentOf(name) >= 0) {
