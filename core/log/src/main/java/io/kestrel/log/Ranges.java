@@ -1,11 +1,11 @@
 package io.kestrel.log;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
-/** An immutable set of numbers from 0 up, such as topics or client IDs, kept as a few ranges. */
+/** An immutable set of numbers from 0 up, such as topics or client IDs, kept as sorted ranges. */
 public final class Ranges {
     public static final Ranges NONE = new Ranges(new long[0]);
 
@@ -16,25 +16,36 @@ public final class Ranges {
         this.bounds = bounds;
     }
 
-    /** Adds the numbers from {@code first} to {@code last}, inclusive. */
-    public Ranges with(long first, long last) {
-        if (first < 0 || last < first) {
-            throw new IllegalArgumentException(first + " to " + last + " is no range of numbers from 0 up.");
+    /** Takes the first and last number of each range in turn. The ranges may overlap, and come in any order. */
+    public static Ranges ofBounds(long... bounds) {
+        long[] firsts = new long[bounds.length / 2];
+        long[] lasts = new long[firsts.length];
+        for (int range = 0; range < firsts.length; range++) {
+            firsts[range] = bounds[2 * range];
+            lasts[range] = bounds[2 * range + 1];
+            if (firsts[range] < 0 || lasts[range] < firsts[range]) {
+                throw new IllegalArgumentException(
+                        firsts[range] + " to " + lasts[range] + " is no range of numbers from 0 up.");
+            }
         }
-        LongStream.Builder merged = LongStream.builder();
-        int range = 0;
-        for (; range < count() && last(range) < first - 1; range++) {
-            merged.add(first(range)).add(last(range));
+        // A union does not depend on which first goes with which last, so each kind is sorted alone.
+        Arrays.sort(firsts);
+        Arrays.sort(lasts);
+        long[] merged = new long[bounds.length];
+        int length = 0;
+        for (int range = 0; range < firsts.length; range++) {
+            if (length == 0 || firsts[range] - 1 > merged[length - 1]) {
+                merged[length] = firsts[range];
+                length += 2;
+            }
+            merged[length - 1] = lasts[range];
         }
-        long low = first;
-        long high = last;
-        for (; range < count() && first(range) - 1 <= last; range++) {
-            low = Math.min(low, first(range));
-            high = Math.max(high, last(range));
-        }
-        merged.add(low).add(high);
-        Arrays.stream(bounds, 2 * range, bounds.length).forEach(merged);
-        return new Ranges(merged.build().toArray());
+        return new Ranges(Arrays.copyOf(merged, length));
+    }
+
+    public static Ranges union(Collection<Ranges> sets) {
+        return ofBounds(
+                sets.stream().flatMapToLong(set -> Arrays.stream(set.bounds)).toArray());
     }
 
     /** How many ranges there are. */
@@ -50,6 +61,11 @@ public final class Ranges {
         return bounds[2 * range + 1];
     }
 
+    /** As {@link #ofBounds} takes them. */
+    public long[] bounds() {
+        return bounds.clone();
+    }
+
     public boolean contains(long number) {
         return containsRange(number, number);
     }
@@ -60,12 +76,21 @@ public final class Ranges {
     }
 
     private boolean containsRange(long first, long last) {
-        for (int i = 0; i < bounds.length && bounds[i] <= first; i += 2) {
-            if (last <= bounds[i + 1]) {
-                return true;
-            }
+        int range = 0;
+        for (int left = count(); left > 1; left -= left / 2) {
+            range += first(range + left / 2) <= first ? left / 2 : 0;
         }
-        return false;
+        return bounds.length > 0 && first(range) <= first && last <= last(range);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Ranges ranges && Arrays.equals(bounds, ranges.bounds);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bounds);
     }
 
     /** As in {@code 3,10-19}. */

@@ -1,0 +1,87 @@
+package io.kestrel.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class FilterTest {
+    private static final int NUMBERS = 100;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void rangesHoldExactlyTheNumbersThatTheyWereGivenInAnyOrder() {
+        for (int round = 0; round < 500; round++) {
+            BitSet expected = new BitSet();
+            long[] bounds = new long[2 * random.nextInt(20)];
+            for (int at = 0; at < bounds.length; at += 2) {
+                bounds[at] = random.nextInt(NUMBERS);
+                bounds[at + 1] = bounds[at] + random.nextInt(8);
+                expected.set((int) bounds[at], (int) bounds[at + 1] + 1);
+            }
+            Ranges ranges = Ranges.ofBounds(bounds);
+
+            assertThat(IntStream.range(-1, 2 * NUMBERS).filter(ranges::contains).toArray())
+                    .isEqualTo(expected.stream().toArray());
+            assertThat(ranges.count())
+                    .isEqualTo(expected.stream()
+                            .filter(number -> !expected.get(number + 1))
+                            .count());
+        }
+    }
+
+    @Test
+    void filterOfTooManyTopicsIsRefusedButAUnionOfSoManyPassesEverything() {
+        Filter largest = Filter.ofTopics(
+                LongStream.range(0, Filter.MAX_RANGES).map(half -> 2 * half).toArray());
+
+        assertThatThrownBy(() -> largest.orTopic(1_000_000))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("At most 10000");
+        assertThat(Filter.covering(List.of(largest, Filter.topic(1_000_000).withEvents())))
+                .isEqualTo(Filter.ALL.withEvents());
+        assertThat(Filter.covering(List.of(Filter.topic(3), Filter.topic(4).orClient(1))))
+                .isEqualTo(Filter.client(1).orTopics(3, 4));
+    }
+
+    @Test
+    void tableFindsEachReaderThatWantsAMessageOnceWhileReadersComeAndGo() {
+        FilterTable table = new FilterTable();
+        Map<Integer, Filter> readers = new TreeMap<>();
+        for (int round = 0; round < 5000; round++) {
+            int reader = random.nextInt(40);
+            if (readers.remove(reader) != null) {
+                table.remove(reader);
+            } else {
+                table.add(reader, readers.computeIfAbsent(reader, _ -> anyFilter()));
+            }
+            int client = random.nextInt(5);
+            long topic = random.nextInt(10) == 0 ? Long.MAX_VALUE : random.nextLong(Topic.NONE, NUMBERS);
+
+            assertThat(IntStream.range(0, table.match(client, topic)).map(table::matched))
+                    .containsExactlyInAnyOrderElementsOf(readers.keySet().stream()
+                            .filter(each -> readers.get(each).passes(client, topic))
+                            .toList());
+        }
+    }
+
+    private Filter anyFilter() {
+        Filter some =
+                Filter.ofTopics(random.longs(random.nextInt(30), 0, NUMBERS).toArray());
+        return switch (random.nextInt(6)) {
+            case 0 -> Filter.ALL;
+            case 1 -> some.orClient(random.nextInt(5));
+            case 2 -> some.orTopics(random.nextInt(NUMBERS), Long.MAX_VALUE);
+            case 3 -> some.orTopic(Long.MAX_VALUE);
+            default -> some;
+        };
+    }
+}
