@@ -1,11 +1,17 @@
 package io.kestrel.bench;
 
+import java.io.Serial;
+import java.io.Serializable;
+
 /**
  * What one subscriber was given of the run's messages: their order as it goes, and hashes for the {@link Verdict}. The first few
  * subscribers also keep a record for each client. The others must have the same running hash as one of those. Thousands of such
  * tables would not fit the caches, and would cost more than the deliveries that are being measured.
  */
-final class Audit {
+final class Audit implements Serializable {
+    @Serial
+    private static final long serialVersionUID = 1;
+
     static final int ITEMIZING_SUBSCRIBERS = 16;
 
     private static final int WORDS = 3;
@@ -15,7 +21,6 @@ final class Audit {
 
     final int subscriber;
     private final int firstClient;
-    private final int clients;
     /** Null unless it {@link #isItemized}. */
     private final long[] byClient;
 
@@ -31,13 +36,8 @@ final class Audit {
     Audit(int subscriber, int firstClient, int clients, Findings violations) {
         this.subscriber = subscriber;
         this.firstClient = firstClient;
-        this.clients = clients;
         this.byClient = subscriber < ITEMIZING_SUBSCRIBERS ? new long[clients * WORDS] : null;
         this.violations = violations;
-    }
-
-    boolean covers(int client) {
-        return Integer.compareUnsigned(client - firstClient, clients) < 0;
     }
 
     /** Notes where the subscriber joined the stream. Only the first position that is not negative counts. */

@@ -66,13 +66,14 @@ public final class Bench {
 
     private Result run() throws IOException, InterruptedException {
         Census census = awaitCluster();
-        try (Subscribers subscribers = new Subscribers(rig, census.leader().orElseThrow());
+        try (Subscribers subscribers =
+                        new Subscribers(rig, local, census.leader().orElseThrow());
                 ServiceCopies services = rig.plan().services().copies() == 0
                         ? null
                         : new ServiceCopies(rig, local.clusterFile().resolveSibling("snapshots"))) {
             await("The subscribers did not find the stream", () -> subscribers.slowestPosition() >= 0);
             // A reader counts twice, because one that must share its core with a spinning loader falls behind.
-            int busyThreads = 2 * subscribers.threads() + (local == null ? 0 : local.relayThreads());
+            int busyThreads = 2 * subscribers.seating.busyThreads() + (local == null ? 0 : local.relayThreads());
             try (Publishers publishers = new Publishers(rig, busyThreads)) {
                 await("The gateways were not given their client IDs", publishers::areOpen);
                 progress.accept(
@@ -80,7 +81,7 @@ public final class Bench {
                                 .formatted(
                                         census.leader().orElseThrow().node(),
                                         publishers.threads(),
-                                        subscribers.threads(),
+                                        subscribers.seating.busyThreads(),
                                         Quantities.formatDuration(rig.traffic().warmupNs())));
                 return drive(census, publishers, subscribers, services);
             }
@@ -95,8 +96,9 @@ public final class Bench {
         // Setting up left garbage. The run makes next to none, so no collection should follow.
         System.gc();
         rig.clock().start(rig.traffic().warmupNs() + 2 * GLANCE.toNanos());
+        subscribers.board.setClock(rig.clock());
         try (Saboteur saboteur = new Saboteur(rig, local, subscribers, services, progress)) {
-            Meters meters = new Meters(rig, local, census);
+            Meters meters = new Meters(rig, local, subscribers, census);
             watch(publishers, meters);
             meters.stop();
             List<Saboteur.Strike> strikes = saboteur.finish();
@@ -197,7 +199,8 @@ public final class Bench {
     }
 
     private long startLimitNs() {
-        return local == null ? EXISTING_START_NS : OWN_START_NS;
+        int processes = rig.plan().audience().housing().processes();
+        return local == null ? EXISTING_START_NS : OWN_START_NS + processes * SECOND_NS;
     }
 
     private void failOnCasualty() {

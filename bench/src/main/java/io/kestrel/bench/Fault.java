@@ -26,6 +26,7 @@ public record Fault(long atNs, Kind kind, long forNs) {
         SLOW_FOLLOWER_DISK,
         KILL_RELAY,
         KILL_SERVICE,
+        PAUSE_READERS,
         STALL_SUBSCRIBER,
         SLOW_SUBSCRIBER,
         DROP_FOR_ALL_SUBSCRIBERS,

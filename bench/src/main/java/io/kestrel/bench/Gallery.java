@@ -2,6 +2,7 @@ package io.kestrel.bench;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.status.NodeState;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -20,12 +21,12 @@ public final class Gallery {
 
     /** Reads until the run's messages have come and then stopped, but for no longer than the plan's measured time. */
     public static Scorecard watch(Plan plan, Plan.Existing target, Consumer<String> progress)
-            throws InterruptedException {
+            throws IOException, InterruptedException {
         Scorecard scorecard = new Scorecard();
         Rig rig = new Rig(plan, target.cluster(), target.key());
         NodeState leader = Census.findLeader(rig, START_NS)
                 .orElseThrow(() -> new KestrelException("The cluster has no leader; see why with `kestrel status`."));
-        Subscribers subscribers = new Subscribers(rig, leader);
+        Subscribers subscribers = new Subscribers(rig, null, leader);
         try (subscribers) {
             rig.clock().start(0);
             while (subscribers.slowestPosition() < 0) {
@@ -77,7 +78,7 @@ public final class Gallery {
         List<Audit> atEnd = subscribers.audits().stream()
                 .filter(audit -> audit.lastPosition() == furthest.lastPosition())
                 .toList();
-        int complete = Verdict.completeSubscribers(List.of(), atEnd, rig.violations());
+        int complete = subscribers.complete(List.of(), atEnd);
         subscribers.writeTo(scorecard.json());
         scorecard
                 .json()

@@ -2,6 +2,7 @@ package io.kestrel.bench;
 
 import io.kestrel.client.Failure;
 import io.kestrel.client.Publisher;
+import io.kestrel.log.Topic;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One client: offers its arrivals, and books the answers. It belongs to its {@link Loader}'s thread. */
@@ -50,10 +51,11 @@ final class Gateway implements Publisher.Listener {
     Publisher.Offer offer(Payloads payloads, UnsafeBuffer scratch, long nowNs) {
         long seq = publisher.nextSeq();
         int bytes = arrivals.bytes();
-        payloads.fill(scratch, bytes, ledger.client, seq, nextDueNs);
-        Publisher.Offer offer = publisher.offer(scratch, 0, bytes);
+        long topic = payloads.fill(scratch, bytes, ledger.client, seq, nextDueNs);
+        Publisher.Offer offer = publisher.offer(seq, topic, scratch, 0, bytes);
         if (offer == Publisher.Offer.ACCEPTED) {
-            ledger.onOffered(seq, nextDueNs, Payloads.digest(scratch, 0, bytes), bytes, nowNs);
+            ledger.onOffered(
+                    seq, nextDueNs, Payloads.digest(topic, scratch, 0, bytes), Topic.bytes(topic) + bytes, nowNs);
             tally.onOffered(nextDueNs, unblockedNs, nowNs);
             advance();
         }

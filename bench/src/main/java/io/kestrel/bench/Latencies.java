@@ -1,5 +1,7 @@
 package io.kestrel.bench;
 
+import java.io.Serial;
+import java.io.Serializable;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +13,10 @@ import org.HdrHistogram.IntCountsHistogram;
  * One thread's latencies, filed by when each message was due: finely by phase of the run, and coarsely by slot. Recording
  * has no branch on the time, since the compiler would throw the code away just as the measured part began.
  */
-final class Latencies {
+final class Latencies implements Serializable {
+    @Serial
+    private static final long serialVersionUID = 1;
+
     static final long SLOT_NS = TimeUnit.MILLISECONDS.toNanos(100);
     static final long MAX_NS = TimeUnit.MINUTES.toNanos(10);
 
@@ -27,13 +32,16 @@ final class Latencies {
     private final IntCountsHistogram[] slots;
 
     Latencies(Plan plan) {
-        Traffic traffic = plan.load().traffic();
-        long faultNs = plan.faults().isEmpty() ? 0 : plan.faults().getFirst().atNs();
+        this(plan.period());
+    }
+
+    Latencies(Plan.Period period) {
+        long faultNs = period.firstFaultNs();
         phaseStartsNs = new long[] {0, Math.max(0, faultNs - AROUND_NS), faultNs, faultNs + AROUND_NS};
         phases = new Histogram[phaseStartsNs.length + 1];
         Arrays.setAll(phases, _ -> fine());
-        warmupSlots = (int) (traffic.warmupNs() / SLOT_NS) + 1;
-        slots = new IntCountsHistogram[warmupSlots + (int) Math.ceilDiv(traffic.durationNs(), SLOT_NS)];
+        warmupSlots = (int) (period.warmupNs() / SLOT_NS) + 1;
+        slots = new IntCountsHistogram[warmupSlots + (int) Math.ceilDiv(period.durationNs(), SLOT_NS)];
         Arrays.setAll(slots, _ -> coarse());
     }
 

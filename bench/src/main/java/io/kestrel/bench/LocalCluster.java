@@ -96,6 +96,11 @@ final class LocalCluster implements AutoCloseable {
                 Quantities.formatBytes(traceSpacingBytes));
     }
 
+    /** Starts a verb against this cluster. The process ends with it at the latest. */
+    synchronized Program launch(String name, String verb, Object... flags) {
+        return site.launch(name, verb, flags);
+    }
+
     synchronized void restartRelay(int relay) {
         relays.set(relay, launchRelay(relay));
     }

@@ -22,20 +22,26 @@ final class Meters {
 
     private final Rig rig;
     private final LocalCluster local;
+    private final Subscribers subscribers;
     private final Census before;
     private final List<Program> firstProcesses;
     private final List<Usage> nodes;
     private final List<Usage> relays;
+    private final List<Usage> readers;
     private final Usage own;
+    private final long deliveriesBefore;
+    private final long startNs;
     private final long collectionsBefore;
     private final List<MetricsPage> firstPages;
     private List<MetricsPage> lastPages;
     private long collections;
+    private double deliveriesPerSecond;
 
     /** Waits for the end of the warm-up. {@code local} is null if the nodes are not the run's own. */
-    Meters(Rig rig, LocalCluster local, Census atStart) throws InterruptedException {
+    Meters(Rig rig, LocalCluster local, Subscribers subscribers, Census atStart) throws InterruptedException {
         this.rig = rig;
         this.local = local;
+        this.subscribers = subscribers;
         rig.clock().sleepUntil(-2 * CENSUS_NS);
         Census fresh = rig.clock().nowNs() > -CENSUS_NS
                 ? atStart
@@ -48,12 +54,18 @@ final class Meters {
         firstPages = readPages(rig);
         collectionsBefore = collectionsSoFar();
         rig.clock().sleepUntil(0);
+        deliveriesBefore = subscribers.deliveries();
+        startNs = rig.clock().nowNs();
         nodes = usages(firstProcesses);
         relays = usages(local == null ? List.of() : local.relays());
+        readers = usages(subscribers.programs());
         own = new Usage(ProcessHandle.current().pid());
     }
 
     void sample() {
+        deliveriesPerSecond = (subscribers.deliveries() - deliveriesBefore)
+                * 1e9
+                / (rig.clock().nowNs() - startNs);
         nodes.forEach(Usage::sample);
         relays.forEach(Usage::sample);
         own.sample();
@@ -62,6 +74,8 @@ final class Meters {
 
     /** At the end of the measured time, before sessions close. */
     void stop() {
+        // Only now, as there may be hundreds, and no fault kills them.
+        readers.forEach(Usage::sample);
         lastPages = readPages(rig);
     }
 
@@ -82,6 +96,7 @@ final class Meters {
         int leader = before.leader().orElseThrow().node();
         List<Usage> followers = new ArrayList<>(nodes);
         Usage leading = nodes.isEmpty() ? null : followers.remove(leader);
+        json.put("deliveries_per_s", Math.round(deliveriesPerSecond));
         json.put("elections", Math.max(0, after.epoch() - before.epoch()));
         json.put("leader_cores", Scorecard.rounded(leading == null ? Double.NaN : leading.cores(), 2));
         json.put("leader_rss_mb", Scorecard.rounded(leading == null ? Double.NaN : leading.peakResidentMb(), 0));
@@ -95,6 +110,13 @@ final class Meters {
                                 .orElse(Double.NaN),
                         0));
         json.put("relay_cores", Scorecard.rounded(busiest(relays), 2));
+        json.put(
+                "reader_cores",
+                Scorecard.rounded(
+                        readers.isEmpty()
+                                ? Double.NaN
+                                : readers.stream().mapToDouble(Usage::cores).sum(),
+                        2));
         json.put("bench_cores", Scorecard.rounded(own.cores(), 2));
         json.put("bench_rss_mb", Scorecard.rounded(own.peakResidentMb(), 0));
         json.put("bench_collections", collections);

@@ -1,22 +1,31 @@
 package io.kestrel.bench;
 
+import io.kestrel.log.Topic;
+import java.io.Serializable;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Makes a run's messages, and the hashes by which they are checked. The bytes are pseudo-random from the run's seed, the
+ * Makes a run's messages, and the hashes by which they are checked. The bytes and the topic are pseudo-random from the run's seed, the
  * client and the sequence number. The first word also hides the due time, from which a subscriber takes its latency.
  */
-record Payloads(long seed) {
+record Payloads(long seed, Plan.Content content) implements Serializable {
     /** A buffer for {@link #fill} needs this much room beyond the message. */
     static final int SLACK_BYTES = Long.BYTES;
 
     private static final int LINE_BYTES = 8 * Long.BYTES;
     private static final long GOLDEN = 0x9E3779B97F4A7C15L;
 
-    /** The words are a Weyl sequence with a random start and step. That costs one addition each, and zstd still finds nothing to compress. */
-    void fill(UnsafeBuffer buffer, int length, int client, long seq, long dueNs) {
+    Payloads(long seed) {
+        this(seed, Plan.Content.PLAIN);
+    }
+
+    /**
+     * Returns the message's topic. The words are a Weyl sequence with a random start and step. That costs one addition each, and zstd still
+     * finds nothing to compress. If the run's content is reports, one of those then takes the place of the first words.
+     */
+    long fill(UnsafeBuffer buffer, int length, int client, long seq, long dueNs) {
         long state = key(client, seq);
         long step = mix(state);
         buffer.boundsCheck(0, length + SLACK_BYTES);
@@ -27,6 +36,11 @@ record Payloads(long seed) {
             state += step;
             UnsafeApi.putLong(array, at, state);
         }
+        long topic = content.topics().draw(step);
+        if (content.isReports()) {
+            ExecutionReport.write(buffer, client, seq, dueNs, topic, mix(step));
+        }
+        return topic;
     }
 
     static boolean carriesDueTime(int length) {
@@ -65,6 +79,11 @@ record Payloads(long seed) {
         return absorb(digest, word, oddBytes == 0 ? 0 : oddWord(array, at + (left & Long.BYTES), oddBytes));
     }
 
+    /** As {@link #digest(DirectBuffer, int, int)}, and covers the topic too. */
+    static long digest(long topic, DirectBuffer buffer, int offset, int length) {
+        return digest(buffer, offset, length) + (topic - Topic.NONE) * GOLDEN;
+    }
+
     /** All that is known of one of a client's messages, as a term for a sum. */
     static long fingerprint(long seq, long position, long digest) {
         return mix(digest + mix(seq * GOLDEN + position));
@@ -101,7 +120,7 @@ record Payloads(long seed) {
     }
 
     /** Stafford's 13th mixing function. */
-    private static long mix(long value) {
+    static long mix(long value) {
         long z = (value ^ value >>> 30) * 0xBF58476D1CE4E5B9L;
         z = (z ^ z >>> 27) * 0x94D049BB133111EBL;
         return z ^ z >>> 31;

@@ -4,6 +4,7 @@ import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Via;
 import io.kestrel.transport.Key;
+import java.io.Serializable;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -16,6 +17,9 @@ import java.util.Map;
  * @param faults in any order; their times count from the end of the warm-up
  */
 public record Plan(Target target, Load load, Audience audience, List<Fault> faults, Services services) {
+    /** Each is a JVM of about 100 MB. */
+    private static final int MAX_READING_PROCESSES = 1000;
+
     public Plan(Target target, Load load, Audience audience, List<Fault> faults) {
         this(target, load, audience, faults, new Services(0, null));
     }
@@ -67,9 +71,16 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
      * @param runaway whether one more gateway sends as fast as it can
      * @param usesRelays whether each connection publishes through one of the relays, as if that were its host's
      */
-    public record Load(Traffic traffic, int sockets, Via via, int firstClient, boolean runaway, boolean usesRelays) {
+    public record Load(
+            Traffic traffic,
+            int sockets,
+            Via via,
+            int firstClient,
+            boolean runaway,
+            boolean usesRelays,
+            Content content) {
         public Load(Traffic traffic, int sockets, Via via, int firstClient, boolean runaway) {
-            this(traffic, sockets, via, firstClient, runaway, false);
+            this(traffic, sockets, via, firstClient, runaway, false, Content.PLAIN);
         }
 
         int clients() {
@@ -77,8 +88,39 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
         }
     }
 
+    /** @param isReports whether the messages are execution reports, or else random bytes */
+    public record Content(Topics topics, boolean isReports) implements Serializable {
+        static final Content PLAIN = new Content(Topics.NONE, false);
+    }
+
     /** Who reads the stream, and from where. */
-    public record Audience(int subscribers, Via via, Sources sources) {}
+    public record Audience(int subscribers, Via via, Sources sources, Interests interests, Housing housing) {
+        public Audience(int subscribers, Via via, Sources sources) {
+            this(subscribers, via, sources, new Interests(subscribers, 0, false), new Housing(0, 0, 0));
+        }
+
+        /** With the witnesses. */
+        int everyone() {
+            return subscribers + housing.witnesses();
+        }
+    }
+
+    /**
+     * @param wholeStream how many subscribers read everything
+     * @param topicsEach how many topics each of the others reads
+     * @param blocks whether those that read everything are handed blocks, or else messages
+     */
+    public record Interests(int wholeStream, int topicsEach, boolean blocks) {}
+
+    /**
+     * @param groups how many groups the subscribers form, each with a thread; 0 if each subscriber reads for itself
+     * @param processes over how many processes they are spread; 0 to keep them in the run's own
+     * @param witnesses how many further subscribers read every message, each alone in a process
+     */
+    public record Housing(int groups, int processes, int witnesses) {}
+
+    /** The times by which latencies are filed. The fault's is 0 if there is none. */
+    record Period(long warmupNs, long durationNs, long firstFaultNs) implements Serializable {}
 
     /** Either each subscriber chooses, or all read from one sender of that kind. */
     public enum Sources {
@@ -101,6 +143,8 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
                 require(
                         target instanceof Own own && own.relays().count() > 0,
                         fault + " needs a relay that bench has started; add --relays 1.");
+            } else if (fault.kind() == Fault.Kind.PAUSE_READERS) {
+                require(audience.housing().processes() > 0, fault + " needs a process; add --subscriber-processes 2.");
             } else if (fault.kind() == Fault.Kind.KILL_SERVICE) {
                 require(services.copies() > 0, fault + " needs a service; add --service-copies 2.");
             } else if (fault.kind() != Fault.Kind.STEP_DOWN) {
@@ -109,7 +153,12 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
             require(
                     fault.kind() != Fault.Kind.DROP_FOR_ALL_SUBSCRIBERS || audience.via() == Via.UDP,
                     fault + " needs datagrams to drop; use --via udp.");
+            require(
+                    fault.kind() != Fault.Kind.DROP_FOR_ALL_SUBSCRIBERS
+                            || audience.housing().processes() == 0,
+                    fault + " strikes only bench's own process; leave out --subscriber-processes.");
         }
+        requireFit(audience, load.content().topics(), target);
         require(
                 services.copies() == 0 || (services.copies() > 0 && target instanceof Own),
                 "Give --service-copies 1 or more, and leave out --cluster.");
@@ -128,6 +177,49 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
 
     boolean has(Fault.Kind kind) {
         return faults.stream().anyMatch(fault -> fault.kind() == kind);
+    }
+
+    /** Whether the first subscriber is to be slow or to stall. */
+    boolean hasLaggard() {
+        return has(Fault.Kind.STALL_SUBSCRIBER) || has(Fault.Kind.SLOW_SUBSCRIBER);
+    }
+
+    Topics topics() {
+        return load.content().topics();
+    }
+
+    Period period() {
+        Traffic traffic = load.traffic();
+        return new Period(
+                traffic.warmupNs(),
+                traffic.durationNs(),
+                faults.isEmpty() ? 0 : faults.getFirst().atNs());
+    }
+
+    private static void requireFit(Audience audience, Topics topics, Target target) {
+        Interests interests = audience.interests();
+        Housing housing = audience.housing();
+        int subscribers = audience.subscribers();
+        require(
+                interests.wholeStream() >= 0 && interests.wholeStream() <= subscribers,
+                "Give --whole-stream from 0 to the number of --subscribers.");
+        require(
+                interests.wholeStream() == subscribers
+                        || (interests.topicsEach() >= 1 && interests.topicsEach() <= topics.count()),
+                "Those who do not read the whole stream need topics; give --topics-each from 1 to the number of --topics.");
+        require(
+                housing.groups() >= 0 && housing.groups() <= subscribers,
+                "Give --subscriber-groups from 0 to the number of --subscribers.");
+        require(
+                housing.processes() >= 0
+                        && housing.processes() <= (housing.groups() > 0 ? housing.groups() : subscribers),
+                "Give --subscriber-processes from 0 to the number of groups, or without groups, of --subscribers.");
+        require(
+                housing.witnesses() >= 0 && housing.witnesses() + housing.processes() <= MAX_READING_PROCESSES,
+                "Give --witnesses 0 or more, and with --subscriber-processes at most " + MAX_READING_PROCESSES + ".");
+        require(
+                housing.witnesses() + housing.processes() == 0 || target instanceof Own,
+                "Processes of subscribers need a cluster that bench has started; leave out --cluster.");
     }
 
     private static void require(boolean condition, String complaint) {

@@ -33,7 +33,7 @@ public final class Result {
         this.tally = tally;
         this.deliveries = subscribers.latencies();
         this.strikes = strikes;
-        int complete = Verdict.completeSubscribers(publishers.ledgers(), subscribers.audits(), rig.violations());
+        int complete = subscribers.complete(publishers.ledgers(), subscribers.audits());
         long durationNs = rig.traffic().durationNs();
         Histogram acks = tally.latencies.measured();
         json.put("offered_per_s", Math.round(acks.getTotalCount() * 1e9 / durationNs));

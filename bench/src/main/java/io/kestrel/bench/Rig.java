@@ -36,7 +36,7 @@ record Rig(
                 cluster,
                 key,
                 new RunClock(),
-                new Payloads(new SecureRandom().nextLong()),
+                new Payloads(new SecureRandom().nextLong(), plan.load().content()),
                 new Findings(),
                 new Findings());
     }
@@ -46,6 +46,10 @@ record Rig(
     }
 
     WorkerThread start(Worker worker) {
+        return start(worker, mishaps);
+    }
+
+    static WorkerThread start(Worker worker, Findings mishaps) {
         return WorkerThread.start(worker, SPIN_NS, failure -> {
             StackTraceElement[] trace = failure.getStackTrace();
             mishaps.add(worker.name() + " stopped with " + failure + (trace.length > 0 ? " at " + trace[0] : ""));

@@ -182,11 +182,19 @@ final class Saboteur implements AutoCloseable {
             }
             case KILL_RELAY -> {
                 local.relays().getFirst().kill().awaitEnd();
-                if (fault.forNs() != Fault.UNSAID) {
-                    rig.clock().sleepUntil(undoneNs);
-                    local.restartRelay(0);
+                if (fault.forNs() == Fault.UNSAID) {
+                    return Sequel.NONE;
                 }
-                return Sequel.NONE;
+                rig.clock().sleepUntil(undoneNs);
+                local.restartRelay(0);
+                return awaitComeback(fault);
+            }
+            case PAUSE_READERS -> {
+                Program victim = subscribers.programs().get(subscribers.seating.processToPause());
+                victim.pause();
+                rig.clock().sleepUntil(undoneNs);
+                victim.resume();
+                return awaitComeback(fault);
             }
             case DROP_FOR_ALL_SUBSCRIBERS -> {
                 CommonLoss.Hole hole =
@@ -194,22 +202,25 @@ final class Saboteur implements AutoCloseable {
                 return (json, _) -> hole.writeTo(json);
             }
             case NAK_WITHOUT_END -> {
-                try (Nagger nagger = new Nagger(rig, subscribers.busiestFeed())) {
+                try (Nagger nagger = new Nagger(rig, subscribers.seating.busiestFeed())) {
                     nagger.nagUntil(undoneNs);
                     return (json, _) -> nagger.writeTo(json);
                 }
             }
             case STALL_SUBSCRIBER, SLOW_SUBSCRIBER -> {
                 boolean slow = fault.kind() == Fault.Kind.SLOW_SUBSCRIBER;
-                Reader laggard = subscribers.laggard();
                 // A slow one reads at half the stream's rate.
-                laggard.dawdle(slow ? (long) (2e9 / rig.traffic().rate()) : Long.MAX_VALUE);
+                subscribers.board.setDawdleNs(slow ? (long) (2e9 / rig.traffic().rate()) : Long.MAX_VALUE);
                 rig.clock().sleepUntil(undoneNs);
-                laggard.dawdle(0);
-                return Comeback.ofSubscriber(rig, laggard::slowestPosition)::writeTo;
+                subscribers.board.setDawdleNs(0);
+                return awaitComeback(fault);
             }
             default -> throw new IllegalArgumentException("it strikes no relay, feed or subscriber");
         }
+    }
+
+    private Sequel awaitComeback(Fault fault) throws InterruptedException {
+        return Comeback.ofSubscriber(rig, () -> subscribers.slowestPosition(fault.kind()))::writeTo;
     }
 
     /** No fault outlasts the measured time, so that the run can finish its checks. */

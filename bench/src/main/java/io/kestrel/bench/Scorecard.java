@@ -44,7 +44,7 @@ public final class Scorecard {
         if (unacknowledged > 0) {
             complain(unacknowledged + " messages were not acknowledged");
         }
-        int incomplete = rig.plan().audience().subscribers() - completeSubscribers;
+        int incomplete = rig.plan().audience().everyone() - completeSubscribers;
         if (incomplete > 0) {
             complain(incomplete + " subscribers did not get the whole stream");
         }

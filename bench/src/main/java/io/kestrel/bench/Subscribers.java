@@ -1,122 +1,133 @@
 package io.kestrel.bench;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kestrel.client.Cluster;
-import io.kestrel.client.Subscriber;
-import io.kestrel.client.Via;
 import io.kestrel.client.status.NodeState;
-import io.kestrel.log.From;
-import io.kestrel.transport.Host;
-import io.kestrel.transport.Network;
-import io.kestrel.transport.os.WorkerThread;
+import io.kestrel.harness.Program;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 
-/** All the subscribers, on a bounded number of threads. If one is to lag, it has a thread to itself. */
+/** All the subscribers, in the run's own process and in others. */
 final class Subscribers implements AutoCloseable {
-    private static final double SHM_DELIVERIES_PER_READER = 8_000_000;
-    private static final double UDP_DELIVERIES_PER_READER = 200_000;
-
-    final CommonLoss commonLoss;
+    final CommonLoss commonLoss = new CommonLoss();
+    final Seating seating;
+    final Board board;
     private final Rig rig;
-    private final List<Reader> readers = new ArrayList<>();
-    private final List<Audit> audits = new ArrayList<>();
-    private final List<WorkerThread> threads;
-    private final int leader;
-    private boolean closed;
+    private final List<ReaderProcess> processes = new ArrayList<>();
+    private final Readers own;
+    /** Of all processes; null until closed. */
+    private Readers.Report report;
 
-    Subscribers(Rig rig, NodeState leader) {
+    /** {@code local} is null if the cluster is not the run's own. */
+    Subscribers(Rig rig, LocalCluster local, NodeState leader) throws IOException {
         this.rig = rig;
-        this.leader = leader.node();
-        this.commonLoss = new CommonLoss();
         Plan plan = rig.plan();
-        int count = plan.audience().subscribers();
-        int alone = plan.has(Fault.Kind.STALL_SUBSCRIBER) || plan.has(Fault.Kind.SLOW_SUBSCRIBER) ? 1 : 0;
-        int shared = sharedThreads(count - alone);
-        for (int i = 0; i < alone + shared; i++) {
-            Network network = rig.host().networks().get();
-            readers.add(new Reader("reader-" + i, rig, network, leader.commit()));
+        Plan.Housing housing = plan.audience().housing();
+        int others = housing.processes() + housing.witnesses();
+        seating = new Seating(plan, rig.cluster(), leader.node(), rig.payloads().seed());
+        board = Board.create(others == 0 ? null : ReaderProcess.boardFile(local.clusterFile()), seating.rows.size());
+        board.setClock(rig.clock());
+        for (int process = 0; process < others; process++) {
+            processes.add(new ReaderProcess(local, process, Briefing.of(rig, seating, process, leader.commit())));
         }
-        Host real = rig.host();
-        Host host = real.with(new SharedMappings(real.memory(), real.clock()));
-        for (int i = 0; i < count; i++) {
-            Subscriber.Options options = new Subscriber.Options(
-                    plan.audience().via(), feeds(plan.audience().sources(), i));
-            Reader reader = readers.get(i < alone ? 0 : alone + i % shared);
-            audits.add(new Audit(i, plan.load().firstClient(), plan.load().clients(), rig.violations()));
-            reader.add(
-                    new Subscriber(
-                            plan.has(Fault.Kind.DROP_FOR_ALL_SUBSCRIBERS) ? commonLoss.afflict(host) : host,
-                            reader.network(),
-                            rig.cluster(),
-                            rig.key(),
-                            From.LIVE,
-                            options),
-                    audits.get(i));
-        }
-        threads = readers.stream().map(rig::start).toList();
+        own = new Readers(new Readers.Room(
+                Briefing.of(rig, seating, Seating.OWN_PROCESS, leader.commit()),
+                board,
+                rig.host(),
+                rig.cluster(),
+                rig.key(),
+                plan.has(Fault.Kind.DROP_FOR_ALL_SUBSCRIBERS) ? commonLoss : null));
     }
 
-    int threads() {
-        return threads.size();
+    List<Program> programs() {
+        return processes.stream().map(process -> process.program).toList();
     }
 
     /** Negative until all have found the stream. */
     long slowestPosition() {
-        return readers.stream().mapToLong(Reader::slowestPosition).min().orElse(Long.MAX_VALUE);
+        return slowestPosition(_ -> true);
+    }
+
+    /** Of the rows that such a fault strikes. */
+    long slowestPosition(Fault.Kind fault) {
+        return slowestPosition(row -> row.places().stream().anyMatch(place -> seating.strikes(fault, row, place)));
     }
 
     long deliveries() {
-        return readers.stream().mapToLong(Reader::deliveries).sum();
+        return seating.rows.stream()
+                .mapToLong(row -> board.deliveries(row.index()))
+                .sum();
     }
 
-    /** The thread of the subscriber that is to lag. */
-    Reader laggard() {
-        return readers.getFirst();
-    }
-
-    /** The feed that all use, or else one that its share of them do. */
-    long busiestFeed() {
-        Plan.Sources sources = rig.plan().audience().sources();
-        Plan.Sources usual = rig.cluster().relays().isEmpty() ? Plan.Sources.FOLLOWER : Plan.Sources.RELAY;
-        return feeds(sources == Plan.Sources.ANY ? usual : sources, 0).getFirst();
-    }
-
-    /** Once closed. */
+    /** Once closed: of those that read every message one by one, the itemized ones first. */
     List<Audit> audits() {
-        return audits;
+        return report.receipts().stream()
+                .map(Receipt::audit)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Once closed: how many got all that they asked for, and got it right. The {@link Reference} does not count. */
+    int complete(List<Ledger> ledgers, List<Audit> audits) {
+        Set<Audit> complete = Verdict.completeAudits(ledgers, audits, rig.violations());
+        Optional<Audit> reference = complete.stream()
+                .filter(audit -> audit.subscriber == Seating.REFERENCE)
+                .findAny();
+        if (reference.isEmpty()) {
+            return complete.size();
+        }
+        long lastPosition = reference.get().lastPosition();
+        return complete.size()
+                - 1
+                + Verdict.completeReceipts(
+                        report.receipts(), own.digests().orElseThrow(), lastPosition, rig.violations());
     }
 
     /** Once closed. */
     Latencies latencies() {
-        Latencies all = new Latencies(rig.plan());
-        readers.forEach(reader -> all.add(reader.latencies));
-        return all;
+        return report.latencies();
     }
 
     /** Once closed: as {@link WorstWaits#aroundNs}, of the deliveries that were timed. */
     long worstWaitAroundNs(long atNs) {
-        return readers.stream()
-                .mapToLong(reader -> reader.worstWaits.aroundNs(atNs))
-                .max()
-                .orElse(0);
+        return report.worstWaits().aroundNs(atNs);
     }
 
     /** Once closed. */
     Optional<Audit> furthest() {
-        return audits.stream().max(Comparator.comparingLong(Audit::lastPosition));
+        return audits().stream().max(Comparator.comparingLong(Audit::lastPosition));
     }
 
     /** Once closed. */
     void writeTo(ObjectNode json) {
-        json.put("subscribers", audits.size());
-        json.put("via", rig.plan().audience().via().name().toLowerCase(Locale.ROOT));
-        json.put("fell_behind", readers.stream().mapToLong(Reader::fellBehind).sum());
-        json.put("caught_up", readers.stream().mapToLong(Reader::caughtUp).sum());
+        Plan.Audience audience = rig.plan().audience();
+        List<Receipt> receipts = report.receipts().stream()
+                .filter(receipt -> receipt.place().subscriber() != Seating.REFERENCE)
+                .toList();
+        Set<Integer> disturbed = seating.disturbed();
+        boolean readsHere = audience.subscribers() > 0 && audience.housing().processes() == 0;
+        json.put("subscribers", audience.everyone());
+        json.put(
+                "whole_stream",
+                audience.interests().wholeStream() + audience.housing().witnesses());
+        json.put("subscriber_groups", audience.housing().groups());
+        json.put("subscriber_processes", processes.size() + (readsHere ? 1 : 0));
+        json.put("via", audience.via().name().toLowerCase(Locale.ROOT));
+        json.put("fell_behind", receipts.stream().mapToLong(Receipt::fellBehind).sum());
+        json.put(
+                "fell_behind_undisturbed",
+                receipts.stream()
+                        .filter(receipt -> !disturbed.contains(receipt.place().subscriber()))
+                        .mapToLong(Receipt::fellBehind)
+                        .sum());
+        json.put("caught_up", receipts.stream().mapToLong(Receipt::caughtUp).sum());
         furthest()
                 .ifPresent(audit -> json.put("stream_messages", audit.count())
                         .put("stream_hash", HexFormat.of().toHexDigits(audit.runningHash())));
@@ -124,37 +135,30 @@ final class Subscribers implements AutoCloseable {
 
     @Override
     public void close() {
-        if (!closed) {
-            closed = true;
-            readers.forEach(reader -> reader.dawdle(0));
-            threads.forEach(WorkerThread::close);
-            readers.forEach(Reader::close);
+        if (report != null) {
+            return;
         }
-    }
-
-    private int sharedThreads(int subscribers) {
-        boolean udp = rig.plan().audience().via() == Via.UDP;
-        double wanted =
-                subscribers * rig.traffic().rate() / (udp ? UDP_DELIVERIES_PER_READER : SHM_DELIVERIES_PER_READER);
-        return Math.min(
-                subscribers,
-                Math.clamp((long) Math.ceil(wanted), 1, Math.max(1, udp ? Rig.CORES / 2 : Rig.CORES * 2 / 3)));
-    }
-
-    private List<Long> feeds(Plan.Sources sources, int subscriber) {
-        Cluster cluster = rig.cluster();
-        return switch (sources) {
-            case ANY -> List.of();
-            case LEADER -> List.of(cluster.feedAddress(leader));
-            case FOLLOWER -> List.of(cluster.feedAddress((leader + 1) % cluster.size()));
-            case RELAY -> List.of(cluster.relays().getFirst());
-            case LEAVES -> {
-                int inner = rig.plan().target() instanceof Plan.Own own
-                        ? own.relays().inner()
-                        : 0;
-                yield List.of(cluster.relays()
-                        .get(inner + subscriber % (cluster.relays().size() - inner)));
+        board.setDawdleNs(0);
+        processes.forEach(ReaderProcess::askToStop);
+        report = own.finish();
+        for (ReaderProcess process : processes) {
+            try {
+                report.add(process.awaitReport());
+            } catch (IOException e) {
+                rig.mishaps().add("a process of subscribers left no report: " + e.getMessage());
             }
-        };
+        }
+        report.receipts()
+                .sort(Comparator.comparingInt(receipt -> receipt.place().subscriber()));
+        rig.violations().addAll(report.violations());
+        rig.mishaps().addAll(report.mishaps());
+    }
+
+    private long slowestPosition(Predicate<Seating.Row> counts) {
+        return seating.rows.stream()
+                .filter(counts)
+                .mapToLong(row -> board.slowestPosition(row.index()))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 }

@@ -24,6 +24,7 @@ final class Summary {
             "first fault|p99 {around_fault_p99_us/before} us in the second before, {around_fault_p99_us/after} us in the second after",
             "recovered|after {recovered_ms} ms",
             "subscribers|{subscribers_complete} of {subscribers} complete over {via}; fell behind {fell_behind} times",
+            "deliveries|{deliveries_per_s} a second, in {subscriber_processes} process(es); {whole_stream} read the whole stream",
             "stream|{stream_messages} messages, with hash {stream_hash}",
             "cost|leader {leader_cores} cores and {leader_rss_mb} MiB, follower {follower_cores} cores, bench {bench_cores} cores",
             "checks|{violations} violations, {unacknowledged} unacknowledged");

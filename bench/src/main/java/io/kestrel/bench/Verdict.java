@@ -11,11 +11,11 @@ final class Verdict {
     private Verdict() {}
 
     /**
-     * Returns how many subscribers got everything, and got it right. One that is only late breaks no promise.
+     * Returns the subscribers that got everything, and got it right. One that is only late breaks no promise.
      *
      * @param audits the itemized ones first
      */
-    static int completeSubscribers(List<Ledger> ledgers, List<Audit> audits, Findings violations) {
+    static Set<Audit> completeAudits(List<Ledger> ledgers, List<Audit> audits, Findings violations) {
         Map<Long, Audit> byLastPosition = new HashMap<>();
         Set<Audit> complete = new HashSet<>();
         for (Audit audit : audits) {
@@ -30,7 +30,30 @@ final class Verdict {
                 complete.add(audit);
             }
         }
-        return complete.size();
+        return complete;
+    }
+
+    /**
+     * Returns how many readers of topics and of blocks got exactly their part of what the {@link Reference} did.
+     *
+     * @param lastPosition that of the last message; a subscriber that has not passed it is only late
+     */
+    static int completeReceipts(
+            List<Receipt> receipts, Reference.Digests digests, long lastPosition, Findings violations) {
+        int complete = 0;
+        for (Receipt receipt : receipts) {
+            if (receipt.audit() != null || receipt.position() <= lastPosition) {
+                continue;
+            }
+            Seating.Place place = receipt.place();
+            if (receipt.count() == digests.count(place) && receipt.hash() == digests.hash(place)) {
+                complete++;
+            } else {
+                violations.add("subscriber " + place.subscriber() + " got " + receipt.count()
+                        + " messages, which are not the " + digests.count(place) + " that it asked for");
+            }
+        }
+        return complete;
     }
 
     private static boolean hasAll(List<Ledger> ledgers, Audit audit, Findings violations) {

@@ -1,15 +1,24 @@
 package io.kestrel.bench;
 
+import java.io.Serial;
+import java.io.Serializable;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /** The longest latency among the messages due in each millisecond, as the exact time of a fault is known only afterwards. */
-final class WorstWaits {
+final class WorstWaits implements Serializable {
+    @Serial
+    private static final long serialVersionUID = 1;
+
     private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long AFTER_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final long startNs;
     private final long[] longestNs;
+
+    WorstWaits(Plan.Period period) {
+        this(-period.warmupNs(), period.durationNs());
+    }
 
     WorstWaits(long startNs, long endNs) {
         this.startNs = startNs;

@@ -156,16 +156,18 @@ class VerdictTest {
     }
 
     private int complete(List<Sent> one) {
-        return Verdict.completeSubscribers(ledgers, List.of(audit(one)), violations);
+        return Verdict.completeAudits(ledgers, List.of(audit(one)), violations).size();
     }
 
     private int complete(List<Sent> one, List<Sent> other) {
-        return Verdict.completeSubscribers(ledgers, List.of(audit(one), audit(other)), violations);
+        return Verdict.completeAudits(ledgers, List.of(audit(one), audit(other)), violations)
+                .size();
     }
 
     private int completeBesideAnHonestOne(List<Sent> delivered) {
-        return Verdict.completeSubscribers(
-                ledgers, List.of(audit(stream), audit(Audit.ITEMIZING_SUBSCRIBERS, delivered)), violations);
+        return Verdict.completeAudits(
+                        ledgers, List.of(audit(stream), audit(Audit.ITEMIZING_SUBSCRIBERS, delivered)), violations)
+                .size();
     }
 
     private Audit audit(List<Sent> delivered) {

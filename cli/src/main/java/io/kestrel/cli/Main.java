@@ -29,6 +29,7 @@ import io.kestrel.cli.serve.HeadStart;
 import io.kestrel.cli.serve.NodeCommand;
 import io.kestrel.cli.serve.RelayCommand;
 import io.kestrel.cli.trial.BenchCommand;
+import io.kestrel.cli.trial.BenchReadersCommand;
 import io.kestrel.cli.trial.ChaosCommand;
 import io.kestrel.cli.trial.DemoCommand;
 import io.kestrel.cli.trial.DevCommand;
@@ -79,7 +80,8 @@ public final class Main {
             SealCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
-            BenchCommand.class);
+            BenchCommand.class,
+            BenchReadersCommand.class);
 
     @Option(
             names = {"-h", "--help"},

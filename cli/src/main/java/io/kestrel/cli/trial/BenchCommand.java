@@ -72,18 +72,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     BenchLoad load;
 
-    @Option(
-            names = "--subscribers",
-            paramLabel = "N",
-            defaultValue = "4",
-            description = "Each checks all that it gets. Default: ${DEFAULT-VALUE}.")
-    int subscribers;
-
-    @Option(
-            names = "--via",
-            paramLabel = "shm|udp|auto",
-            description = "How they read. Default: shm, unless a fault drops their datagrams.")
-    Via via;
+    @Mixin
+    BenchAudience audience;
 
     @Option(names = "--relays", paramLabel = "N", description = "How many relays to start for them. Default: 0.")
     int relays;
@@ -118,14 +108,6 @@ public final class BenchCommand implements Callable<Integer> {
     boolean subscribersOnly;
 
     @Option(
-            names = "--subscriber-sources",
-            paramLabel = "WHICH",
-            defaultValue = "any",
-            description =
-                    "any (the default); all on one leader, follower or relay; or leaves, spread over the relays that feed no other.")
-    Plan.Sources sources;
-
-    @Option(
             names = "--service-copies",
             paramLabel = "N",
             description =
@@ -152,7 +134,7 @@ public final class BenchCommand implements Callable<Integer> {
             paramLabel = "AT:WHAT[:FOR]",
             description =
                     "kill-leader, pause-leader, isolate-leader, step-down, kill-follower, pause-follower, wipe-follower,"
-                            + " slow-follower-disk, kill-relay, kill-service, stall-subscriber, slow-subscriber, drop-for-all-subscribers or nak-without-end. Repeatable.")
+                            + " slow-follower-disk, kill-relay, kill-service, pause-readers, stall-subscriber, slow-subscriber, drop-for-all-subscribers or nak-without-end. Repeatable.")
     List<String> faults = new ArrayList<>();
 
     @Option(names = "--report", paramLabel = "FILE.html", description = "Write charts of latency and rate.")
@@ -194,7 +176,7 @@ public final class BenchCommand implements Callable<Integer> {
         Plan.Existing existing = clusterFile == null ? null : existingCluster();
         if (subscribersOnly) {
             require(
-                    existing != null && subscribers >= 1 && faults.isEmpty() && report == null,
+                    existing != null && audience.subscribers >= 1 && faults.isEmpty() && report == null,
                     "--subscribers-only needs --cluster and a subscriber, and takes no --fault or --report.");
             warnIfGiven(svgPrefix, "--svg", "--subscribers-only measures no latency to draw");
             return print(Gallery.watch(plan(existing), existing, System.err::println));
@@ -228,7 +210,7 @@ public final class BenchCommand implements Callable<Integer> {
         try {
             List<Fault> parsed = faults.stream().map(Fault::parse).toList();
             boolean drops = parsed.stream().anyMatch(fault -> fault.kind() == Fault.Kind.DROP_FOR_ALL_SUBSCRIBERS);
-            require(subscribers >= 0 && load.sockets >= 1, "Give --subscribers 0 or more, and --sockets 1 or more.");
+            require(load.sockets >= 1, "Give --sockets 1 or more.");
             require(
                     report == null || Files.isDirectory(report.toAbsolutePath().getParent()),
                     "The folder for --report is missing; create it.");
@@ -236,7 +218,7 @@ public final class BenchCommand implements Callable<Integer> {
             return new Plan(
                     existing == null ? ownCluster() : existing,
                     offered,
-                    new Plan.Audience(subscribers, via != null ? via : drops ? Via.UDP : Via.SHM, sources),
+                    audience.plan(drops ? Via.UDP : Via.SHM),
                     parsed,
                     new Plan.Services(serviceCopies, snapshotGap));
         } catch (KestrelException e) {

@@ -5,10 +5,12 @@ import static io.kestrel.cli.trial.BenchCommand.require;
 import io.kestrel.bench.Plan;
 import io.kestrel.bench.PoissonTraffic;
 import io.kestrel.bench.Schedule;
+import io.kestrel.bench.Topics;
 import io.kestrel.bench.Traffic;
 import io.kestrel.cli.process.SizeConverter;
 import io.kestrel.client.Via;
 import io.kestrel.log.Geometry;
+import io.kestrel.log.Topic;
 import io.kestrel.server.runtime.GatewayPath;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +22,13 @@ final class BenchLoad {
     private static final double RECYCLES_SOON_BYTES_PER_SECOND = 240e6;
     private static final double DEFAULT_SECONDS = 30;
     private static final double MAX_SECONDS = 6 * 3600;
+    private static final int MAX_TOPICS = 1_000_000;
+    private static final double TOPICS_PER_SHIFT = 500;
+
+    enum Shape {
+        RANDOM,
+        REPORTS
+    }
 
     @Option(
             names = "--rate",
@@ -47,6 +56,23 @@ final class BenchLoad {
             converter = SizeConverter.class,
             description = "Of each message; under 8, deliveries are not timed. Default: ${DEFAULT-VALUE}.")
     long bytes;
+
+    @Option(
+            names = "--payloads",
+            paramLabel = "random|reports",
+            defaultValue = "random",
+            description = "Incompressible bytes (the default), or execution reports of 120 bytes.")
+    Shape payloads;
+
+    @Option(names = "--topics", paramLabel = "T", description = "Each message has one of T topics, by Zipf's law.")
+    int topics;
+
+    @Option(
+            names = "--topic-shift",
+            paramLabel = "Q",
+            description =
+                    "The topic of rank r has a share of 1 / (r + Q). Default: T / 500, which gives the busiest of 5,000 topics 1.5%%.")
+    Double topicShift;
 
     @Option(
             names = "--gateways",
@@ -102,7 +128,18 @@ final class BenchLoad {
                 publishVia == GatewayPath.SHM ? Via.SHM : Via.UDP,
                 firstClient,
                 runaway,
-                publishVia == GatewayPath.RELAY);
+                publishVia == GatewayPath.RELAY,
+                content());
+    }
+
+    private Plan.Content content() {
+        double shift = Objects.requireNonNullElse(topicShift, topics / TOPICS_PER_SHIFT);
+        require(topics >= 0 && topics <= MAX_TOPICS, "Give --topics from 0 to " + MAX_TOPICS + ".");
+        require(shift >= 0 && shift <= MAX_TOPICS, "Give --topic-shift from 0 to " + MAX_TOPICS + ".");
+        require(
+                topics == 0 || bytes <= Geometry.MAX_PAYLOAD_BYTES - Topic.BYTES,
+                "A topic takes 8 of a message's 64KiB; lower --bytes.");
+        return new Plan.Content(new Topics(topics, shift), payloads == Shape.REPORTS);
     }
 
     private Traffic traffic() {

@@ -1,0 +1,13 @@
+package io.kestrel.bench;
+
+import java.io.Serializable;
+
+/**
+ * What one subscriber was given, for the {@link Verdict}.
+ *
+ * @param position it was given all that it wanted before this
+ * @param hash for a reader of topics, the sum of its messages' {@link Seat#term}s; for a reader of blocks, their CRC32C
+ * @param audit null unless it read every message one by one
+ */
+record Receipt(Seating.Place place, long position, long count, long hash, Audit audit, long fellBehind, long caughtUp)
+        implements Serializable {}

@@ -1,0 +1,164 @@
+package io.kestrel.bench;
+
+import io.kestrel.client.Cluster;
+import io.kestrel.client.Via;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+
+/**
+ * Says what each subscriber reads, from where, and in which thread and process. The subscribers of one thread are a {@link Row}. Those that
+ * read the whole stream have the lowest numbers, and all are dealt out in turn, so that the rows have equal work.
+ */
+final class Seating {
+    /** In place of a process's number. */
+    static final int OWN_PROCESS = -1;
+    /** The number of the {@link Reference}, which is not one of the plan's subscribers. */
+    static final int REFERENCE = -1;
+
+    private static final double SHM_DELIVERIES_PER_THREAD = 8_000_000;
+    private static final double UDP_DELIVERIES_PER_THREAD = 200_000;
+
+    /** @param topics empty for the whole stream */
+    record Place(int subscriber, int[] topics, boolean takesBlocks, List<Long> feeds) implements Serializable {}
+
+    record Row(int index, int process, Kind kind, List<Place> places) implements Serializable {}
+
+    /** How a row's subscribers read. */
+    enum Kind {
+        /** Each has a copy of the stream to itself. */
+        LONE,
+        GROUP,
+        /** As {@link #LONE}, but its thread never spins: it stands for a program that was written without thought of speed. */
+        BYSTANDER
+    }
+
+    final List<Row> rows = new ArrayList<>();
+    private final Plan plan;
+    private final Cluster cluster;
+    private final int leader;
+
+    Seating(Plan plan, Cluster cluster, int leader, long seed) {
+        this.plan = plan;
+        this.cluster = cluster;
+        this.leader = leader;
+        Plan.Audience audience = plan.audience();
+        Plan.Housing housing = audience.housing();
+        int count = audience.subscribers();
+        // In a group, the library must keep a laggard from its neighbours. Otherwise it has a thread to itself.
+        int alone = housing.groups() == 0 && plan.hasLaggard() ? 1 : 0;
+        int shared = housing.groups() > 0 ? housing.groups() : loneThreads(count - alone, housing.processes() - alone);
+        for (int row = 0; row < alone + shared; row++) {
+            int process = housing.processes() == 0 ? OWN_PROCESS : row % housing.processes();
+            rows.add(new Row(row, process, housing.groups() > 0 ? Kind.GROUP : Kind.LONE, new ArrayList<>()));
+        }
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int subscriber = 0; subscriber < count; subscriber++) {
+            Row row = rows.get(subscriber < alone ? 0 : alone + subscriber % shared);
+            int host = housing.processes() > 0 ? row.process : housing.groups() > 0 ? row.index : subscriber;
+            boolean isWhole = subscriber < audience.interests().wholeStream();
+            int[] topics =
+                    plan.topics().interests(isWhole ? 0 : audience.interests().topicsEach(), random);
+            row.places.add(new Place(
+                    subscriber, topics, isWhole && audience.interests().blocks(), feeds(host)));
+        }
+        for (int witness = 0; witness < housing.witnesses(); witness++) {
+            addBystander(housing.processes() + witness, count + witness, feeds(witness));
+        }
+        if (audience.interests().wholeStream() < count || audience.interests().blocks()) {
+            addBystander(OWN_PROCESS, REFERENCE, List.of());
+        }
+    }
+
+    List<Row> rowsOf(int process) {
+        return rows.stream().filter(row -> row.process == process).toList();
+    }
+
+    /** How many messages a second all of them should be given. */
+    double deliveriesPerSecond() {
+        Plan.Interests interests = plan.audience().interests();
+        int filtered = plan.audience().subscribers() - interests.wholeStream();
+        double share = filtered == 0 ? 0 : plan.topics().shareOf(interests.topicsEach());
+        return plan.load().traffic().rate() * (plan.audience().everyone() - filtered * (1 - share));
+    }
+
+    /** The feed that all use, or else one that its share of them do. */
+    long busiestFeed() {
+        Plan.Sources sources = plan.audience().sources();
+        Plan.Sources usual = cluster.relays().isEmpty() ? Plan.Sources.FOLLOWER : Plan.Sources.RELAY;
+        return feeds(sources == Plan.Sources.ANY ? usual : sources, 0).getFirst();
+    }
+
+    /** How many threads read as fast as they can. */
+    int busyThreads() {
+        return (int) rows.stream().filter(row -> row.kind != Kind.BYSTANDER).count();
+    }
+
+    /** The last process, so that it is behind another relay than the one that {@link Fault.Kind#KILL_RELAY} strikes. */
+    int processToPause() {
+        return plan.audience().housing().processes() - 1;
+    }
+
+    /** Whether such a fault may make that subscriber fall behind. No fault of a node may. */
+    boolean strikes(Fault.Kind fault, Row row, Place place) {
+        return switch (fault) {
+            case STALL_SUBSCRIBER, SLOW_SUBSCRIBER -> place.subscriber == 0;
+            case PAUSE_READERS -> row.process == processToPause();
+            case KILL_RELAY -> dependsOnFirstRelay(place);
+            default -> false;
+        };
+    }
+
+    /** The subscribers that one of the plan's faults {@link #strikes}. */
+    Set<Integer> disturbed() {
+        return rows.stream()
+                .flatMap(row -> row.places.stream()
+                        .filter(place -> plan.faults().stream().anyMatch(fault -> strikes(fault.kind(), row, place))))
+                .map(Place::subscriber)
+                .collect(Collectors.toSet());
+    }
+
+    private boolean dependsOnFirstRelay(Place place) {
+        int relay = place.feeds.isEmpty() ? 0 : cluster.relays().indexOf(place.feeds.getFirst());
+        while (relay > 0 && plan.target() instanceof Plan.Own own) {
+            relay = own.relays().parentOf(relay);
+        }
+        return relay == 0;
+    }
+
+    private void addBystander(int process, int subscriber, List<Long> feeds) {
+        rows.add(new Row(
+                rows.size(), process, Kind.BYSTANDER, List.of(new Place(subscriber, new int[0], false, feeds))));
+    }
+
+    /** On shared memory, a lone subscriber walks the whole stream however little of it it wants. */
+    private int loneThreads(int subscribers, int least) {
+        boolean udp = plan.audience().via() == Via.UDP;
+        double wanted = udp
+                ? deliveriesPerSecond() / UDP_DELIVERIES_PER_THREAD
+                : subscribers * plan.load().traffic().rate() / SHM_DELIVERIES_PER_THREAD;
+        int fitting = Math.clamp((long) Math.ceil(wanted), 1, Math.max(1, udp ? Rig.CORES / 2 : Rig.CORES * 2 / 3));
+        return Math.min(subscribers, Math.max(least, fitting));
+    }
+
+    private List<Long> feeds(int host) {
+        return feeds(plan.audience().sources(), host);
+    }
+
+    private List<Long> feeds(Plan.Sources sources, int host) {
+        return switch (sources) {
+            case ANY -> List.of();
+            case LEADER -> List.of(cluster.feedAddress(leader));
+            case FOLLOWER -> List.of(cluster.feedAddress((leader + 1) % cluster.size()));
+            case RELAY -> List.of(cluster.relays().getFirst());
+            case LEAVES -> {
+                int inner = plan.target() instanceof Plan.Own own ? own.relays().inner() : 0;
+                yield List.of(
+                        cluster.relays().get(inner + host % (cluster.relays().size() - inner)));
+            }
+        };
+    }
+}
