@@ -174,6 +174,7 @@ Read these first, in this order. Each figure is from its entry, and so from the 
 - [A subscriber that was 10 s behind was not told](behind-by-age.md)
 - [Commit times go in the log](commit-times-in-the-log.md)
 - [A fast reader checks every message](checking-every-message.md)
+- [Groups: many subscribers on one reader](groups.md)
 - [Topics, filtered reading and limited keys](filtered-reading.md)
 
 ## The network and the host

@@ -18,15 +18,26 @@ import org.agrona.DirectBuffer;
  * after the state has moved on, because the handler may throw or close the subscriber.
  */
 final class Cursor {
+    /** Is shown each run of verified batches, after the handler has had its entries. */
+    @FunctionalInterface
+    interface RunListener {
+        void onRun(DirectBuffer buffer, int offset, int length);
+    }
+
     final LastEntry lastEntry = new LastEntry();
 
     private final BatchRun frames = new BatchRun();
-    private final From from;
     private final long earliestNs;
-    private final Filter filter;
-    private final boolean isFiltered;
     private final Message message = new Message(frames);
     private final StalenessTracker backlog;
+
+    private Filter filter;
+    private boolean isFiltered;
+    /** Null unless the subscriber reads for a group. */
+    private RunListener runListener;
+
+    private int runOffset;
+    private int runBytes;
 
     /** Everything before this has been handled or was not wanted. */
     private long position;
@@ -42,6 +53,7 @@ final class Cursor {
     /** The batch's current frame is an event, or a message that has been counted, and waits while the handler is told it is late. */
     private boolean heldBack;
 
+    private boolean startsLive;
     private boolean live;
     private boolean behind;
     private long liveAt = Long.MAX_VALUE;
@@ -56,14 +68,27 @@ final class Cursor {
     Cursor(From from, Filter filter, StalenessTracker backlog) {
         this.backlog = backlog;
 
-        this.from = from;
         this.earliestNs = from.kind() == From.Kind.TIME ? from.value() : Long.MIN_VALUE;
-        this.filter = filter;
-        this.isFiltered = !filter.passesAllMessages();
+        this.startsLive = from.kind() == From.Kind.LIVE;
+        passOnly(filter);
+    }
+
+    void passOnly(Filter wanted) {
+        filter = wanted;
+        isFiltered = !wanted.passesAllMessages();
+    }
+
+    void tellRunsTo(RunListener listener) {
+        runListener = listener;
+    }
+
+    /** Before {@link #startAt}: the handler was live on another reader, and so is owed a notice before any stale message. */
+    void startLive() {
+        startsLive = true;
     }
 
     void startAt(long start) {
-        live = from.kind() == From.Kind.LIVE;
+        live = startsLive;
         position = unchecked == null ? start : start + unchecked.position() - unchecked.batchPosition();
     }
 
@@ -145,8 +170,17 @@ final class Cursor {
     void beginBatches(DirectBuffer buffer, int offset, int length, Handler handler) {
         frames.wrap(buffer, offset, length);
         isShifted = history.shiftAt(frames.batchPosition() + length) != 0;
+        runOffset = offset;
+        runBytes = length;
         inBatch = true;
         deliver(handler);
+    }
+
+    /** For a cursor of its own, which tells of nothing else: hands over the messages of batches that another has passed, from that offset on. */
+    void repeat(DirectBuffer batches, long start, History ofStream, Handler handler) {
+        position = start;
+        history = ofStream;
+        beginBatches(batches, 0, batches.capacity(), handler);
     }
 
     void deliver(Handler handler) {
@@ -166,6 +200,9 @@ final class Cursor {
                 }
             } else if (!nextBatch(run)) {
                 inBatch = false;
+                if (runListener != null) {
+                    runListener.onRun(run.buffer(), runOffset, runBytes);
+                }
                 return;
             }
         }
@@ -230,7 +267,7 @@ final class Cursor {
             return;
         }
         requireReadable(record);
-        if (record.type() == Frame.MEMBERS) {
+        if (record.type() == Frame.MEMBERS && directory != null) {
             MemberList list = MemberList.read(record.buffer(), record.payloadOffset(), record.payloadBytes());
             // A list from before an accepted loss may name the hosts of the cluster from which this one was restored.
             directory.learn(list != null && list.isMadeSince(history.id()) ? list : null);

@@ -58,6 +58,7 @@ public final class Kestrel implements AutoCloseable {
     private final Host host;
     private final MemberWatch memberWatch;
     private final List<Subscription> subscriptions = new ArrayList<>();
+    private final List<SubscriptionGroup> groups = new ArrayList<>();
     /** Twins have their own, as a leader ends a connection's attempt to hold a twin's later messages back. */
     private final Map<Boolean, Running> byTwinship = new HashMap<>();
 
@@ -208,6 +209,15 @@ public final class Kestrel implements AutoCloseable {
         return subscription;
     }
 
+    /** Starts a thread on which any number of subscribers share one reader. It ends with this client. */
+    public synchronized SubscriptionGroup group() {
+        requireOpen();
+        groups.removeIf(SubscriptionGroup::isClosed);
+        groups.add(
+                new SubscriptionGroup(host, cluster, key, new Subscriber.Options(options.via(), List.of()), ownRelay));
+        return groups.getLast();
+    }
+
     private Subscription newSubscription(From from, long streamId, Filter filter) {
         Subscription subscription;
         synchronized (this) {
@@ -272,6 +282,7 @@ public final class Kestrel implements AutoCloseable {
         owners.add(Thread.currentThread());
         try {
             subscriptions.forEach(Subscription::close);
+            groups.forEach(SubscriptionGroup::close);
             for (Running running : byTwinship.values()) {
                 running.thread.close();
                 running.gatewayWorker.end(Failure.CLOSED.reason());

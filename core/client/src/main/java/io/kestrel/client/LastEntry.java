@@ -44,7 +44,16 @@ final class LastEntry {
     Optional<Bookmark> bookmark(long streamId) {
         return batchOffset < 0
                 ? Optional.empty()
-                : Optional.of(new Bookmark(endOffset + shift, streamId, batchPosition(), checksum()));
+                : Optional.of(new Bookmark(position(), streamId, batchPosition(), checksum()));
+    }
+
+    /** Just after the entry. */
+    long position() {
+        return endOffset + shift;
+    }
+
+    long batchOffset() {
+        return batchOffset;
     }
 
     long batchPosition() {

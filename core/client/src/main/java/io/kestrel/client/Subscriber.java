@@ -12,6 +12,7 @@ import io.kestrel.log.From;
 import io.kestrel.log.History;
 import io.kestrel.log.Marker;
 import io.kestrel.log.Place;
+import io.kestrel.log.Ring;
 import io.kestrel.log.StreamId;
 import io.kestrel.transport.CloseGuard;
 import io.kestrel.transport.Host;
@@ -114,6 +115,11 @@ public final class Subscriber implements AutoCloseable {
     private boolean polling;
 
     public Subscriber(Host host, Network network, Cluster cluster, Key key, From from, Options asked) {
+        this(host, network, cluster, key, from, asked, newRing(host, cluster));
+    }
+
+    /** The ring may be one that a closed subscriber has used. */
+    Subscriber(Host host, Network network, Cluster cluster, Key key, From from, Options asked, Ring ring) {
         Options options = ReadRights.narrow(asked, from, key.grant());
         this.guard = network.closeGuard(this::release);
         this.clock = host.clock();
@@ -125,7 +131,7 @@ public final class Subscriber implements AutoCloseable {
         this.backlog =
                 new StalenessTracker(host.bootClock(), tick, cluster.settings().behindAfterNs());
         this.cursor = new Cursor(from, options.filter(), backlog);
-        this.sources = new SubscriberSources(host, network, cluster, key, options, chain, cursor, backlog);
+        this.sources = new SubscriberSources(host, network, cluster, key, options, chain, cursor, backlog, ring);
         this.local = sources.local;
         Supplier<StatusClient> statusClients = () -> new StatusClient(host, network, sources.directory.cluster(), key);
         this.start =
@@ -140,6 +146,10 @@ public final class Subscriber implements AutoCloseable {
     public Subscriber(Host host, Network network, Cluster cluster, Key key, Bookmark bookmark, Options asked) {
         this(host, network, cluster, key, bookmark.from(), asked);
         expect(bookmark);
+    }
+
+    static Ring newRing(Host host, Cluster cluster) {
+        return new Ring(host.memory().allocate(cluster.settings().geometry().strideBytes()));
     }
 
     /** Before the first poll of a subscriber that starts at {@link Bookmark#from}. */
@@ -245,6 +255,14 @@ public final class Subscriber implements AutoCloseable {
      */
     public Optional<Bookmark> bookmark() {
         return cursor.lastEntry.bookmark(streamId());
+    }
+
+    Cursor cursor() {
+        return cursor;
+    }
+
+    SubscriberSources sources() {
+        return sources;
     }
 
     LastEntry lastEntry() {
@@ -366,6 +384,17 @@ public final class Subscriber implements AutoCloseable {
     /** A source that is cut off can supply old messages, but its end is not the stream's. */
     boolean hasCurrentSource() {
         return !lacksSource() && sources.isCurrent(clock.nanoTime());
+    }
+
+    /** @throws TurnedAwayException if a source has said that the key has been revoked */
+    void requireKey() {
+        if (rejection().orElse(null) == Rejection.REVOKED) {
+            throw turnedAway(Rejection.REVOKED);
+        }
+    }
+
+    static KestrelException turnedAway(Rejection why) {
+        return new TurnedAwayException("A node turned this subscriber away, as " + why.advice() + ".", why);
     }
 
     /** A sentence for when it {@linkplain #lacksSource lacks a source}. */

@@ -41,13 +41,13 @@ final class SubscriberSources implements AutoCloseable {
     final long standstillNs;
 
     private final Via via;
-    private final Filter filter;
     private final Supplier<Upstream> upstreams;
     private final Supplier<FeedChoice> choices;
     private final Chain chain;
     private final Cursor cursor;
     private final StalenessTracker staleness;
 
+    private Filter filter;
     private FeedChoice feeds;
 
     /** The version of the list of members from which {@link #feeds} were chosen. */
@@ -71,7 +71,8 @@ final class SubscriberSources implements AutoCloseable {
             Subscriber.Options options,
             Chain chain,
             Cursor cursor,
-            StalenessTracker staleness) {
+            StalenessTracker staleness,
+            Ring ring) {
         this.directory = MemberDirectory.ofProgram(host, cluster);
         this.choices = () -> FeedChoice.of(directory.cluster(), options.feeds(), host.random());
         this.feeds = choices.get();
@@ -95,7 +96,7 @@ final class SubscriberSources implements AutoCloseable {
                 geometry,
                 standstillNs,
                 key.grant().keyId());
-        this.ring = new Ring(host.memory().allocate(geometry.strideBytes()));
+        this.ring = ring;
         this.chain = chain;
         this.cursor = cursor;
         this.staleness = staleness;
@@ -125,6 +126,18 @@ final class SubscriberSources implements AutoCloseable {
         if (upstream != null) {
             upstream.keepTo(id);
         }
+    }
+
+    Filter filter() {
+        return filter;
+    }
+
+    /** A session keeps its filter, so this ends the present one. The next begins at the end of the last batch that was read. */
+    void askFor(Filter wanted) {
+        if (!wanted.equals(filter) && !(wanted.passesAllMessages() && filter.passesAllMessages())) {
+            stopUpstream();
+        }
+        filter = wanted;
     }
 
     void trustRelay(long address) {

@@ -9,7 +9,6 @@ import io.kestrel.log.os.LentMemory;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.Network;
-import io.kestrel.transport.Rejection;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -290,7 +289,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
         try {
             pollUntil(subscriber::isLocated, timeoutNs);
             if (!closed && !subscriber.isLocated()) {
-                throw subscriber.rejection().map(Subscription::turnedAway).orElseGet(this::unanswered);
+                throw subscriber.rejection().map(Subscriber::turnedAway).orElseGet(this::unanswered);
             }
         } catch (RuntimeException e) {
             close();
@@ -344,9 +343,7 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
                         && subscriber.lagBytes() == 0) {
                     setLive(true);
                 }
-                if (subscriber.rejection().orElse(null) == Rejection.REVOKED) {
-                    throw turnedAway(Rejection.REVOKED);
-                }
+                subscriber.requireKey();
                 long leftNs = Math.max(0, patienceNs) - (clock.nanoTime() - startNs);
                 if (leftNs <= 0) {
                     return;
@@ -365,10 +362,6 @@ public final class Subscription implements Iterable<Delivery>, AutoCloseable {
                 .or(subscriber::whyNoSharedMemory)
                 .or(subscriber::whyUnsupplied)
                 .orElse("No node or relay answered; check `kestrel status`."));
-    }
-
-    private static KestrelException turnedAway(Rejection why) {
-        return new TurnedAwayException("A node turned this subscriber away, as " + why.advice() + ".", why);
     }
 
     private final class Collector implements Subscriber.Handler {

@@ -48,7 +48,8 @@ class ArchitectureTest {
     private static final DescribedPredicate<JavaClass> PLAIN_CLIENT = DescribedPredicate.describe(
             "the plain client",
             type -> type.getName()
-                    .matches("io\\.kestrel\\.client\\.(Kestrel|Gateway|GatewayWorker|Subscription)(\\$.*)?"));
+                    .matches(
+                            "io\\.kestrel\\.client\\.(Kestrel|Gateway|GatewayWorker|Subscription|SubscriptionGroup)(\\$.*)?"));
 
     private static final DescribedPredicate<JavaClass> CLIENT_VALUES = belongToAnyOf(
             Cluster.class, Settings.class, Setting.class, SettingsBuilder.class, KestrelException.class, Via.class);

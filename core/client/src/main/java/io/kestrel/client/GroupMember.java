@@ -1,0 +1,133 @@
+package io.kestrel.client;
+
+import io.kestrel.log.Filter;
+import io.kestrel.log.From;
+import java.lang.invoke.VarHandle;
+import java.util.Optional;
+
+/**
+ * One subscriber in a {@link SubscriberGroup} or a {@link SubscriptionGroup}. It is promised all that a lone {@link Subscriber} is. Its handler
+ * is called by one thread at a time, though not always the same one. Unless a method says otherwise, it is for that thread.
+ */
+public final class GroupMember implements AutoCloseable {
+    /** A handler may close any member, join new ones, and close the group. What it is given is shared, so it must not write to it. */
+    @FunctionalInterface
+    public interface Handler extends Subscriber.Handler {
+        /**
+         * The member has ended, because its handler threw or for a reason that {@link Subscriber#poll} would throw. The others go on.
+         * What this throws comes out of the group's poll, or goes to its thread's handler of uncaught exceptions.
+         */
+        default void onFailure(RuntimeException why) {
+            throw why;
+        }
+    }
+
+    /** Takes the whole stream in blocks, and no single messages. */
+    public interface BlockHandler extends Handler {
+        void onBlock(Block block);
+
+        @Override
+        default void onMessage(Message message) {}
+    }
+
+    static final long UNPLACED = -1;
+
+    final From from;
+    /** Null unless it resumes from one. */
+    final Bookmark resumedFrom;
+
+    final Filter filter;
+    final Handler handler;
+    /** The same handler if it takes blocks, and otherwise null. */
+    final BlockHandler blockHandler;
+
+    /** Null while it waits for one. */
+    volatile GroupReader reader;
+    /** Its number in its reader's table; negative until the reader has reached its position. */
+    int slot = -1;
+    /** Everything before this has been handled or was not wanted. While it has a slot, {@link #position()} may be further on. */
+    long position = UNPLACED;
+
+    long streamId;
+    boolean isLive;
+    volatile boolean isBehind;
+    volatile boolean lacksSource;
+    volatile boolean isClosed;
+    RuntimeException failure;
+    /** Whether it has held its neighbours up, and so must have a reader to itself. */
+    boolean isAside;
+    /** As {@link Turns#current}, of the last call of its handler. */
+    long turn;
+
+    int strikes;
+
+    private long closedAt;
+    private long markedPosition = UNPLACED;
+    private long markedBatch;
+    private long markedChecksum;
+
+    GroupMember(From from, Bookmark resumedFrom, Filter filter, Handler handler) {
+        this.from = from;
+        this.resumedFrom = resumedFrom;
+        this.filter = filter;
+        this.handler = handler;
+        this.blockHandler = handler instanceof BlockHandler ofBlocks ? ofBlocks : null;
+        if (blockHandler != null && !filter.equals(Filter.ALL)) {
+            throw new KestrelException("Blocks hold the whole stream, and this member would read " + filter
+                    + "; take single messages, or use Filter.ALL and a key that may read everything.");
+        }
+    }
+
+    /** Whether its starting place has been found. Any thread may ask. */
+    public boolean isLocated() {
+        return position() != UNPLACED;
+    }
+
+    /** As {@link Subscriber#position}; negative until it is located. Another thread may ask, to show progress. */
+    public long position() {
+        GroupReader own = reader;
+        long passed = own == null || slot < 0 || blockHandler != null ? UNPLACED : own.passed();
+        // A reader goes on without the members that have left it.
+        VarHandle.acquireFence();
+        passed = isClosed ? closedAt : own == reader ? passed : UNPLACED;
+        return Math.max(Math.max(position, passed), markedPosition);
+    }
+
+    /** As {@link Subscriber#bookmark}. After a block, it follows that block's last message. It is still there when the member has ended. */
+    public Optional<Bookmark> bookmark() {
+        return markedPosition == UNPLACED
+                ? Optional.ofNullable(resumedFrom).filter(_ -> isLocated())
+                : Optional.of(new Bookmark(markedPosition, streamId, markedBatch, markedChecksum));
+    }
+
+    /** As {@link Subscriber#lagBytes}, of the reader that it shares. */
+    public long lagBytes() {
+        GroupReader own = reader;
+        return own == null ? 0 : own.subscriber.lagBytes();
+    }
+
+    /** As {@link Subscriber#lagNs}, of the reader that it shares. */
+    public long lagNs() {
+        GroupReader own = reader;
+        return own == null ? 0 : own.subscriber.lagNs();
+    }
+
+    /** Whether it has been told that it fell behind or lost its source, and not yet the opposite. Any thread may ask. */
+    public boolean isBehind() {
+        return isBehind || lacksSource;
+    }
+
+    /** Leaves the group. If another thread than the handler's calls this, one last call of the handler may be under way. */
+    @Override
+    public void close() {
+        closedAt = position();
+        isClosed = true;
+    }
+
+    /** The handler is about to be given the entry with that bookmark. */
+    void mark(long end, long batchPosition, long checksum) {
+        markedPosition = end;
+        markedBatch = batchPosition;
+        markedChecksum = checksum;
+    }
+}

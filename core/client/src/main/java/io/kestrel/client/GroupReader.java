@@ -1,0 +1,461 @@
+package io.kestrel.client;
+
+import io.kestrel.client.subscribe.StalenessTracker;
+import io.kestrel.log.FilterTable;
+import io.kestrel.log.From;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * One {@link Subscriber} of a group, and the members among which it shares out what it reads.
+ *
+ * <p>No member is behind the reader. One that is ahead waits, and is <i>admitted</i> as the reader reaches its position. From then on it
+ * is given every entry that passes its filter, and is live exactly when the reader is. A member may leave at any call of a
+ * handler, and its position is then exact. So members move between readers with no gap or repeat.
+ */
+final class GroupReader implements Subscriber.Handler {
+    /** A member is slow if it is caught in its handler at so many of {@link #TICKS_PER_WINDOW} ticks while the reader loses ground. */
+    private static final int STRIKES = 4;
+
+    private static final int TICKS_PER_WINDOW = 16;
+    private static final GroupMember[] NOBODY = {};
+
+    /** Ends a poll early. A subscriber goes on with the next message. */
+    private static final class SliceEnded extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        SliceEnded() {
+            super(null, null, false, false);
+        }
+    }
+
+    final Subscriber subscriber;
+    /** When the member that has been here longest began to read, or was set aside. */
+    long sinceNs;
+
+    boolean isAside;
+    /** Members have left, so the source may be sending more than is wanted. */
+    boolean hasShrunk;
+
+    private final SliceEnded sliceEnded = new SliceEnded();
+    private final Turns turns;
+    private final Consumer<GroupMember> onLeft;
+    private final NanoClock tick;
+    private final long harmfulLagNs;
+    private final Block block = new Block();
+    /** Blocks are judged by their oldest messages, which the subscriber's own tracker has passed. */
+    private final StalenessTracker blockBacklog;
+
+    private final Queue<GroupMember> waiting = new PriorityQueue<>(Comparator.comparingLong(member -> member.position));
+    private final FilterTable table = new FilterTable();
+    private GroupMember[] bySlot = NOBODY;
+    /** These two are replaced and never changed, since members leave during a walk. */
+    private GroupMember[] unfiltered = NOBODY;
+
+    private GroupMember[] ofBlocks = NOBODY;
+    private int admitted;
+    private long nextAdmission = Long.MAX_VALUE;
+
+    /** The members that take messages have been given all before this position. */
+    private long passed = GroupMember.UNPLACED;
+    /** It starts at a time that it has not yet seen pass, so its position does not say where its members start. */
+    private boolean awaitsTime;
+
+    private boolean wasLive;
+    private long seenTick;
+    private boolean hasTicked;
+    private int ticks;
+    private long lagAtLastTick;
+
+    /** @param onLeft takes each member that has failed, or must go to another reader */
+    GroupReader(
+            Subscriber subscriber,
+            From from,
+            Turns turns,
+            NanoClock tick,
+            long behindAfterNs,
+            Consumer<GroupMember> onLeft) {
+        this.subscriber = subscriber;
+        this.awaitsTime = from.kind() == From.Kind.TIME;
+        this.turns = turns;
+        this.tick = tick;
+        this.harmfulLagNs = behindAfterNs / 8;
+        this.onLeft = onLeft;
+        this.blockBacklog = subscriber.backlog().downstream();
+        subscriber.cursor().tellRunsTo(this::onRun);
+    }
+
+    long passed() {
+        return passed;
+    }
+
+    boolean isEmpty() {
+        return admitted == 0 && waiting.isEmpty();
+    }
+
+    /** Whether members may move to it, or from it. The rest of a batch may have been filtered for those that it has now. */
+    boolean mayMerge() {
+        return !isEmpty()
+                && !isAside
+                && !awaitsTime
+                && subscriber.isLocated()
+                && !subscriber.cursor().isInBatch();
+    }
+
+    /** Whether it is polled before the others, and for as long as it likes. */
+    boolean isUrgent() {
+        return !subscriber.isLocated() || (subscriber.isLive() && !isAside);
+    }
+
+    List<GroupMember> members() {
+        return Stream.concat(Arrays.stream(bySlot).filter(Objects::nonNull), waiting.stream())
+                .toList();
+    }
+
+    void add(GroupMember member) {
+        member.reader = this;
+        waiting.add(member);
+        nextAdmission = Math.min(nextAdmission, member.position);
+    }
+
+    void remove(GroupMember member) {
+        member.position = awaitsTime ? GroupMember.UNPLACED : member.position();
+        member.reader = null;
+        hasShrunk = true;
+        if (member.slot < 0) {
+            waiting.remove(member);
+            return;
+        }
+        if (member.blockHandler != null) {
+            ofBlocks = without(ofBlocks, member);
+        } else if (member.filter.passesAllMessages()) {
+            unfiltered = without(unfiltered, member);
+        } else {
+            table.remove(member.slot);
+        }
+        bySlot[member.slot] = null;
+        member.slot = -1;
+        admitted--;
+    }
+
+    /** Ends the members that needed what it cannot read. Those that are further on go to another reader. */
+    void fail(RuntimeException why) {
+        for (GroupMember member : members()) {
+            boolean isReached = member.slot >= 0 || member.position <= passed || !subscriber.isLocated();
+            leave(member, isReached && !member.isClosed ? why : null);
+        }
+    }
+
+    int poll() {
+        int work = 1;
+        seenTick = tick.nanoTime();
+        hasTicked = false;
+        try {
+            work = subscriber.poll(this);
+            if (work == 0) {
+                subscriber.requireKey();
+            }
+        } catch (SliceEnded _) {
+            return work;
+        } catch (RuntimeException why) {
+            fail(why);
+            return work;
+        }
+        passed = subscriber.position();
+        if (subscriber.isLocated()) {
+            admitUpTo(passed);
+        }
+        if (wasLive != subscriber.isLive()) {
+            wasLive = !wasLive;
+            members().forEach(this::matchLiveness);
+        }
+        return work;
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        reach(message.position());
+        if (admitted > ofBlocks.length) {
+            LastEntry entry = subscriber.lastEntry();
+            long end = message.nextPosition();
+            long batch = entry.batchPosition();
+            long checksum = entry.checksum();
+            boolean _ = checkTick();
+            for (GroupMember member : unfiltered) {
+                deliver(member, message, end, batch, checksum);
+            }
+            for (int i = 0, count = table.match(message.client(), message.topic()); i < count; i++) {
+                deliver(bySlot[table.matched(i)], message, end, batch, checksum);
+            }
+            endSliceIfDue();
+        }
+    }
+
+    @Override
+    public void onEvent(Event event) {
+        reach(event.position());
+        LastEntry entry = subscriber.lastEntry();
+        for (GroupMember member : bySlot) {
+            if (member != null && member.filter.passesEvents()) {
+                requireFresh(subscriber.backlog(), entry.batchOffset());
+                call(member, handler -> {
+                    member.mark(event.nextPosition(), entry.batchPosition(), entry.checksum());
+                    handler.onEvent(event);
+                });
+            }
+        }
+    }
+
+    @Override
+    public void onFellBehind(long position) {
+        wasLive = false;
+        members().stream().filter(member -> member.slot >= 0).forEach(this::tellBehind);
+    }
+
+    @Override
+    public void onSourceLost(long position) {
+        members().forEach(this::matchSource);
+    }
+
+    @Override
+    public void onSourceFound(long position) {
+        members().forEach(this::matchSource);
+    }
+
+    private void deliver(GroupMember member, Message message, long end, long batch, long checksum) {
+        if (hasTicked) {
+            requireFresh(subscriber.backlog(), subscriber.lastEntry().batchOffset());
+        }
+        if (isServed(member)) {
+            member.mark(end, batch, checksum);
+            turns.begin(member);
+            try {
+                member.handler.onMessage(message);
+            } catch (RuntimeException | Error e) {
+                endFailedTurn(member, e);
+            }
+            endTurn(member);
+        }
+    }
+
+    /** The subscriber has handed over the last entry of those verified batches. */
+    private void onRun(DirectBuffer buffer, int offset, int length) {
+        long end = subscriber.position();
+        admitUpTo(end);
+        passed = end;
+        if (ofBlocks.length == 0 || awaitsTime) {
+            return;
+        }
+        LastEntry entry = subscriber.lastEntry();
+        block.wrap(buffer, offset, length, subscriber.history());
+        blockBacklog.readFrom(subscriber.backlog().times());
+        blockBacklog.onPoll();
+        boolean _ = checkTick();
+        for (GroupMember member : ofBlocks) {
+            if (isServed(member) && member.position < end) {
+                block.startAt(member.position);
+                deliverBlock(member, entry);
+            }
+        }
+        endSliceIfDue();
+    }
+
+    private void deliverBlock(GroupMember member, LastEntry entry) {
+        if (block.messages() > 0) {
+            requireFresh(blockBacklog, block.firstMessage());
+        }
+        if (isServed(member)) {
+            if (block.messages() > 0) {
+                member.mark(entry.position(), entry.batchPosition(), entry.checksum());
+            }
+            member.position = block.nextPosition();
+            turns.begin(member);
+            try {
+                member.blockHandler.onBlock(block);
+            } catch (RuntimeException | Error e) {
+                endFailedTurn(member, e);
+            }
+            endTurn(member);
+        }
+    }
+
+    /** The reader is about to hand over the entry at that position. */
+    private void reach(long position) {
+        if (position >= nextAdmission) {
+            admitUpTo(position);
+        }
+        passed = position;
+        if (awaitsTime) {
+            awaitsTime = false;
+            Arrays.stream(ofBlocks).forEach(member -> member.position = position);
+        }
+    }
+
+    private void admitUpTo(long position) {
+        while (!waiting.isEmpty() && waiting.peek().position <= position) {
+            GroupMember member = waiting.peek();
+            if (member.position == GroupMember.UNPLACED || subscriber.history().offsetOf(member.position) >= 0) {
+                admit(waiting.remove());
+            } else {
+                leave(member, null);
+            }
+        }
+        nextAdmission = waiting.isEmpty() ? Long.MAX_VALUE : waiting.peek().position;
+    }
+
+    private void admit(GroupMember member) {
+        member.position = member.position == GroupMember.UNPLACED ? passed : member.position;
+        member.streamId = subscriber.streamId();
+        int slot = admitted < bySlot.length && bySlot[admitted] == null
+                ? admitted
+                : Arrays.asList(bySlot).indexOf(null);
+        if (slot < 0) {
+            slot = bySlot.length;
+            bySlot = Arrays.copyOf(bySlot, 2 * slot + 1);
+        }
+        bySlot[slot] = member;
+        member.slot = slot;
+        admitted++;
+        if (member.blockHandler != null) {
+            ofBlocks = with(ofBlocks, member);
+        } else if (member.filter.passesAllMessages()) {
+            unfiltered = with(unfiltered, member);
+        } else {
+            table.add(slot, member.filter);
+        }
+        matchSource(member);
+        matchLiveness(member);
+    }
+
+    private void requireFresh(StalenessTracker backlog, long offset) {
+        if (subscriber.isLive() && backlog.isStale(offset)) {
+            subscriber.cursor().fallBehind(this);
+        }
+    }
+
+    private void matchLiveness(GroupMember member) {
+        if (!isServed(member) || member.slot < 0) {
+            return;
+        }
+        if (subscriber.isLive()) {
+            member.isLive = true;
+            if (member.isBehind) {
+                member.isBehind = false;
+                call(member, handler -> handler.onCaughtUp(member.position()));
+            }
+        } else if (member.isLive) {
+            tellBehind(member);
+        }
+    }
+
+    private void tellBehind(GroupMember member) {
+        if (isServed(member) && !member.isBehind) {
+            member.isLive = false;
+            member.isBehind = true;
+            call(member, handler -> handler.onFellBehind(member.position()));
+        }
+    }
+
+    private void matchSource(GroupMember member) {
+        if (isServed(member) && member.lacksSource != subscriber.lacksSource()) {
+            member.lacksSource = subscriber.lacksSource();
+            call(member, handler -> {
+                if (member.lacksSource) {
+                    handler.onSourceLost(member.position());
+                } else {
+                    handler.onSourceFound(member.position());
+                }
+            });
+        }
+    }
+
+    /** For all but messages and blocks, whose calls must not allocate. */
+    private void call(GroupMember member, Consumer<GroupMember.Handler> action) {
+        if (isServed(member)) {
+            turns.begin(member);
+            try {
+                action.accept(member.handler);
+            } catch (RuntimeException | Error e) {
+                endFailedTurn(member, e);
+            }
+            endTurn(member);
+        }
+    }
+
+    /** Any call of a handler may have closed that member, or let another thread take it over. */
+    private boolean isServed(GroupMember member) {
+        return member != null && member.reader == this && !member.isClosed;
+    }
+
+    private void endFailedTurn(GroupMember member, Throwable thrown) {
+        turns.end();
+        leave(
+                member,
+                thrown instanceof RuntimeException e
+                        ? e
+                        : new KestrelException("The handler threw " + thrown + ".", thrown));
+    }
+
+    private void endTurn(GroupMember member) {
+        turns.end();
+        if (checkTick() && isServed(member)) {
+            blame(member);
+        }
+    }
+
+    private boolean checkTick() {
+        long presentTick = tick.nanoTime();
+        if (presentTick == seenTick) {
+            return false;
+        }
+        seenTick = presentTick;
+        hasTicked = true;
+        return true;
+    }
+
+    /** As in a sampling profiler, the kernel's tick shows who takes the time, and no call needs a clock of its own. */
+    private void blame(GroupMember member) {
+        if (++ticks % TICKS_PER_WINDOW == 0) {
+            Arrays.stream(bySlot).filter(Objects::nonNull).forEach(each -> each.strikes = 0);
+        }
+        long lag = subscriber.isLive() ? subscriber.lagNs() : subscriber.lagBytes();
+        boolean losesGround = lag > lagAtLastTick && (!subscriber.isLive() || lag > harmfulLagNs);
+        lagAtLastTick = lag;
+        if (losesGround && admitted + waiting.size() > 1 && ++member.strikes >= STRIKES) {
+            member.strikes = 0;
+            member.isAside = true;
+            leave(member, null);
+        }
+    }
+
+    private void endSliceIfDue() {
+        if (hasTicked && !isUrgent()) {
+            throw sliceEnded;
+        }
+    }
+
+    /** @param failure null if it is to go on elsewhere */
+    void leave(GroupMember member, RuntimeException failure) {
+        remove(member);
+        member.failure = failure;
+        onLeft.accept(member);
+    }
+
+    private static GroupMember[] with(GroupMember[] members, GroupMember added) {
+        GroupMember[] more = Arrays.copyOf(members, members.length + 1);
+        more[members.length] = added;
+        return more;
+    }
+
+    private static GroupMember[] without(GroupMember[] members, GroupMember gone) {
+        return Arrays.stream(members).filter(member -> member != gone).toArray(GroupMember[]::new);
+    }
+}
