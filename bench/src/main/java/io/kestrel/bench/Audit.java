@@ -26,7 +26,6 @@ final class Audit implements Serializable {
 
     private final Findings violations;
 
-    private long startPosition = -1;
     private long firstPosition = Long.MAX_VALUE;
     private long lastPosition = -1;
     private long count;
@@ -38,13 +37,6 @@ final class Audit implements Serializable {
         this.firstClient = firstClient;
         this.byClient = subscriber < ITEMIZING_SUBSCRIBERS ? new long[clients * WORDS] : null;
         this.violations = violations;
-    }
-
-    /** Notes where the subscriber joined the stream. Only the first position that is not negative counts. */
-    void onLocated(long position) {
-        if (startPosition < 0) {
-            startPosition = position;
-        }
     }
 
     void onDelivered(int client, long seq, long position, long digest) {
@@ -80,10 +72,6 @@ final class Audit implements Serializable {
 
     boolean wasInOrder() {
         return inOrder;
-    }
-
-    long startPosition() {
-        return startPosition;
     }
 
     /** The position of the first message that was delivered, or {@link Long#MAX_VALUE}. */

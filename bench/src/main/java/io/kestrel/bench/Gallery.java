@@ -41,7 +41,7 @@ public final class Gallery {
                 scorecard.complain("the time was up before the publishers had come and gone; raise --seconds");
             }
         }
-        requireNoneJoinedLate(subscribers.audits());
+        requireNoneJoinedLate(subscribers);
         judge(rig, subscribers, scorecard);
         return scorecard;
     }
@@ -63,10 +63,10 @@ public final class Gallery {
     }
 
     /** Subscribers that join a run under way start at different messages, and their hashes would pass for a broken promise. */
-    private static void requireNoneJoinedLate(List<Audit> audits) {
+    private static void requireNoneJoinedLate(Subscribers subscribers) {
         long firstMessage =
-                audits.stream().mapToLong(Audit::firstPosition).min().orElseThrow();
-        if (audits.stream().anyMatch(audit -> audit.startPosition() > firstMessage)) {
+                subscribers.audits().stream().mapToLong(Audit::firstPosition).min().orElseThrow();
+        if (subscribers.receipts().stream().anyMatch(receipt -> receipt.startPosition() > firstMessage)) {
             throw new KestrelException("The publishers began before these subscribers were ready;"
                     + " run this again, and start the publishers once it has printed `ready`.");
         }

@@ -1,135 +1,63 @@
 package io.kestrel.bench;
 
-import io.kestrel.client.KestrelException;
-import io.kestrel.client.Subscriber;
-import io.kestrel.client.Via;
-import io.kestrel.log.Filter;
-import io.kestrel.log.From;
 import io.kestrel.transport.Network;
 import io.kestrel.transport.Worker;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
-/** The thread of one row of subscribers, which it polls in turn. Each has its own cursor, copy and {@link Seat}. */
-final class Reader implements Worker {
-    private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
-
+/** Runs one row of subscribers, and shows its progress on the {@link Board}. */
+abstract class Reader implements Worker {
+    final Seating.Row row;
+    final Readers.Room room;
     final Stopwatch stopwatch;
-    private final Seating.Row row;
-    private final Readers.Room room;
+    final List<Seat> seats;
     private final Network network;
-    private final Member[] members;
-    private final boolean selects;
 
     Reader(Seating.Row row, Readers.Room room) {
         this.row = row;
         this.room = room;
         this.network = room.host().networks().get();
         this.stopwatch = new Stopwatch(room.briefing(), room.board());
-        this.members = row.places().stream().map(Member::new).toArray(Member[]::new);
-        this.selects = room.briefing().via() == Via.UDP;
+        this.seats = row.places().stream().map(place -> Seat.of(place, room, stopwatch)).toList();
+    }
+
+    static Reader of(Seating.Row row, Readers.Room room) {
+        return row.kind() == Seating.Kind.GROUP ? new GroupReader(row, room) : new LoneReader(row, room);
     }
 
     @Override
-    public String name() {
+    public final String name() {
         return "reader-" + row.index();
     }
 
     @Override
-    public Network network() {
+    public final Network network() {
         return network;
     }
 
-    @Override
-    public int doWork() {
-        if (selects) {
-            network.select();
-        }
-        int work = 0;
+    /** After the thread has ended. */
+    final List<Receipt> finish() {
+        leave();
+        network.close();
+        showProgress();
+        return seats.stream().map(Seat::receipt).toList();
+    }
+
+    /** Closes the subscribers. */
+    abstract void leave();
+
+    /** Of the subscriber in that seat; negative until it has found the stream. */
+    abstract long position(int seat);
+
+    final void showProgress() {
         long delivered = 0;
         long slowest = Long.MAX_VALUE - 1;
-        for (Member member : members) {
-            if (!member.ended) {
-                work += member.poll();
-                long position = member.position();
-                member.seat.onLocated(position);
-                slowest = Math.min(slowest, position);
-            }
-            delivered += member.seat.count;
+        for (int i = 0; i < seats.size(); i++) {
+            Seat seat = seats.get(i);
+            long position = position(i);
+            seat.onPosition(position);
+            slowest = seat.hasFailed ? slowest : Math.min(slowest, position);
+            delivered += seat.count;
         }
         room.board().setProgress(row.index(), slowest, delivered);
-        return work;
-    }
-
-    @Override
-    public boolean latencyMatters() {
-        return room.briefing().maySpin() && row.kind() != Seating.Kind.BYSTANDER;
-    }
-
-    @Override
-    public long patienceNs() {
-        long patienceNs = MAX_SLEEP_NS;
-        for (Member member : members) {
-            patienceNs = member.ended ? patienceNs : Math.min(patienceNs, member.subscriber.patienceNs());
-        }
-        return patienceNs;
-    }
-
-    List<Seat> seats() {
-        return Arrays.stream(members).map(member -> member.seat).toList();
-    }
-
-    /** After the thread has ended. */
-    List<Receipt> close() {
-        List<Receipt> receipts = Arrays.stream(members)
-                .map(member -> member.seat.receipt(member.position()))
-                .toList();
-        for (Member member : members) {
-            member.subscriber.close();
-        }
-        network.close();
-        return receipts;
-    }
-
-    private static Filter filterOf(Seating.Place place) {
-        Filter filter = place.topics().length == 0 ? Filter.ALL : Filter.NONE;
-        for (int topic : place.topics()) {
-            filter = filter.orTopic(topic);
-        }
-        return filter;
-    }
-
-    private final class Member {
-        final Seat seat;
-        final Subscriber subscriber;
-        boolean ended;
-
-        Member(Seating.Place place) {
-            Subscriber.Options options = new Subscriber.Options(room.briefing().via(), place.feeds());
-            this.seat = Seat.of(place, room, stopwatch);
-            this.subscriber = new Subscriber(
-                    room.hostOfSubscriber(),
-                    network,
-                    room.cluster(),
-                    room.key(),
-                    From.LIVE,
-                    options.with(filterOf(place)));
-        }
-
-        int poll() {
-            try {
-                return subscriber.poll(seat);
-            } catch (KestrelException e) {
-                ended = true;
-                subscriber.close();
-                room.mishaps().add("subscriber " + seat.place.subscriber() + " was told: " + e.getMessage());
-                return 0;
-            }
-        }
-
-        long position() {
-            return subscriber.isLocated() ? subscriber.position() : -1;
-        }
     }
 }

@@ -66,17 +66,17 @@ final class Readers {
     Readers(Room room) {
         this.room = room;
         this.readers =
-                room.briefing.rows().stream().map(row -> new Reader(row, room)).toList();
+                room.briefing.rows().stream().map(row -> Reader.of(row, room)).toList();
         this.threads =
                 readers.stream().map(reader -> Rig.start(reader, room.mishaps)).toList();
     }
 
-    /** Empty unless the {@link Reference} is in this process. */
-    Optional<Reference.Digests> digests() {
+    /** Empty unless one of the rows is the {@link Reference}'s. */
+    Optional<Digests> digests() {
         return readers.stream()
-                .flatMap(reader -> reader.seats().stream())
+                .flatMap(reader -> reader.seats.stream())
                 .filter(Reference.class::isInstance)
-                .map(seat -> ((Reference) seat).digests())
+                .map(seat -> ((Reference) seat).digests)
                 .findAny();
     }
 
@@ -88,7 +88,7 @@ final class Readers {
         Report report = new Report(
                 new ArrayList<>(), new Latencies(period), new WorstWaits(period), room.violations, room.mishaps);
         for (Reader reader : readers) {
-            report.receipts.addAll(reader.close());
+            report.receipts.addAll(reader.finish());
             report.latencies.add(reader.stopwatch.latencies);
             report.worstWaits.add(reader.stopwatch.worstWaits);
         }

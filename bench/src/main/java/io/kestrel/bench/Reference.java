@@ -1,15 +1,18 @@
 package io.kestrel.bench;
 
+import io.kestrel.client.Block;
+import io.kestrel.client.GroupMember;
 import io.kestrel.client.Message;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 
 /**
  * An independent reader, with a copy of the stream to itself, against which the readers of topics and of blocks are held. It keeps an
  * {@link Audit} too, by which it is itself held against what the gateways were told.
  */
-final class Reference extends Seat {
+class Reference extends Seat {
+    final Digests digests;
     private final Audit audit;
-    private final Digests digests;
+    long lastMessageEnd;
 
     Reference(Seating.Place place, Readers.Room room) {
         super(place, room, null);
@@ -18,65 +21,31 @@ final class Reference extends Seat {
     }
 
     @Override
-    public void onMessage(Message message) {
+    public final void onMessage(Message message) {
         if (isOfRun(message)) {
             long digest = digest(message);
             audit.onDelivered(message.client(), message.seq(), message.position(), digest);
-            digests.add(message.topic(), term(message, digest));
+            digests.addMessage(message.topic(), term(message, digest));
+            lastMessageEnd = message.nextPosition();
         }
     }
 
     @Override
-    void onLocated(long position) {
-        audit.onLocated(position);
+    final Audit audit() {
+        return audit;
     }
 
-    @Override
-    Receipt receipt(long position) {
-        return receipt(position, 0, audit);
-    }
-
-    Digests digests() {
-        return digests;
-    }
-
-    /** What a subscriber that has read to the end must have. */
-    static final class Digests {
-        private final long[] counts;
-        private final long[] sums;
-        private long messages;
-        private long checksum;
-
-        Digests(int topics) {
-            this.counts = new long[topics];
-            this.sums = new long[topics];
+    /** Takes blocks, and goes through their messages as well. */
+    static final class OfBlocks extends Reference implements GroupMember.BlockHandler {
+        OfBlocks(Seating.Place place, Readers.Room room) {
+            super(place, room);
         }
 
-        /** A topic that the run does not have is left to the audit, whose hash covers it. */
-        void add(long topic, long term) {
-            messages++;
-            if (topic >= 0 && topic < counts.length) {
-                counts[(int) topic]++;
-                sums[(int) topic] += term;
-            }
-        }
-
-        void setChecksum(long ofBlocks) {
-            checksum = ofBlocks;
-        }
-
-        long count(Seating.Place place) {
-            return place.takesBlocks() ? messages : total(counts, place);
-        }
-
-        long hash(Seating.Place place) {
-            return place.takesBlocks() ? checksum : total(sums, place);
-        }
-
-        private static long total(long[] byTopic, Seating.Place place) {
-            return Arrays.stream(place.topics())
-                    .mapToLong(topic -> byTopic[topic])
-                    .sum();
+        @Override
+        public void onBlock(Block block) {
+            block.forEach(this);
+            ByteBuffer bytes = block.bytes();
+            digests.addBlock(block.position(), bytes, (int) Math.max(0, lastMessageEnd - block.position()));
         }
     }
 }

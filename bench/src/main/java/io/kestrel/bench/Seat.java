@@ -1,13 +1,15 @@
 package io.kestrel.bench;
 
+import io.kestrel.client.Block;
+import io.kestrel.client.GroupMember;
 import io.kestrel.client.Message;
 import io.kestrel.client.Subscriber;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.agrona.DirectBuffer;
+import java.util.zip.CRC32C;
 
 /** One subscriber's handler. It reads every byte that it asked for into a hash of its own, and shares nothing with its neighbours but a stopwatch. */
-abstract class Seat implements Subscriber.Handler {
+abstract class Seat implements GroupMember.Handler {
     private static final long STALL_NAP_NS = TimeUnit.MICROSECONDS.toNanos(200);
 
     final Seating.Place place;
@@ -15,6 +17,9 @@ abstract class Seat implements Subscriber.Handler {
     /** Of the run's messages. Other threads read it only to show progress. */
     long count;
 
+    volatile boolean hasFailed;
+
+    private final Findings mishaps;
     private final Stopwatch stopwatch;
     private final Board board;
     private final int subscriber;
@@ -23,6 +28,8 @@ abstract class Seat implements Subscriber.Handler {
     private final long firstPosition;
     private final int timingMask;
     private final boolean isLaggard;
+    private long startPosition = -1;
+    private long reachedPosition = -1;
     private long fellBehind;
     private long caughtUp;
 
@@ -30,6 +37,7 @@ abstract class Seat implements Subscriber.Handler {
         Briefing briefing = room.briefing();
         this.place = place;
         this.violations = room.violations();
+        this.mishaps = room.mishaps();
         this.stopwatch = stopwatch;
         this.board = room.board();
         this.subscriber = place.subscriber();
@@ -42,7 +50,9 @@ abstract class Seat implements Subscriber.Handler {
 
     static Seat of(Seating.Place place, Readers.Room room, Stopwatch stopwatch) {
         if (place.subscriber() == Seating.REFERENCE) {
-            return new Reference(place, room);
+            return place.takesBlocks() ? new Reference.OfBlocks(place, room) : new Reference(place, room);
+        } else if (place.takesBlocks()) {
+            return new OfBlocks(place, room, stopwatch);
         }
         return place.topics().length > 0 ? new OfTopics(place, room, stopwatch) : new Whole(place, room, stopwatch);
     }
@@ -56,14 +66,31 @@ abstract class Seat implements Subscriber.Handler {
         return Payloads.digest(message.topic(), message.buffer(), message.offset(), message.length());
     }
 
-    /** Notes where the subscriber joined the stream. */
-    void onLocated(long position) {}
+    /** For its {@link Reader}'s thread. The first position that is not negative is where the subscriber joined the stream. */
+    final void onPosition(long position) {
+        startPosition = startPosition < 0 ? position : startPosition;
+        reachedPosition = position;
+    }
 
-    /** Once its thread has ended. */
-    abstract Receipt receipt(long position);
+    /** Once the subscriber is closed. */
+    final Receipt receipt() {
+        return new Receipt(place, startPosition, reachedPosition, count, hash(), audit(), fellBehind, caughtUp);
+    }
 
-    final Receipt receipt(long position, long hash, Audit audit) {
-        return new Receipt(place, position, count, hash, audit, fellBehind, caughtUp);
+    /** As {@link Receipt#hash}. */
+    long hash() {
+        return 0;
+    }
+
+    /** As {@link Receipt#audit}. */
+    Audit audit() {
+        return null;
+    }
+
+    @Override
+    public final void onFailure(RuntimeException why) {
+        hasFailed = true;
+        mishaps.add("subscriber " + subscriber + " was told: " + why.getMessage());
     }
 
     @Override
@@ -100,9 +127,8 @@ abstract class Seat implements Subscriber.Handler {
     }
 
     final void time(Message message) {
-        DirectBuffer buffer = message.buffer();
         if (Payloads.carriesDueTime(message.length())) {
-            stopwatch.record(buffer, message.offset(), message.client(), message.seq());
+            stopwatch.record(message.buffer(), message.offset(), message.client(), message.seq());
         }
     }
 
@@ -127,13 +153,41 @@ abstract class Seat implements Subscriber.Handler {
         }
 
         @Override
-        void onLocated(long position) {
-            audit.onLocated(position);
+        Audit audit() {
+            return audit;
+        }
+    }
+
+    /** Keeps a CRC32C of all the stream's bytes, headers and records included. */
+    private static final class OfBlocks extends Seat implements GroupMember.BlockHandler {
+        private final CRC32C checksum = new CRC32C();
+        private final Subscriber.Handler sampler = this::timeIfSampled;
+
+        OfBlocks(Seating.Place place, Readers.Room room, Stopwatch stopwatch) {
+            super(place, room, stopwatch);
         }
 
         @Override
-        Receipt receipt(long position) {
-            return receipt(position, 0, audit);
+        public void onBlock(Block block) {
+            int messages = block.messages();
+            dawdleIfTold(Math.max(1, messages));
+            block.addTo(checksum);
+            if (countAndSample(messages)) {
+                // Counted again, to find the message that is to be timed.
+                count -= messages;
+                block.forEach(sampler);
+            }
+        }
+
+        @Override
+        long hash() {
+            return checksum.getValue();
+        }
+
+        private void timeIfSampled(Message message) {
+            if (countAndSample(1) && isOfRun(message)) {
+                time(message);
+            }
         }
     }
 
@@ -163,8 +217,8 @@ abstract class Seat implements Subscriber.Handler {
         }
 
         @Override
-        Receipt receipt(long position) {
-            return receipt(position, sum, null);
+        long hash() {
+            return sum;
         }
 
         private void complainOfOrder(long position) {

@@ -2,8 +2,10 @@ package io.kestrel.bench;
 
 import io.kestrel.client.Cluster;
 import io.kestrel.client.Via;
+import io.kestrel.log.Filter;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -16,14 +18,18 @@ import java.util.stream.Collectors;
 final class Seating {
     /** In place of a process's number. */
     static final int OWN_PROCESS = -1;
-    /** The number of the {@link Reference}, which is not one of the plan's subscribers. */
-    static final int REFERENCE = -1;
+    /** For the {@link Reference}, in place of a subscriber's number and of a process's. It runs in the run's own, but is stopped last. */
+    static final int REFERENCE = -2;
 
     private static final double SHM_DELIVERIES_PER_THREAD = 8_000_000;
     private static final double UDP_DELIVERIES_PER_THREAD = 200_000;
 
     /** @param topics empty for the whole stream */
-    record Place(int subscriber, int[] topics, boolean takesBlocks, List<Long> feeds) implements Serializable {}
+    record Place(int subscriber, int[] topics, boolean takesBlocks, List<Long> feeds) implements Serializable {
+        Filter filter() {
+            return topics.length == 0 ? Filter.ALL : Filter.ofTopics(Arrays.stream(topics).asLongStream().toArray());
+        }
+    }
 
     record Row(int index, int process, Kind kind, List<Place> places) implements Serializable {}
 
@@ -66,10 +72,10 @@ final class Seating {
                     subscriber, topics, isWhole && audience.interests().blocks(), feeds(host)));
         }
         for (int witness = 0; witness < housing.witnesses(); witness++) {
-            addBystander(housing.processes() + witness, count + witness, feeds(witness));
+            addReaderOfAll(housing.processes() + witness, count + witness, false, feeds(witness));
         }
         if (audience.interests().wholeStream() < count || audience.interests().blocks()) {
-            addBystander(OWN_PROCESS, REFERENCE, List.of());
+            addReaderOfAll(REFERENCE, REFERENCE, audience.interests().blocks(), List.of());
         }
     }
 
@@ -107,7 +113,7 @@ final class Seating {
         return switch (fault) {
             case STALL_SUBSCRIBER, SLOW_SUBSCRIBER -> place.subscriber == 0;
             case PAUSE_READERS -> row.process == processToPause();
-            case KILL_RELAY -> dependsOnFirstRelay(place);
+            case KILL_RELAY -> place.subscriber != REFERENCE && dependsOnFirstRelay(place);
             default -> false;
         };
     }
@@ -129,9 +135,10 @@ final class Seating {
         return relay == 0;
     }
 
-    private void addBystander(int process, int subscriber, List<Long> feeds) {
-        rows.add(new Row(
-                rows.size(), process, Kind.BYSTANDER, List.of(new Place(subscriber, new int[0], false, feeds))));
+    /** Only the member of a group can take blocks. */
+    private void addReaderOfAll(int process, int subscriber, boolean takesBlocks, List<Long> feeds) {
+        Place place = new Place(subscriber, new int[0], takesBlocks, feeds);
+        rows.add(new Row(rows.size(), process, takesBlocks ? Kind.GROUP : Kind.BYSTANDER, List.of(place)));
     }
 
     /** On shared memory, a lone subscriber walks the whole stream however little of it it wants. */

@@ -12,16 +12,23 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 
 /** All the subscribers, in the run's own process and in others. */
 final class Subscribers implements AutoCloseable {
+    private static final long REFERENCE_WAIT_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final long GLANCE_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
     final CommonLoss commonLoss = new CommonLoss();
     final Seating seating;
     final Board board;
     private final Rig rig;
     private final List<ReaderProcess> processes = new ArrayList<>();
     private final Readers own;
+    /** Has no rows unless some subscriber reads topics or blocks. */
+    private final Readers reference;
     /** Of all processes; null until closed. */
     private Readers.Report report;
 
@@ -37,13 +44,8 @@ final class Subscribers implements AutoCloseable {
         for (int process = 0; process < others; process++) {
             processes.add(new ReaderProcess(local, process, Briefing.of(rig, seating, process, leader.commit())));
         }
-        own = new Readers(new Readers.Room(
-                Briefing.of(rig, seating, Seating.OWN_PROCESS, leader.commit()),
-                board,
-                rig.host(),
-                rig.cluster(),
-                rig.key(),
-                plan.has(Fault.Kind.DROP_FOR_ALL_SUBSCRIBERS) ? commonLoss : null));
+        own = startHere(Seating.OWN_PROCESS, leader, plan.has(Fault.Kind.DROP_FOR_ALL_SUBSCRIBERS) ? commonLoss : null);
+        reference = startHere(Seating.REFERENCE, leader, null);
     }
 
     List<Program> programs() {
@@ -77,17 +79,17 @@ final class Subscribers implements AutoCloseable {
     /** Once closed: how many got all that they asked for, and got it right. The {@link Reference} does not count. */
     int complete(List<Ledger> ledgers, List<Audit> audits) {
         Set<Audit> complete = Verdict.completeAudits(ledgers, audits, rig.violations());
-        Optional<Audit> reference = complete.stream()
-                .filter(audit -> audit.subscriber == Seating.REFERENCE)
-                .findAny();
-        if (reference.isEmpty()) {
+        Optional<Audit> judge = complete.stream().filter(audit -> audit.subscriber == Seating.REFERENCE).findAny();
+        if (judge.isEmpty()) {
             return complete.size();
         }
-        long lastPosition = reference.get().lastPosition();
-        return complete.size()
-                - 1
-                + Verdict.completeReceipts(
-                        report.receipts(), own.digests().orElseThrow(), lastPosition, rig.violations());
+        Digests digests = reference.digests().orElseThrow();
+        return complete.size() - 1 + Verdict.completeReceipts(receipts(), digests, judge.get().lastPosition(), rig.violations());
+    }
+
+    /** Once closed: of all but the {@link Reference}. */
+    List<Receipt> receipts() {
+        return report.receipts().stream().filter(receipt -> receipt.place().subscriber() != Seating.REFERENCE).toList();
     }
 
     /** Once closed. */
@@ -108,9 +110,7 @@ final class Subscribers implements AutoCloseable {
     /** Once closed. */
     void writeTo(ObjectNode json) {
         Plan.Audience audience = rig.plan().audience();
-        List<Receipt> receipts = report.receipts().stream()
-                .filter(receipt -> receipt.place().subscriber() != Seating.REFERENCE)
-                .toList();
+        List<Receipt> receipts = receipts();
         Set<Integer> disturbed = seating.disturbed();
         boolean readsHere = audience.subscribers() > 0 && audience.housing().processes() == 0;
         json.put("subscribers", audience.everyone());
@@ -148,10 +148,25 @@ final class Subscribers implements AutoCloseable {
                 rig.mishaps().add("a process of subscribers left no report: " + e.getMessage());
             }
         }
-        report.receipts()
-                .sort(Comparator.comparingInt(receipt -> receipt.place().subscriber()));
+        awaitReference();
+        report.add(reference.finish());
+        report.receipts().sort(Comparator.comparingInt(receipt -> receipt.place().subscriber()));
         rig.violations().addAll(report.violations());
         rig.mishaps().addAll(report.mishaps());
+    }
+
+    private Readers startHere(int process, NodeState leader, CommonLoss loss) {
+        Briefing briefing = Briefing.of(rig, seating, process, leader.commit());
+        return new Readers(new Readers.Room(briefing, board, rig.host(), rig.cluster(), rig.key(), loss));
+    }
+
+    /** It must have read as far as any whom it is to judge. */
+    private void awaitReference() {
+        long furthest = receipts().stream().mapToLong(Receipt::position).max().orElse(0);
+        long deadlineNs = System.nanoTime() + REFERENCE_WAIT_NS;
+        while (slowestPosition(row -> row.process() == Seating.REFERENCE) < furthest && System.nanoTime() - deadlineNs < 0) {
+            LockSupport.parkNanos(GLANCE_NS);
+        }
     }
 
     private long slowestPosition(Predicate<Seating.Row> counts) {

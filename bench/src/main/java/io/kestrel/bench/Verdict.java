@@ -39,18 +39,17 @@ final class Verdict {
      * @param lastPosition that of the last message; a subscriber that has not passed it is only late
      */
     static int completeReceipts(
-            List<Receipt> receipts, Reference.Digests digests, long lastPosition, Findings violations) {
+            List<Receipt> receipts, Digests digests, long lastPosition, Findings violations) {
         int complete = 0;
         for (Receipt receipt : receipts) {
-            if (receipt.audit() != null || receipt.position() <= lastPosition) {
+            if (receipt.audit() != null || receipt.position() <= lastPosition || !digests.covers(receipt)) {
                 continue;
             }
-            Seating.Place place = receipt.place();
-            if (receipt.count() == digests.count(place) && receipt.hash() == digests.hash(place)) {
+            if (digests.agreeWith(receipt)) {
                 complete++;
             } else {
-                violations.add("subscriber " + place.subscriber() + " got " + receipt.count()
-                        + " messages, which are not the " + digests.count(place) + " that it asked for");
+                violations.add("subscriber " + receipt.place().subscriber() + " got " + receipt.count()
+                        + " messages, which are not those that it asked for");
             }
         }
         return complete;

@@ -9,6 +9,8 @@ import picocli.CommandLine.Option;
 
 /** The mixin for who reads the stream in {@code bench}, and how. */
 final class BenchAudience {
+    private static final int BLOCK_READERS_PER_GROUP = 64;
+
     @Option(
             names = "--subscribers",
             paramLabel = "N",
@@ -38,8 +40,8 @@ final class BenchAudience {
             names = "--subscriber-groups",
             paramLabel = "G",
             description =
-                    "Put them in G groups, each with one thread and one copy of the stream. Default: each reads for itself.")
-    int groups;
+                    "Put them in G groups, each with one thread and one copy of the stream. Default: each reads for itself; with --blocks, a group for every 64.")
+    Integer groups;
 
     @Option(
             names = "--subscriber-processes",
@@ -69,12 +71,13 @@ final class BenchAudience {
 
     Plan.Audience plan(Via usual) {
         require(subscribers >= 0 && topicsEach >= 0, "Give --subscribers and --topics-each 0 or more.");
+        int usualGroups = blocks ? Math.max(processes, Math.ceilDiv(subscribers, BLOCK_READERS_PER_GROUP)) : 0;
         return new Plan.Audience(
                 subscribers,
                 Objects.requireNonNullElse(via, usual),
                 sources,
                 new Plan.Interests(
                         Objects.requireNonNullElse(wholeStream, topicsEach > 0 ? 0 : subscribers), topicsEach, blocks),
-                new Plan.Housing(groups, processes, witnesses));
+                new Plan.Housing(Objects.requireNonNullElse(groups, usualGroups), processes, witnesses));
     }
 }
