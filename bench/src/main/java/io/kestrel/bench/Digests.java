@@ -59,6 +59,8 @@ final class Digests {
     }
 
     private static long total(long[] byTopic, Receipt receipt) {
-        return Arrays.stream(receipt.place().topics()).mapToLong(topic -> byTopic[topic]).sum();
+        return Arrays.stream(receipt.place().topics())
+                .mapToLong(topic -> byTopic[topic])
+                .sum();
     }
 }

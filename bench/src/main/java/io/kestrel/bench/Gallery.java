@@ -64,8 +64,10 @@ public final class Gallery {
 
     /** Subscribers that join a run under way start at different messages, and their hashes would pass for a broken promise. */
     private static void requireNoneJoinedLate(Subscribers subscribers) {
-        long firstMessage =
-                subscribers.audits().stream().mapToLong(Audit::firstPosition).min().orElseThrow();
+        long firstMessage = subscribers.audits().stream()
+                .mapToLong(Audit::firstPosition)
+                .min()
+                .orElseThrow();
         if (subscribers.receipts().stream().anyMatch(receipt -> receipt.startPosition() > firstMessage)) {
             throw new KestrelException("The publishers began before these subscribers were ready;"
                     + " run this again, and start the publishers once it has printed `ready`.");

@@ -16,7 +16,8 @@ final class GroupReader extends Reader {
 
     GroupReader(Seating.Row row, Readers.Room room) {
         super(row, room);
-        Subscriber.Options options = new Subscriber.Options(room.briefing().via(), row.places().getFirst().feeds());
+        Subscriber.Options options = new Subscriber.Options(
+                room.briefing().via(), row.places().getFirst().feeds());
         this.group = new SubscriptionGroup(room.hostOfSubscriber(), room.cluster(), room.key(), options);
         this.members = seats.stream().map(this::join).toList();
     }

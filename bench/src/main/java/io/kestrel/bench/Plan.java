@@ -207,7 +207,9 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
                 interests.wholeStream() == subscribers
                         || (interests.topicsEach() >= 1 && interests.topicsEach() <= topics.count()),
                 "Those who do not read the whole stream need topics; give --topics-each from 1 to the number of --topics.");
-        require(!interests.blocks() || housing.groups() > 0, "Only a group hands over blocks; add --subscriber-groups 1.");
+        require(
+                !interests.blocks() || housing.groups() > 0,
+                "Only a group hands over blocks; add --subscriber-groups 1.");
         require(
                 housing.groups() >= 0 && housing.groups() <= subscribers,
                 "Give --subscriber-groups from 0 to the number of --subscribers.");

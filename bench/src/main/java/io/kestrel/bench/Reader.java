@@ -17,7 +17,9 @@ abstract class Reader implements Worker {
         this.room = room;
         this.network = room.host().networks().get();
         this.stopwatch = new Stopwatch(room.briefing(), room.board());
-        this.seats = row.places().stream().map(place -> Seat.of(place, room, stopwatch)).toList();
+        this.seats = row.places().stream()
+                .map(place -> Seat.of(place, room, stopwatch))
+                .toList();
     }
 
     static Reader of(Seating.Row row, Readers.Room room) {

@@ -10,5 +10,13 @@ import java.io.Serializable;
  * @param hash for a reader of topics, the sum of its messages' {@link Seat#term}s; for a reader of blocks, their CRC32C
  * @param audit null unless it read every message one by one
  */
-record Receipt(Seating.Place place, long startPosition, long position, long count, long hash, Audit audit, long fellBehind, long caughtUp)
+record Receipt(
+        Seating.Place place,
+        long startPosition,
+        long position,
+        long count,
+        long hash,
+        Audit audit,
+        long fellBehind,
+        long caughtUp)
         implements Serializable {}

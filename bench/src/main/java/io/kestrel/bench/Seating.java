@@ -27,7 +27,9 @@ final class Seating {
     /** @param topics empty for the whole stream */
     record Place(int subscriber, int[] topics, boolean takesBlocks, List<Long> feeds) implements Serializable {
         Filter filter() {
-            return topics.length == 0 ? Filter.ALL : Filter.ofTopics(Arrays.stream(topics).asLongStream().toArray());
+            return topics.length == 0
+                    ? Filter.ALL
+                    : Filter.ofTopics(Arrays.stream(topics).asLongStream().toArray());
         }
     }
 

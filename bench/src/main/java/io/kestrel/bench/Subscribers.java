@@ -79,17 +79,23 @@ final class Subscribers implements AutoCloseable {
     /** Once closed: how many got all that they asked for, and got it right. The {@link Reference} does not count. */
     int complete(List<Ledger> ledgers, List<Audit> audits) {
         Set<Audit> complete = Verdict.completeAudits(ledgers, audits, rig.violations());
-        Optional<Audit> judge = complete.stream().filter(audit -> audit.subscriber == Seating.REFERENCE).findAny();
+        Optional<Audit> judge = complete.stream()
+                .filter(audit -> audit.subscriber == Seating.REFERENCE)
+                .findAny();
         if (judge.isEmpty()) {
             return complete.size();
         }
         Digests digests = reference.digests().orElseThrow();
-        return complete.size() - 1 + Verdict.completeReceipts(receipts(), digests, judge.get().lastPosition(), rig.violations());
+        return complete.size()
+                - 1
+                + Verdict.completeReceipts(receipts(), digests, judge.get().lastPosition(), rig.violations());
     }
 
     /** Once closed: of all but the {@link Reference}. */
     List<Receipt> receipts() {
-        return report.receipts().stream().filter(receipt -> receipt.place().subscriber() != Seating.REFERENCE).toList();
+        return report.receipts().stream()
+                .filter(receipt -> receipt.place().subscriber() != Seating.REFERENCE)
+                .toList();
     }
 
     /** Once closed. */
@@ -150,7 +156,8 @@ final class Subscribers implements AutoCloseable {
         }
         awaitReference();
         report.add(reference.finish());
-        report.receipts().sort(Comparator.comparingInt(receipt -> receipt.place().subscriber()));
+        report.receipts()
+                .sort(Comparator.comparingInt(receipt -> receipt.place().subscriber()));
         rig.violations().addAll(report.violations());
         rig.mishaps().addAll(report.mishaps());
     }
@@ -164,7 +171,8 @@ final class Subscribers implements AutoCloseable {
     private void awaitReference() {
         long furthest = receipts().stream().mapToLong(Receipt::position).max().orElse(0);
         long deadlineNs = System.nanoTime() + REFERENCE_WAIT_NS;
-        while (slowestPosition(row -> row.process() == Seating.REFERENCE) < furthest && System.nanoTime() - deadlineNs < 0) {
+        while (slowestPosition(row -> row.process() == Seating.REFERENCE) < furthest
+                && System.nanoTime() - deadlineNs < 0) {
             LockSupport.parkNanos(GLANCE_NS);
         }
     }

@@ -38,8 +38,7 @@ final class Verdict {
      *
      * @param lastPosition that of the last message; a subscriber that has not passed it is only late
      */
-    static int completeReceipts(
-            List<Receipt> receipts, Digests digests, long lastPosition, Findings violations) {
+    static int completeReceipts(List<Receipt> receipts, Digests digests, long lastPosition, Findings violations) {
         int complete = 0;
         for (Receipt receipt : receipts) {
             if (receipt.audit() != null || receipt.position() <= lastPosition || !digests.covers(receipt)) {

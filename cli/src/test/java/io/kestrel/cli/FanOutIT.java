@@ -66,6 +66,21 @@ class FanOutIT {
     }
 
     @Test
+    void groupsInOtherProcessesMissNothingThroughAFreezeARelaysRestartAndTheLeadersDeath() {
+        JsonNode result = run(
+                "--rate 2000 --seconds 4 --payloads reports --topics 500 --subscribers 200 --whole-stream 20"
+                        + " --topics-each 10 --blocks --subscriber-groups 4 --subscriber-processes 2 --witnesses 1 --relays 2"
+                        + " --subscriber-sources leaves --fault 0s:pause-readers:2s --fault 1s:kill-relay:0s --fault 3s:kill-leader");
+
+        assertThat(result.get("subscribers_complete").asInt()).isEqualTo(201);
+        assertThat(result.get("subscriber_processes").asInt()).isEqualTo(3);
+        assertThat(result.get("fell_behind").asInt())
+                .as("the frozen process's subscribers are told")
+                .isGreaterThanOrEqualTo(100);
+        assertThat(result.get("deliveries_per_s").asLong()).isPositive();
+    }
+
+    @Test
     void gatewaysBehindRelaysLoseNothingThroughLossAndTheDeathsOfARelayAndTheLeader() {
         JsonNode result = run("--rate 2000 --seconds 3 --subscribers 2 --publish-via relay --relays 2"
                 + " --loss 1% --fault 1s:kill-relay --fault 2s:kill-leader");
