@@ -540,3 +540,4 @@ They are named by their harm: *loss* of confirmed data, a *wrong* answer, a *cra
 - [wrong-853: rot in an unsealed segment holds an order of expiry up](wrong-853-rot-holds-an-order-up.md)
 - [loss-854: a running node takes the seals and the order of old copies](loss-854-a-running-node-takes-a-forks-order.md)
 - [loss-883: a fork's order deletes what a true node has set aside](loss-883-a-fork-expires-what-a-true-node-set-aside.md)
+- [other-884: a store that had just been added counted as down](other-884-a-claimed-store-counted-as-down.md)

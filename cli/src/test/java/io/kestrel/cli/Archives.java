@@ -1,5 +1,7 @@
 package io.kestrel.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -13,9 +15,11 @@ final class Archives {
     private Archives() {}
 
     static List<JsonNode> publish(ProcessCluster cluster, int client, int segments) {
-        return cluster.pub(lines(client, segments), "--client", client, "--timeout=60s")
-                .succeeds()
-                .json();
+        Run pub = cluster.pub(lines(client, segments), "--client", client, "--timeout=60s");
+        assertThat(pub.exitCode())
+                .as(() -> "pub said " + pub.stderr() + ", and the nodes " + cluster.logs())
+                .isZero();
+        return pub.json();
     }
 
     /** A little more than that many segments. */

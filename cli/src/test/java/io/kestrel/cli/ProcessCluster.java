@@ -254,11 +254,14 @@ final class ProcessCluster implements AutoCloseable {
     Operator.Answers await(String what, Predicate<Operator.Answers> condition) {
         Operator.Answers answers = new Operator(cluster, key()).survey(condition, Run.PATIENCE);
         if (!condition.test(answers)) {
-            List<String> logs =
-                    Stream.of(nodes).filter(Objects::nonNull).map(Run::stderr).toList();
-            throw new AssertionError("waited in vain for " + what + ": " + answers + "\n" + logs);
+            throw new AssertionError("waited in vain for " + what + ": " + answers + "\n" + logs());
         }
         return answers;
+    }
+
+    /** What each node has logged since its last start. */
+    List<String> logs() {
+        return Stream.of(nodes).filter(Objects::nonNull).map(Run::stderr).toList();
     }
 
     /** A metric's sum over the nodes that run. */

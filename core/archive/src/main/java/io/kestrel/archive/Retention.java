@@ -64,6 +64,11 @@ public final class Retention {
         /** Some node has found all before this in the store; negative if none is known to have looked. */
         long storedEnd();
 
+        /** A store answers, but calls to it fail until the nodes have adopted it. */
+        default boolean isAdoptingStore() {
+            return false;
+        }
+
         /** How far, from the log's start up to {@code wanted}, a fresh copy may skip; negative while the store is being asked. */
         default long skippableEnd(long oldest, long wanted) {
             return oldest;

@@ -137,8 +137,8 @@ final class RoomGauge {
         if (storedEnd > furthestStored || !isAwaited) {
             storeWasUpNs = nowNs;
         }
-        if (storedEnd > furthestStored) {
-            furthestStored = storedEnd;
+        if (storedEnd > furthestStored || custody.isAdoptingStore()) {
+            furthestStored = Math.max(furthestStored, storedEnd);
             firstFailureNs = NEVER;
         } else if (counters.get(Counter.COLD_FAILURES) > failures) {
             firstFailureNs = Math.min(firstFailureNs, nowNs);

@@ -25,6 +25,7 @@ class RetentionTest {
         private final long heldEnd;
         private long storedEnd;
         private long peersOldest = -1;
+        private boolean isAdoptingStore;
 
         Custody(long sealedEnd, long heldEnd, long storedEnd) {
             this.sealedEnd = sealedEnd;
@@ -40,6 +41,11 @@ class RetentionTest {
         @Override
         public long heldEnd() {
             return heldEnd;
+        }
+
+        @Override
+        public boolean isAdoptingStore() {
+            return isAdoptingStore;
         }
 
         @Override
@@ -307,6 +313,20 @@ class RetentionTest {
 
         fail(retention, 25 * SECOND);
         assertThat(retention.room().isBeingFreed()).isFalse();
+    }
+
+    @Test
+    void callsThatFailWhileAStoreIsBeingAdoptedAreNoOutage() {
+        Retention retention = shortOfRoom();
+
+        custody.isAdoptingStore = true;
+        fail(retention, 5 * SECOND);
+        fail(retention, 10 * SECOND);
+        assertThat(retention.room().isBeingFreed()).isTrue();
+
+        custody.isAdoptingStore = false;
+        retention.review(archive.writer.durable(), 11 * SECOND);
+        assertThat(retention.room().isBeingFreed()).isTrue();
     }
 
     @Test

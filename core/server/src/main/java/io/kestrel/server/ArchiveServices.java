@@ -346,6 +346,11 @@ final class ArchiveServices implements Retention.Custody {
     }
 
     @Override
+    public boolean isAdoptingStore() {
+        return tier != null && storage.guard.hasPendingClaim();
+    }
+
+    @Override
     public boolean hearsMajority() {
         return peers.majorityAnswers();
     }

@@ -117,6 +117,15 @@ public final class StoreGuard {
         return count;
     }
 
+    /** For any thread: a store has been claimed for this cluster, and the nodes have yet to adopt it. */
+    public boolean hasPendingClaim() {
+        boolean found = false;
+        for (int i = 0; i < stores.size(); i++) {
+            found |= stores.get(i).pendingClaim() != null;
+        }
+        return found;
+    }
+
     /** For any thread: see {@link StoreAdoption#probe}. */
     public long probe() {
         return adoption.probe();
