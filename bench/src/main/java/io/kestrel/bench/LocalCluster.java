@@ -3,6 +3,7 @@ package io.kestrel.bench;
 import io.kestrel.client.Cluster;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.os.Quantities;
+import io.kestrel.harness.Cores;
 import io.kestrel.harness.Program;
 import io.kestrel.harness.Site;
 import io.kestrel.transport.Address;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.agrona.IoUtil;
 
@@ -32,6 +34,7 @@ final class LocalCluster implements AutoCloseable {
     private final List<Program> relays = new ArrayList<>();
     private final Program[] nodes;
     private final Map<Integer, Path> freshFolders = new HashMap<>();
+    private final Cores cores = Cores.allowed();
 
     private Path createdParent;
     private Path folder;
@@ -55,6 +58,9 @@ final class LocalCluster implements AutoCloseable {
         Path logs = wanted.logs() == null ? folder : Files.createDirectories(wanted.logs());
         site = new Site(folder, logs, nodes.length, wanted.relays().count(), settings(withIsolationSwitch));
         site.format(this::data);
+        if (wanted.nodeCores() > 0) {
+            cores.slice(nodes.length * wanted.nodeCores(), cores.count()).holdThisProcess();
+        }
         IntStream.range(0, nodes.length).forEach(this::restart);
         IntStream.range(0, wanted.relays().count()).forEach(relay -> relays.add(launchRelay(relay)));
         return site.key();
@@ -87,13 +93,15 @@ final class LocalCluster implements AutoCloseable {
     }
 
     synchronized void restart(int node) {
-        nodes[node] = site.startNode(
+        Supplier<Program> start = () -> site.startNode(
                 node,
                 data(node),
                 "--trace",
                 traceFile(node),
                 "--trace-every",
                 Quantities.formatBytes(traceSpacingBytes));
+        int each = wanted.nodeCores();
+        nodes[node] = each == 0 ? start.get() : cores.slice(node * each, (node + 1) * each).starting(start);
     }
 
     /** Starts a verb against this cluster. The process ends with it at the latest. */

@@ -58,9 +58,14 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
      * @param parent where its folder goes; null for a temporary folder on disk
      * @param freshParent where a wiped node's new folder goes; null for where its old one was
      * @param logs where to keep the processes' logs; null to remove them too
+     * @param nodeCores how many cores each node has to itself; 0 if all processes share all cores
      */
-    public record Own(int nodes, Relays relays, Path parent, Path freshParent, Map<String, String> settings, Path logs)
-            implements Target {}
+    public record Own(int nodes, Relays relays, Path parent, Path freshParent, Map<String, String> settings, Path logs, int nodeCores)
+            implements Target {
+        public Own(int nodes, Relays relays, Path parent, Path freshParent, Map<String, String> settings, Path logs) {
+            this(nodes, relays, parent, freshParent, settings, logs, 0);
+        }
+    }
 
     /** A cluster that is running already. */
     public record Existing(Cluster cluster, Key key) implements Target {}
@@ -173,6 +178,11 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
                 (audience.sources() != Sources.RELAY && audience.sources() != Sources.LEAVES) || relays > 0,
                 "There is no relay to read from; add --relays 1.");
         require(!load.usesRelays() || relays > 0, "There is no relay to publish through; add --relays 1.");
+    }
+
+    /** Whether the nodes are kept off the cores of the gateways, readers and relays. */
+    boolean keepsNodesApart() {
+        return target instanceof Own own && own.nodeCores() > 0;
     }
 
     boolean has(Fault.Kind kind) {

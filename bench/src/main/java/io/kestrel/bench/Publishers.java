@@ -141,7 +141,11 @@ final class Publishers implements AutoCloseable {
     }
 
     /** Up to a third of the cores, but only a tenth, or as many as it must have, once the readers and relays need the rest. */
-    private static int threadCount(double rate, int readerThreads) {
+    private int threadCount(double rate, int readerThreads) {
+        if (rig.plan().keepsNodesApart()) {
+            int free = Math.max(Rig.CORES - readerThreads, Rig.CORES * 3 / 4);
+            return Math.clamp((long) Math.ceil(rate / EASY_RATE_PER_LOADER), 1, Math.max(1, free));
+        }
         double spare = Math.min(
                 rate / EASY_RATE_PER_LOADER, Math.max(Math.floorDiv(Rig.CORES, 10), Rig.CORES * 0.75 - readerThreads));
         return Math.clamp(

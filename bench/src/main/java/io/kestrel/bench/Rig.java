@@ -24,10 +24,13 @@ record Rig(
         Payloads payloads,
         Findings violations,
         Findings mishaps) {
+    /** With {@code --node-cores}, only those that the nodes leave. */
     static final int CORES = Runtime.getRuntime().availableProcessors();
 
     /** Waking a thread costs tens of microseconds, but on a small machine spinning would take the nodes' cores. */
-    private static final long SPIN_NS = CORES >= 16 ? TimeUnit.MILLISECONDS.toNanos(5) : 0;
+    private static final int SPINNING_CORES = 16;
+
+    private static final long SPIN_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     Rig(Plan plan, Cluster cluster, Key key) {
         this(
@@ -46,11 +49,15 @@ record Rig(
     }
 
     WorkerThread start(Worker worker) {
-        return start(worker, mishaps);
+        return start(worker, CORES >= SPINNING_CORES || plan.keepsNodesApart(), mishaps);
     }
 
     static WorkerThread start(Worker worker, Findings mishaps) {
-        return WorkerThread.start(worker, SPIN_NS, failure -> {
+        return start(worker, CORES >= SPINNING_CORES, mishaps);
+    }
+
+    private static WorkerThread start(Worker worker, boolean spins, Findings mishaps) {
+        return WorkerThread.start(worker, spins ? SPIN_NS : 0, failure -> {
             StackTraceElement[] trace = failure.getStackTrace();
             mishaps.add(worker.name() + " stopped with " + failure + (trace.length > 0 ? " at " + trace[0] : ""));
         });

@@ -49,6 +49,12 @@ public final class BenchCommand implements Callable<Integer> {
     Integer nodes;
 
     @Option(
+            names = "--node-cores",
+            paramLabel = "N",
+            description = "Hold each node to N cores of its own, with such a host's defaults, and keep the load off them.")
+    Integer nodeCores;
+
+    @Option(
             names = "--dir",
             paramLabel = "D",
             description = "Where their data goes meanwhile. Default: a temporary folder on disk.")
@@ -229,7 +235,10 @@ public final class BenchCommand implements Callable<Integer> {
     private Plan.Own ownCluster() {
         int count = Objects.requireNonNullElse(nodes, 3);
         require(count == 3 || count == 5, "Give --nodes 3 or 5.");
-
+        int cores = Runtime.getRuntime().availableProcessors();
+        require(
+                nodeCores == null || (nodeCores >= 1 && nodeCores <= (cores - 1) / count),
+                "Give --node-cores 1 or more, and so few that " + count + " nodes leave one of the " + cores + " cores for the load.");
         require(freshDir == null || Files.isDirectory(freshDir), "The folder for --fresh-dir is missing; create it.");
         Map<String, String> all = new HashMap<>(settings);
         if (loss != null) {
@@ -238,7 +247,7 @@ public final class BenchCommand implements Callable<Integer> {
         if (delay != null) {
             all.put("delay", Quantities.formatDuration(delay.toNanos()));
         }
-        return new Plan.Own(count, relayTree(), dir, freshDir, all, logs);
+        return new Plan.Own(count, relayTree(), dir, freshDir, all, logs, Objects.requireNonNullElse(nodeCores, 0));
     }
 
     private Plan.Relays relayTree() {
@@ -253,7 +262,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     private Plan.Existing existingCluster() {
         require(
-                nodes == null && dir == null && relays == 0 && loss == null && delay == null && settings.isEmpty(),
+                nodes == null && nodeCores == null && dir == null && relays == 0 && loss == null && delay == null && settings.isEmpty(),
                 "With --cluster, its file decides the nodes, relays and settings; leave those flags out.");
         warnIfGiven(logs, "--logs", "the nodes of --cluster keep their own logs");
         warnIfGiven(freshDir, "--fresh-dir", "no node of --cluster is wiped");
