@@ -101,7 +101,9 @@ final class LocalCluster implements AutoCloseable {
                 "--trace-every",
                 Quantities.formatBytes(traceSpacingBytes));
         int each = wanted.nodeCores();
-        nodes[node] = each == 0 ? start.get() : cores.slice(node * each, (node + 1) * each).starting(start);
+        nodes[node] = each == 0
+                ? start.get()
+                : cores.slice(node * each, (node + 1) * each).starting(start);
     }
 
     /** Starts a verb against this cluster. The process ends with it at the latest. */

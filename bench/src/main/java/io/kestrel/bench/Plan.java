@@ -60,7 +60,14 @@ public record Plan(Target target, Load load, Audience audience, List<Fault> faul
      * @param logs where to keep the processes' logs; null to remove them too
      * @param nodeCores how many cores each node has to itself; 0 if all processes share all cores
      */
-    public record Own(int nodes, Relays relays, Path parent, Path freshParent, Map<String, String> settings, Path logs, int nodeCores)
+    public record Own(
+            int nodes,
+            Relays relays,
+            Path parent,
+            Path freshParent,
+            Map<String, String> settings,
+            Path logs,
+            int nodeCores)
             implements Target {
         public Own(int nodes, Relays relays, Path parent, Path freshParent, Map<String, String> settings, Path logs) {
             this(nodes, relays, parent, freshParent, settings, logs, 0);

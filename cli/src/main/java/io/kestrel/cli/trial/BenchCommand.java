@@ -51,7 +51,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--node-cores",
             paramLabel = "N",
-            description = "Hold each node to N cores of its own, with such a host's defaults, and keep the load off them.")
+            description =
+                    "Hold each node to N cores of its own, with such a host's defaults, and keep the load off them.")
     Integer nodeCores;
 
     @Option(
@@ -238,7 +239,8 @@ public final class BenchCommand implements Callable<Integer> {
         int cores = Runtime.getRuntime().availableProcessors();
         require(
                 nodeCores == null || (nodeCores >= 1 && nodeCores <= (cores - 1) / count),
-                "Give --node-cores 1 or more, and so few that " + count + " nodes leave one of the " + cores + " cores for the load.");
+                "Give --node-cores 1 or more, and so few that " + count + " nodes leave one of the " + cores
+                        + " cores for the load.");
         require(freshDir == null || Files.isDirectory(freshDir), "The folder for --fresh-dir is missing; create it.");
         Map<String, String> all = new HashMap<>(settings);
         if (loss != null) {
@@ -262,7 +264,13 @@ public final class BenchCommand implements Callable<Integer> {
 
     private Plan.Existing existingCluster() {
         require(
-                nodes == null && nodeCores == null && dir == null && relays == 0 && loss == null && delay == null && settings.isEmpty(),
+                nodes == null
+                        && nodeCores == null
+                        && dir == null
+                        && relays == 0
+                        && loss == null
+                        && delay == null
+                        && settings.isEmpty(),
                 "With --cluster, its file decides the nodes, relays and settings; leave those flags out.");
         warnIfGiven(logs, "--logs", "the nodes of --cluster keep their own logs");
         warnIfGiven(freshDir, "--fresh-dir", "no node of --cluster is wiped");

@@ -123,7 +123,7 @@ public record Settings(
                 4,
                 1500,
                 TimeUnit.MILLISECONDS.toNanos(cores >= 8 ? 30 : 100),
-                Math.clamp(cores / 5, 1, 6),
+                Math.clamp(cores / 5, cores >= 4 ? 2 : 1, 6),
                 cores >= 16 ? TimeUnit.MILLISECONDS.toNanos(1) : 0,
                 256 << 10,
                 4096,

@@ -27,6 +27,10 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
     private static final long LONG_PATH_NS = TimeUnit.MICROSECONDS.toNanos(750);
 
     private static final int BURST_BYTES = 64 << 10;
+    /** A run of datagrams crosses the kernel as one. So the longer the pace, the longer the run that need not wait for it: by a datagram for each of these. */
+    private static final long PACE_NS_PER_DATAGRAM = TimeUnit.MICROSECONDS.toNanos(125);
+    /** A run is at most one part in this many of the window, so that gathering it never leaves the path idle. */
+    private static final int RUNS_PER_WINDOW = 8;
 
     private final Session session;
     private final Wire wire;
@@ -152,12 +156,12 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
         probeOwed = true;
     }
 
-    /** Asks the other end to leave this long between datagrams that are not full. */
+    /** Asks the other end to gather its bytes for this long, unless they fill a run of datagrams. */
     public void askForPace(int paceUs) {
         paceToAskUs = paceUs;
     }
 
-    /** How long the other end has asked this one to leave between datagrams that are not full. */
+    /** How long the other end has asked this one to gather its bytes. */
     public long paceNs() {
         return paceNs;
     }
@@ -188,10 +192,10 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
         nowNs = atNs;
         int bytes = sendWindow.needsRepair() ? sendWindow.repair(BURST_BYTES, this) : 0;
         int waiting = sendWindow.sendable(written());
-        if (waiting > 0 && (atNs >= nextSendNs || waiting >= fullBytes)) {
+        if (waiting > 0 && (atNs >= nextSendNs || waiting >= runBytes())) {
             int whole = atNs >= nextSendNs ? waiting : waiting - waiting % fullBytes;
             bytes += sendWindow.advance(written(), Math.min(whole, BURST_BYTES), this);
-            nextSendNs = atNs + paceNs;
+            nextSendNs = waiting > BURST_BYTES ? atNs : atNs + paceNs;
         }
         boolean windowOpened = consumed() - toldConsumed >= in().capacity() / 4;
         if (replyOwed || probeOwed || windowOpened || atNs >= receiveWindow.nakDueNs()) {
@@ -217,6 +221,13 @@ public final class UdpPipe extends Pipe implements SendWindow.Source {
         out().get(position, wire.out(), wire.extend(bytes), bytes);
         session.send(wire, socket);
         return bytes;
+    }
+
+    /** So much is sent without waiting for the pace. */
+    private int runBytes() {
+        long bytes = Math.min(
+                fullBytes * paceNs / PACE_NS_PER_DATAGRAM, Math.min(out().capacity() / RUNS_PER_WINDOW, BURST_BYTES));
+        return (int) Math.max(fullBytes, bytes);
     }
 
     private PieceEncoder begin(long position, int flags) {

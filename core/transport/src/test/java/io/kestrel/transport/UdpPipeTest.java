@@ -99,6 +99,41 @@ class UdpPipeTest {
     }
 
     @Test
+    void pacedSenderGathersUntilThePaceIsOverOrItHasARun() {
+        Pair pair = pacedAt(2_000);
+        long startNs = pair.nowNs;
+        pair.asker.write(1);
+        assertThat(pair.asker.flush(startNs)).as("the first bytes after a lull").isTrue();
+
+        pair.asker.write(10_000);
+        assertThat(pair.asker.flush(startNs + 1_999_000)).isFalse();
+        assertThat(pair.asker.dueNs()).isEqualTo(startNs + 2_000_000);
+        assertThat(pair.asker.flush(startNs + 2_000_000)).isTrue();
+        assertThat(pair.asker.hasBacklog()).isFalse();
+
+        pair.asker.write(16 * pair.wire.datagramBytes());
+        assertThat(pair.asker.flush(startNs + 2_001_000)).as("a run").isTrue();
+    }
+
+    @Test
+    void backlogOfSeveralBurstsWaitsForOnePaceOnly() {
+        Pair pair = pacedAt(16_000);
+        pair.asker.write(70_000);
+
+        pair.asker.flush(pair.nowNs);
+        pair.asker.flush(pair.nowNs + 1);
+
+        assertThat(pair.asker.hasBacklog()).isFalse();
+    }
+
+    private static Pair pacedAt(int paceUs) {
+        Pair pair = new Pair(1, 256 << 10);
+        pair.answerer.askForPace(paceUs);
+        pair.transfer(0, 1);
+        return pair;
+    }
+
+    @Test
     void senderWaitsForAReaderThatDoesNotConsume() {
         Pair pair = new Pair(1, 16 << 10);
         for (int i = 0; i < 1000; i++) {

@@ -35,9 +35,9 @@ class ForwardingSavingTest {
     /** Messages gather in the relay while a busy lane holds it back. Nine fit in a datagram. */
     @Test
     @OnManySeeds
-    void relaySparesBusyLanesFourDatagramsInFive() {
-        assertThat(messagesPerDatagram(true, BUSY_LANE_WORK_NS))
-                .isGreaterThan(5 * messagesPerDatagram(false, BUSY_LANE_WORK_NS));
+    void busyLanesGetFullDatagramsFromARelayAndGatheredOnesFromGateways() {
+        assertThat(messagesPerDatagram(true, BUSY_LANE_WORK_NS)).isGreaterThan(8);
+        assertThat(messagesPerDatagram(false, BUSY_LANE_WORK_NS)).isGreaterThan(1.8);
     }
 
     /** Counts every datagram that the leader's lanes receive, also those that carry no message. */

@@ -78,7 +78,8 @@ public record Cores(List<Integer> numbers) {
         BitSet bits = new BitSet();
         numbers.forEach(bits::set);
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment mask = arena.allocateFrom(ValueLayout.JAVA_LONG, Arrays.copyOf(bits.toLongArray(), MASK_WORDS));
+            MemorySegment mask =
+                    arena.allocateFrom(ValueLayout.JAVA_LONG, Arrays.copyOf(bits.toLongArray(), MASK_WORDS));
             return SET_AFFINITY.attempt(thread, mask.byteSize(), mask.address()) == 0;
         }
     }

@@ -26,8 +26,8 @@ final class LaneLink implements AutoCloseable {
 
     private static final int TURN_BYTES = 16 << 10;
 
-    /** A lane's pace is meant to fill datagrams. Here it must merge each light gateway's own requests, which takes longer. */
-    private static final int PACES_PER_SWEEP = 4;
+    /** The longest gap while a gateway uses whole turns. Its ring holds this much of 500 MB/s. */
+    private static final long BUSY_SWEEP_GAP_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** Looking at a tunnel costs about a twentieth of this. A relay with many gateways thus does not spend its core on looking. */
     private static final long SWEEP_GAP_NS_PER_TUNNEL = 2000;
@@ -180,10 +180,8 @@ final class LaneLink implements AutoCloseable {
     /** A gateway that has used a whole turn would fill its ring during the longer gap. */
     private long sweepGapNs(boolean hasBusyGateway) {
         return hasBusyGateway
-                ? pipe.paceNs()
-                : Math.max(
-                        PACES_PER_SWEEP * pipe.paceNs(),
-                        Math.min(IDLE_SWEEP_GAP_NS, SWEEP_GAP_NS_PER_TUNNEL * tunnels.size()));
+                ? Math.min(pipe.paceNs(), BUSY_SWEEP_GAP_NS)
+                : Math.max(pipe.paceNs(), Math.min(IDLE_SWEEP_GAP_NS, SWEEP_GAP_NS_PER_TUNNEL * tunnels.size()));
     }
 
     private void noteAcknowledgments(long nowNs) {

@@ -64,6 +64,7 @@ public final class Lane implements Worker, AutoCloseable {
     private long nowNs;
     private long busyNs;
     private long sweepDueNs;
+    private long uncountedDatagrams;
     private int tickets;
     private boolean hasSendsLeft;
 
@@ -99,7 +100,7 @@ public final class Lane implements Worker, AutoCloseable {
         StageTrace trace = node.counters().traces().requests();
         this.releaseStage = trace.stamper(TraceStage.RELEASE, node.host().clock(), index);
         this.answerStage = trace.stamper(TraceStage.ANSWER, node.host().clock(), index);
-        this.coalescingDelay = new CoalescingDelay(node.counters(), nowNs);
+        this.coalescingDelay = new CoalescingDelay(nowNs);
     }
 
     @Override
@@ -127,9 +128,8 @@ public final class Lane implements Worker, AutoCloseable {
         int work = 0;
         int datagrams = 0;
         // A backlog is taken in before any answer goes out, so that the answers to it can share datagrams.
-        for (int receives = 0, more = DEEP_QUEUE_DATAGRAMS;
-                more >= DEEP_QUEUE_DATAGRAMS && receives < MAX_RECEIVES_PER_CYCLE;
-                receives++) {
+        int more = DEEP_QUEUE_DATAGRAMS;
+        for (int receives = 0; more >= DEEP_QUEUE_DATAGRAMS && receives < MAX_RECEIVES_PER_CYCLE; receives++) {
             more = socket.receive(receiver);
             datagrams += more;
             work += forward();
@@ -142,7 +142,11 @@ public final class Lane implements Worker, AutoCloseable {
         flushRelays();
         socket.flush();
         answerStage.reach(commit);
-        coalescingDelay.onCycle(datagrams, work > 0, nowNs);
+        uncountedDatagrams += datagrams;
+        if (coalescingDelay.onCycle(work > 0, more < DEEP_QUEUE_DATAGRAMS, nowNs)) {
+            node.counters().add(Counter.DATAGRAMS_IN, uncountedDatagrams);
+            uncountedDatagrams = 0;
+        }
         if (nowNs >= sweepDueNs) {
             sweepDueNs = nowNs + SWEEP_NS;
             sequencerPipe.isLaneSaturated = coalescingDelay.isSaturated();
@@ -238,7 +242,7 @@ public final class Lane implements Worker, AutoCloseable {
             return false;
         }
         publisherSession.heardNs = nowNs;
-        markReady(publisherSession);
+        onArrival(publisherSession);
         dirty.add(publisherSession);
         return true;
     }
@@ -346,6 +350,14 @@ public final class Lane implements Worker, AutoCloseable {
 
     void markDirty(PublisherSession publisherSession) {
         dirty.add(publisherSession);
+    }
+
+    /** That session has sent something, over UDP or through a relay. */
+    void onArrival(PublisherSession publisherSession) {
+        if (!publisherSession.isReady) {
+            coalescingDelay.onExchange();
+            markReady(publisherSession);
+        }
     }
 
     void markReady(PublisherSession publisherSession) {

@@ -36,7 +36,7 @@ final class LaneTunnel implements Trunk.Receiver {
     @Override
     public void onBytes(Ring from, long position, int bytes) {
         user.tunnelPipe.accept(from, position, bytes);
-        lane.markReady(user);
+        lane.onArrival(user);
     }
 
     @Override
