@@ -36,7 +36,7 @@
     <field name="pass" id="11" type="int64" description="From a Welcome or a Ticket of any node; 0 if it has had none"/>
     <field name="firstTopic" id="30" type="int64" description="With the next two, the key's ReadLimit"/>
     <field name="endTopic" id="31" type="int64"/>
-    <field name="hasOwnClients" id="32" type="int8"/>
+    <field name="readFlags" id="32" type="int8"/>
     <field name="gateway" id="40" type="int32" description="A client ID that the connection publishes as, by which a lane finds its dead predecessor; or -1"/>
     <field name="tunnel" id="70" type="int64" description="The name of a relay's tunnel through which the pipe is to go, or 0"/>
     <field name="isWriteLimited" id="33" type="int8" sinceVersion="9" description="With the next two, the key's WriteLimit"/>
@@ -97,7 +97,7 @@
     <field name="lastClient" id="10" type="int32"/>
     <field name="firstTopic" id="30" type="int64" description="With the next two, the key's ReadLimit"/>
     <field name="endTopic" id="31" type="int64"/>
-    <field name="hasOwnClients" id="32" type="int8"/>
+    <field name="readFlags" id="32" type="int8"/>
     <field name="isWriteLimited" id="33" type="int8" sinceVersion="9" description="With the next two, the key's WriteLimit"/>
     <field name="firstWriteTopic" id="34" type="int64" sinceVersion="9"/>
     <field name="lastWriteTopic" id="35" type="int64" sinceVersion="9"/>
@@ -125,7 +125,7 @@
     <field name="lastClient" id="12" type="int32"/>
     <field name="firstTopic" id="13" type="int64"/>
     <field name="endTopic" id="14" type="int64"/>
-    <field name="hasOwnClients" id="15" type="int8"/>
+    <field name="readFlags" id="15" type="int8"/>
     <field name="ticketVerdict" id="16" type="int8" description="In the answer to that: 1 if it would, 2 if the reader's key is retired"/>
     <field name="isWriteLimited" id="33" type="int8" sinceVersion="9" description="With the next two, the key's WriteLimit"/>
     <field name="firstWriteTopic" id="34" type="int64" sinceVersion="9"/>
@@ -177,7 +177,7 @@
   <sbe:message name="Demand" id="22" description="Followed by the gaps">
     <field name="session" id="1" type="int64"/>
     <field name="received" id="2" type="int64"/>
-    <field name="window" id="3" type="int32"/>
+    <field name="window" id="3" type="int32" description="In positions; but for a filtered flow of version 9, in bytes of runs"/>
     <field name="flow" id="4" type="int32"/>
     <field name="wantsOffer" id="5" type="int8"/>
     <field name="borrows" id="6" type="int8"/>
@@ -190,7 +190,7 @@
         <field name="membersVersion" id="70" type="int64" description="Of the latest committed list of members that the sender knows"/>
         <field name="isStandby" id="71" type="int8" description="The sender is a node without a vote, so its copy takes nothing from the log's writes"/>
     <field name="relayAddress" id="84" type="int64" description="Where the sender listens, if it is a relay"/>
-    <field name="leastRoundTripUs" id="72" type="int32" description="From a standby or a relay, which is paced if that is long; otherwise 0"/>
+    <field name="leastRoundTripUs" id="72" type="int32" description="From a standby, a relay or a filtered reader, which is paced if that is long; otherwise 0"/>
     <field name="provenCommit" id="12" type="int64" description="The commit in the last offer that had a proof; otherwise 0"/>
     <field name="commitProof" id="13" type="int64"/>
     <field name="awaitsLevel" id="14" type="int8" sinceVersion="9" description="1 if the reader is not live, and wants offers while it is silent"/>
@@ -244,10 +244,18 @@
     <field name="length" id="6" type="int32"/>
     <field name="committedNs" id="7" type="int64"/>
   </sbe:message>
-  <sbe:message name="ReaderFilter" id="26" description="Followed by ranges, each a first and a last number of 8 bytes: topics, then client IDs">
+  <sbe:message name="ReaderFilter" id="26" description="Followed by up to 30 ranges, each a first and a last number of 8 bytes: a part of the list of topics, client IDs and the key's topics">
     <field name="session" id="1" type="int64"/>
-    <field name="topicRanges" id="2" type="int8"/>
+    <field name="topicRangesBeforeParts" id="2" type="int8" description="For version 8, whose filter is one datagram"/>
     <field name="passesEvents" id="3" type="int8"/>
+    <field name="part" id="4" type="uint16" sinceVersion="9"/>
+    <field name="topicRanges" id="5" type="uint16" sinceVersion="9" description="With the next two, in all the parts"/>
+    <field name="clientRanges" id="6" type="uint16" sinceVersion="9"/>
+    <field name="keyRanges" id="7" type="uint16" sinceVersion="9"/>
+  </sbe:message>
+  <sbe:message name="FilterWanted" id="105" sinceVersion="9" description="Asks for 64 parts of the ReaderFilter">
+    <field name="session" id="1" type="int64"/>
+    <field name="part" id="2" type="uint16" description="The first"/>
   </sbe:message>
   <sbe:message name="Extract" id="27" description="A Supply for a filtered reader. Followed by runs, each an offset (4), a length (4) and those bytes. The rest of the range reads as zeros">
     <field name="session" id="1" type="int64"/>
@@ -447,7 +455,7 @@
     <field name="stampNs" id="7" type="int64"/>
     <field name="firstTopic" id="30" type="int64" description="With the next two, the key's ReadLimit"/>
     <field name="endTopic" id="31" type="int64"/>
-    <field name="hasOwnClients" id="32" type="int8"/>
+    <field name="readFlags" id="32" type="int8"/>
         <field name="membersVersion" id="70" type="int64" description="Of the latest committed list of members that the sender knows"/>
     <field name="isWriteLimited" id="33" type="int8" sinceVersion="9" description="With the next two, the key's WriteLimit"/>
     <field name="firstWriteTopic" id="34" type="int64" sinceVersion="9"/>

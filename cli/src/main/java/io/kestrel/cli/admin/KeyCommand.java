@@ -1,5 +1,6 @@
 package io.kestrel.cli.admin;
 
+import io.kestrel.log.Ranges;
 import io.kestrel.cli.cluster.ClientOptions;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.KeyRegister;
@@ -109,10 +110,10 @@ public final class KeyCommand {
 
         @Option(
                 names = "--topic",
-                paramLabel = "N[-N]",
+                paramLabel = "N[-N][,...]",
                 description =
-                        "It may read only the messages with those topics, and those of any --client. Default: no such limit.")
-        String topics;
+                        "It may read only the messages with those topics, and those of any --client. Repeatable, up to 10,000 topics or ranges. Default: no such limit.")
+        List<String> topics;
 
         @Option(
                 names = "--read",
@@ -200,14 +201,14 @@ public final class KeyCommand {
             NumberRange ids = clients == null ? new NumberRange(0, Integer.MAX_VALUE) : NumberRange.ofClients(clients);
             boolean readsOwnClients =
                     clients != null && (role == Role.SUBSCRIBE || topics != null || reads == Reads.OWN);
-            NumberRange readable = topics == null ? new NumberRange(0, -1) : NumberRange.ofTopics(topics);
+            Ranges readable = topics == null ? Ranges.NONE : NumberRange.setOf(topics, NumberRange::ofTopics);
             WriteLimit writeLimit = writeLimit(ids);
             return keyId -> new Grant(
                     keyId,
                     Grant.Role.valueOf(role.name()),
                     (int) ids.first(),
                     (int) ids.last(),
-                    new ReadLimit(readable.first(), readable.last() + 1, readsOwnClients),
+                    ReadLimit.of(readable, readsOwnClients, keyId),
                     writeLimit);
         }
 

@@ -106,8 +106,8 @@ public final class SubCommand implements Runnable {
 
     @Option(
             names = "--topic",
-            paramLabel = "N[-N]",
-            description = "Read only the messages with those topics, and those of any --client. Repeatable.")
+            paramLabel = "N[-N][,...]",
+            description = "Read only the messages with those topics, and those of any --client. Repeatable, up to 10,000 topics or ranges.")
     List<String> topics = new ArrayList<>();
 
     @Option(
@@ -201,15 +201,8 @@ public final class SubCommand implements Runnable {
     }
 
     private Filter filter() {
-        Filter filter = clients.isEmpty() && topics.isEmpty() ? Filter.ALL : Filter.NONE;
-        for (String text : clients) {
-            NumberRange range = NumberRange.ofClients(text);
-            filter = filter.orClients((int) range.first(), (int) range.last());
-        }
-        for (String text : topics) {
-            NumberRange range = NumberRange.ofTopics(text);
-            filter = filter.orTopics(range.first(), range.last());
-        }
+        Filter filter = (clients.isEmpty() && topics.isEmpty() ? Filter.ALL : Filter.NONE)
+                .or(NumberRange.setOf(topics, NumberRange::ofTopics), NumberRange.setOf(clients, NumberRange::ofClients));
         return events ? filter.withEvents() : filter;
     }
 

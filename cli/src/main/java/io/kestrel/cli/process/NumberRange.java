@@ -1,5 +1,11 @@
 package io.kestrel.cli.process;
 
+import java.util.stream.LongStream;
+import java.util.function.Function;
+import java.util.Arrays;
+import java.util.List;
+import io.kestrel.log.Filter;
+import io.kestrel.log.Ranges;
 import java.math.BigInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,6 +20,20 @@ public record NumberRange(long first, long last) {
 
     public static NumberRange ofTopics(String text) {
         return parse(text, Long.MAX_VALUE, "a topic");
+    }
+
+    /** The union of a repeatable flag's values, each of which may be a list with commas. */
+    public static Ranges setOf(List<String> values, Function<String, NumberRange> parser) {
+        Ranges set = Ranges.ofBounds(values.stream()
+                .flatMap(value -> Arrays.stream(value.split(",", -1)))
+                .map(text -> parser.apply(text.strip()))
+                .flatMapToLong(range -> LongStream.of(range.first, range.last))
+                .toArray());
+        if (set.count() > Filter.MAX_RANGES) {
+            throw new UsageException("That names " + set.count() + " separate numbers or ranges, and the limit is "
+                    + Filter.MAX_RANGES + "; join some into ranges.");
+        }
+        return set;
     }
 
     private static NumberRange parse(String text, long max, String what) {

@@ -1,5 +1,6 @@
 package io.kestrel.log;
 
+import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.stream.Collectors;
@@ -41,6 +42,15 @@ public final class Ranges {
             merged[length - 1] = lasts[range];
         }
         return new Ranges(Arrays.copyOf(merged, length));
+    }
+
+    /** Reads what {@link #toString} writes, in any order. */
+    public static Ranges parse(String text) {
+        return ofBounds(Arrays.stream(text.split(",", -1))
+                .map(range -> range.strip().split("-", 2))
+                .flatMap(ends -> Stream.of(ends[0], ends[ends.length - 1]))
+                .mapToLong(Long::parseLong)
+                .toArray());
     }
 
     public static Ranges union(Collection<Ranges> sets) {

@@ -125,7 +125,7 @@ public final class Acceptor {
                         hello.role(),
                         hello.firstClient(),
                         hello.lastClient(),
-                        new ReadLimit(hello.firstTopic(), hello.endTopic(), hello.hasOwnClients() != 0),
+                        ReadLimit.decode(hello.firstTopic(), hello.endTopic(), hello.readFlags()),
                         WriteLimit.decode(hello.isWriteLimited(), hello.firstWriteTopic(), hello.lastWriteTopic()))
                 : null;
         if (grant == null) {

@@ -1,5 +1,6 @@
 package io.kestrel.transport;
 
+import io.kestrel.transport.wire.ExtractEncoder;
 import java.util.concurrent.TimeUnit;
 
 /** What a feed and its readers agree on besides the schema. */
@@ -35,5 +36,13 @@ public final class Feeds {
     /** A reader believes a relay for this long from when it last asked for a ticket with success. */
     public static final long TICKET_LIFETIME_NS = TimeUnit.SECONDS.toNanos(15);
 
+    /** In an extract, a run starts with its offset in the datagram's range, and its length. */
+    public static final int RUN_HEADER_BYTES = 2 * Integer.BYTES;
+
     private Feeds() {}
+
+    /** How much of a filtered reader's window an extract takes whose runs have that size. An empty one counts too. */
+    public static int weightOfExtract(int runBytes) {
+        return Math.max(runBytes, ExtractEncoder.BLOCK_LENGTH);
+    }
 }

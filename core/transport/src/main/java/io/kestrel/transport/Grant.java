@@ -48,7 +48,13 @@ public record Grant(
 
     /** The same rights under another ID. */
     public Grant renewedAs(long newKeyId) {
-        return new Grant(newKeyId, role, firstClient, lastClient, readLimit, writeLimit);
+        ReadLimit limit = ReadLimit.of(readLimit.topics(), readLimit.hasOwnClients(), newKeyId);
+        return new Grant(newKeyId, role, firstClient, lastClient, limit, writeLimit);
+    }
+
+    /** Whether a server of that version accepts the key. An older one derives another secret, and so fails closed. */
+    public boolean isKnownTo(int wireVersion) {
+        return wireVersion >= FilterTransfer.SINCE_VERSION || !(writeLimit.isLimited() || readLimit.hasDigest());
     }
 
     public boolean mayPublish() {
@@ -81,14 +87,12 @@ public record Grant(
         return maySubscribe() && readLimit.equals(ReadLimit.NONE);
     }
 
-    /** The messages that it may read, if it may subscribe at all. */
+    /** The messages that it may read, if it may subscribe at all. A server that has only a digest of the topics leaves them out. */
     public Filter readable() {
         if (readLimit.equals(ReadLimit.NONE)) {
             return Filter.ALL;
         }
-        Filter own = readLimit.hasOwnClients() ? Filter.NONE.orClients(firstClient, lastClient) : Filter.NONE;
-        return readLimit.endTopic() == readLimit.firstTopic()
-                ? own
-                : own.orTopics(readLimit.firstTopic(), readLimit.endTopic() - 1);
+        Filter byTopic = Filter.ofTopics(readLimit.topics());
+        return readLimit.hasOwnClients() ? byTopic.orClients(firstClient, lastClient) : byTopic;
     }
 }

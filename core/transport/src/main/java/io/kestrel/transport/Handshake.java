@@ -207,7 +207,7 @@ public final class Handshake {
                 .role(grant.role().ordinal())
                 .firstTopic(grant.readLimit().firstTopic())
                 .endTopic(grant.readLimit().endTopic())
-                .hasOwnClients(Wire.flag(grant.readLimit().hasOwnClients()))
+                .readFlags(grant.readLimit().flags())
                 .isWriteLimited(Wire.flag(grant.writeLimit().isLimited()))
                 .firstWriteTopic(grant.writeLimit().firstTopic())
                 .lastWriteTopic(grant.writeLimit().lastTopic())
@@ -277,7 +277,7 @@ public final class Handshake {
 
     /** Takes the open datagram, which turns a Hello away. Its version may show that the server cannot know this key. */
     public void noteIfServerIsTooOld() {
-        if (rejection != Rejection.REVOKED && !key.grant().writeLimit().isKnownTo(wire.commonVersion())) {
+        if (rejection != Rejection.REVOKED && !key.grant().isKnownTo(wire.commonVersion())) {
             rejection = Rejection.OLDER_RELEASE;
         }
     }

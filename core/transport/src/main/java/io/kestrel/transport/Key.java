@@ -136,7 +136,7 @@ public record Key(long clusterId, Grant grant, Secret write, Roots roots) {
             grant.lastClient(),
             limit.firstTopic(),
             limit.endTopic(),
-            limit.hasOwnClients() ? 1 : 0,
+            limit.flags(),
             grant.writeLimit().firstTopic(),
             grant.writeLimit().lastTopic()
         };

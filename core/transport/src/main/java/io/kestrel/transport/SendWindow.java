@@ -261,7 +261,7 @@ public final class SendWindow {
         }
     }
 
-    void onGap(long gapFrom, long gapTo) {
+    public void onGap(long gapFrom, long gapTo) {
         long from = Math.max(gapFrom, acknowledged);
         long to = Math.min(gapTo, sent);
         if (from >= to) {

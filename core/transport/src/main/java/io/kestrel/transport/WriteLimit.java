@@ -14,8 +14,6 @@ public record WriteLimit(long firstTopic, long lastTopic) {
 
     public static final WriteLimit NO_TOPIC = new WriteLimit(0, -1);
 
-    private static final int FIRST_WIRE_VERSION = 9;
-
     /** From a datagram's fields. The flag is zero or null unless the sender's key is limited. */
     public static WriteLimit decode(byte isLimited, long firstTopic, long lastTopic) {
         return isLimited > 0 ? new WriteLimit(firstTopic, lastTopic) : ANY_TOPIC;
@@ -23,11 +21,6 @@ public record WriteLimit(long firstTopic, long lastTopic) {
 
     public boolean isLimited() {
         return !equals(ANY_TOPIC);
-    }
-
-    /** Whether a server of that version accepts the key. An older one derives another secret, and so fails closed. */
-    public boolean isKnownTo(int wireVersion) {
-        return !isLimited() || wireVersion >= FIRST_WIRE_VERSION;
     }
 
     public boolean allows(long topic) {

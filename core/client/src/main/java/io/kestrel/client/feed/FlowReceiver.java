@@ -18,7 +18,8 @@ final class FlowReceiver {
     final ReceiveWindow window = new ReceiveWindow();
     final CommitTimes commitTimes = new CommitTimes();
 
-    final ExtractReceiver extracts = new ExtractReceiver();
+    /** Null unless the sources filter the stream. */
+    ExtractReceiver extracts;
 
     private final Wire wire;
     private final SharedReplayReader replayReader;
@@ -37,8 +38,11 @@ final class FlowReceiver {
     private Ring ring;
     private int id;
 
-    /** The ring is free up to this position. */
+    /** The ring is free up to this position. A filtered flow has room of its own. */
     long limit;
+
+    /** Whether the source is at the end of a long path, and has been told so. */
+    boolean isFar;
 
     /** {@code replayReader} is null unless the reader may use shared memory. */
     FlowReceiver(Wire wire, SharedReplayReader replayReader) {
@@ -50,14 +54,32 @@ final class FlowReceiver {
         ring = into;
         window.restartAt(position);
         limit = position;
-        extracts.restartAt(position);
+        ring.rewindTo(0);
+        if (extracts != null) {
+            extracts.restartAt(position);
+        }
         archiveEnd = 0;
     }
 
     /** Begins a new flow at the first byte that is missing. */
     void renew() {
         id++;
-        window.restartAt(window.received());
+        window.restartAt(extracts == null ? window.received() : extracts.dropUnfinished());
+    }
+
+    /** Grows by the bytes that come in order. */
+    long progress() {
+        return extracts == null ? window.received() : extracts.joinedBytes();
+    }
+
+    /** How many more bytes may come. */
+    int roomBytes() {
+        return extracts == null ? (int) Math.max(0, limit - window.received()) : extracts.roomBytes(isFar);
+    }
+
+    /** The source says how far it has sent, which reveals a loss with nothing behind it. */
+    void onSent(long position, long nowNs) {
+        window.onSent(extracts == null ? Math.min(position, limit) : position, nowNs);
     }
 
     void stop() {
@@ -106,21 +128,16 @@ final class FlowReceiver {
         int bytes = wire.restBytes();
         boolean isNew = window.accept(block.position(), wire.in(), wire.restOffset(), bytes, ring, limit, nowNs);
         if (isNew) {
-            long committedNs = source.clock.toLocalNs(block.committedNs());
-            if (committedNs != unrecordedNs) {
-                recordSupplies();
-            }
-            unrecordedEnd = Math.max(unrecordedEnd, block.position() + bytes);
-            unrecordedNs = committedNs;
+            noteCommit(block.position() + bytes, source.clock.toLocalNs(block.committedNs()));
         }
         return isNew;
     }
 
     void onExtract(FeedSource source, long nowNs) {
         ExtractDecoder extract = extracts.extract;
-        if (isOn() && wire.read(extract) && extract.flow() == id && extracts.accept(wire, window, ring, limit, nowNs)) {
+        if (isOn() && wire.read(extract) && extract.flow() == id && extracts.accept(wire, window, nowNs)) {
             long end = extract.position() + extract.length();
-            recordCommit(end, source.clock.toLocalNs(extract.committedNs()));
+            noteCommit(end, source.clock.toLocalNs(extract.committedNs()));
             onSupplied(source, extract.fromArchive() != 0 ? end : 0, nowNs);
         }
     }
@@ -149,6 +166,14 @@ final class FlowReceiver {
     void recordCommit(long end, long bootNs) {
         recordSupplies();
         commitTimes.record(end, bootNs);
+    }
+
+    private void noteCommit(long end, long bootNs) {
+        if (bootNs != unrecordedNs) {
+            recordSupplies();
+        }
+        unrecordedEnd = Math.max(unrecordedEnd, end);
+        unrecordedNs = bootNs;
     }
 
     private void onSupplied(FeedSource source, long archivedEnd, long nowNs) {

@@ -1,5 +1,6 @@
 package io.kestrel.client.feed;
 
+import io.kestrel.transport.wire.FilterWantedDecoder;
 import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.StreamId;
@@ -93,10 +94,6 @@ final class SourceListener implements Socket.Listener {
         return datagrams;
     }
 
-    boolean isFarFromSource() {
-        return LongPath.isLong(statusSender.leastRoundTripNs);
-    }
-
     @Override
     public void onDatagram(long from, DirectBuffer buffer, int offset, int length) {
         int type = wire.open(buffer, offset, length);
@@ -121,6 +118,7 @@ final class SourceListener implements Socket.Listener {
                 case SupplyDecoder.TEMPLATE_ID -> onSupply(source);
                 case LoanDecoder.TEMPLATE_ID -> onLoan(source);
                 case ExtractDecoder.TEMPLATE_ID -> onExtract(source);
+                case FilterWantedDecoder.TEMPLATE_ID -> onFilterWanted(source);
                 case OfferDecoder.TEMPLATE_ID -> onOffer(source);
                 case GroupInvitationDecoder.TEMPLATE_ID -> onInvitation(source);
                 case MembersDecoder.TEMPLATE_ID -> {
@@ -164,8 +162,15 @@ final class SourceListener implements Socket.Listener {
     }
 
     private void onExtract(FeedSource source) {
-        if (maySupply(source) && statusSender.readerFilter != null) {
+        if (maySupply(source) && flow.extracts != null) {
             flow.onExtract(source, nowNs);
+        }
+    }
+
+    private void onFilterWanted(FeedSource source) {
+        FilterWantedDecoder wanted = new FilterWantedDecoder();
+        if (source == sourceSelector.active() && wire.read(wanted)) {
+            statusSender.sendFilter(source, wanted.part());
         }
     }
 
@@ -222,10 +227,12 @@ final class SourceListener implements Socket.Listener {
             monitor.judge().onCommit();
             monitor.spreadNs =
                     offer.spreadUs() < 0 ? monitor.spreadNs : TimeUnit.MICROSECONDS.toNanos(offer.spreadUs());
-            statusSender.leastRoundTripNs = statusSender.isStandby || isRelay ? source.leastRoundTripNs : 0;
-            flow.window.setRoundTrip(isFarFromSource() ? Math.max(source.roundTripNs, source.leastRoundTripNs) : 0);
+            boolean mayBePaced = statusSender.isStandby || isRelay || flow.extracts != null;
+            statusSender.leastRoundTripNs = mayBePaced ? source.leastRoundTripNs : 0;
+            flow.isFar = LongPath.isLong(statusSender.leastRoundTripNs);
+            flow.window.setRoundTrip(flow.isFar ? Math.max(source.roundTripNs, source.leastRoundTripNs) : 0);
             flow.window.delayNaks(monitor.spreadNs > 0 ? random.nextLong(monitor.spreadNs) : 0);
-            flow.window.onSent(Math.min(offer.sent(), flow.limit), nowNs);
+            flow.onSent(offer.sent(), nowNs);
         }
     }
 

@@ -72,7 +72,7 @@ final class SourceMonitor {
             boolean flows = flow.isOn() && active.session != null;
             dueNs = Math.min(
                     Math.min(reviewDueNs, silenceDetector.dueNs()),
-                    flows ? statusSender.report(active, flow.id(), flow.limit, spreadNs, nowNs) : NEVER);
+                    flows ? statusSender.report(active, spreadNs, nowNs) : NEVER);
             socket.flush();
         }
     }
@@ -142,7 +142,7 @@ final class SourceMonitor {
         FeedSource left = sourceSelector.active();
         boolean isOwed = !flow.isOn()
                 ? seekRequest.isOn()
-                : left.holds(flow.window.received()) && flow.limit > flow.window.received();
+                : left.holds(flow.window.received()) && flow.roomBytes() > 0;
         if (stallDetector.isStalled(
                 isOwed && judge().fitness() != FeedSource.Fitness.SILENT, flow.window.received(), nowNs)) {
             left.onStalled(nowNs);
@@ -194,9 +194,9 @@ final class SourceMonitor {
             return;
         }
         if (source == sourceSelector.active() && flow.isOn()) {
-            statusSender.send(source, flow.id(), flow.limit, true, nowNs);
+            statusSender.send(source, true, nowNs);
         } else {
-            statusSender.sendWithoutFlow(source, source == sourceSelector.active(), flow.id(), nowNs);
+            statusSender.sendWithoutFlow(source, source == sourceSelector.active(), nowNs);
         }
         if (source == sourceSelector.active() && seekRequest.isOn()) {
             if (seekRequest.isUnderstoodIn(source.session)) {

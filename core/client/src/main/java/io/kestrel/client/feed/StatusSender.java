@@ -1,7 +1,7 @@
 package io.kestrel.client.feed;
 
+import io.kestrel.transport.FilterTransfer;
 import io.kestrel.log.Filter;
-import io.kestrel.transport.Extracts;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.Socket;
@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 final class StatusSender {
     private static final long MIN_STATUS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int STATUS_BYTES = 64 << 10;
+    /** Half of the least window that a feed gives a reader in a crowd. */
+    private static final int FILTERED_STATUS_BYTES = 32 << 10;
     /** All members of a multicast group report to one thread, which sends only one copy for all their reports. */
     private static final int GROUP_STATUS_BYTES = 256 << 10;
 
@@ -23,6 +25,7 @@ final class StatusSender {
     private final Host host;
     private final Wire wire;
     private final Socket socket;
+    private final FlowReceiver flow;
     private final ReceiveWindow receiveWindow;
     private final StreamFilter filter;
     private final SharedReplayReader replayReader;
@@ -41,12 +44,12 @@ final class StatusSender {
     boolean isStandby;
     long relayAddress;
 
-    /** To the active source; 0 unless the reader is a standby or a relay. */
+    /** To the active source; 0 unless the reader is a standby, a relay or filtered. */
     long leastRoundTripNs;
 
     private long provenCommit;
     private long commitProof;
-    private long toldReceived;
+    private long toldProgress;
     private long toldLimit;
     private long toldNs;
     private long lookedNs;
@@ -58,13 +61,14 @@ final class StatusSender {
             Host host,
             Wire wire,
             Socket socket,
-            ReceiveWindow receiveWindow,
+            FlowReceiver flow,
             StreamFilter filter,
             SharedReplayReader replayReader) {
         this.host = host;
         this.wire = wire;
         this.socket = socket;
-        this.receiveWindow = receiveWindow;
+        this.flow = flow;
+        this.receiveWindow = flow.window;
         this.filter = filter;
         this.replayReader = replayReader;
     }
@@ -88,49 +92,56 @@ final class StatusSender {
      */
     void onLook(boolean wasEmpty, long awakeNs) {
         wasAway |= awakeNs - lookedNs > AWAY_NS;
-        wasAway &= !wasEmpty || receiveWindow.received() != toldReceived;
+        wasAway &= !wasEmpty || flow.progress() != toldProgress;
         lookedNs = awakeNs;
         isDrained = wasEmpty;
     }
 
     /** Tells the active source of progress and gaps when it is time, and returns when that is next. */
-    long report(FeedSource active, int flow, long limit, long spreadNs, long nowNs) {
-        long news = Math.max(receiveWindow.received() - toldReceived, limit - toldLimit);
+    long report(FeedSource active, long spreadNs, long nowNs) {
+        long news = Math.max(flow.progress() - toldProgress, flow.progress() + flow.roomBytes() - toldLimit);
         // A node times the answers of those that trail, and would take a late one for a queue on its link.
         boolean trails = active.commit - receiveWindow.received() >= STATUS_BYTES;
         long statusDueNs = news > 0 ? toldNs + MIN_STATUS_GAP_NS + (trails ? 0 : 2 * spreadNs) : NEVER;
-        if (news >= (isInGroup && !trails ? GROUP_STATUS_BYTES : STATUS_BYTES)
+        int statusBytes = isInGroup && !trails ? GROUP_STATUS_BYTES : STATUS_BYTES;
+        if (news >= (readerFilter != null ? FILTERED_STATUS_BYTES : statusBytes)
                 || toldLimit < 0
                 || nowNs >= Math.min(statusDueNs, receiveWindow.nakDueNs())) {
-            send(active, flow, limit, false, nowNs);
+            send(active, false, nowNs);
             statusDueNs = NEVER;
         }
         return Math.min(statusDueNs, receiveWindow.nakDueNs());
     }
 
-    /** Asks for the stream up to that limit. */
-    void send(FeedSource active, int flow, long limit, boolean wantsOffer, long nowNs) {
-        if (readerFilter != null && (wantsOffer || toldLimit < 0)) {
-            // Nothing acknowledges a filter, so it goes with each flow's first demand and each request for an offer.
-            Extracts.sendFilter(readerFilter, active.session, wire, socket);
+    /** Asks for as much of the stream as there is room for. */
+    void send(FeedSource active, boolean wantsOffer, long nowNs) {
+        // An earlier feed does not ask for a filter that was lost, so that goes with each request for an offer too.
+        if (toldLimit < 0 || (wantsOffer && active.session.version() < FilterTransfer.SINCE_VERSION)) {
+            sendFilter(active, 0);
         }
-        begin(active, flow, wantsOffer, nowNs)
+        begin(active, wantsOffer, nowNs)
                 .isFiltered(Wire.flag(readerFilter != null))
                 .received(receiveWindow.received())
                 .reportsPosition(Wire.flag(readPosition >= 0))
-                .window((int) Math.max(0, limit - receiveWindow.received()))
+                .window(flow.roomBytes())
                 .borrows(Wire.flag(replayReader != null && replayReader.borrowsFrom(active, nowNs)));
         receiveWindow.writeGaps(wire, nowNs);
-        toldReceived = receiveWindow.received();
-        toldLimit = limit;
+        toldProgress = flow.progress();
+        toldLimit = toldProgress + flow.roomBytes();
         toldNs = nowNs;
         wasAway &= !isDrained;
         active.session.send(wire, socket);
     }
 
+    void sendFilter(FeedSource source, int firstPart) {
+        if (readerFilter != null) {
+            FilterTransfer.send(readerFilter, firstPart, source.session, wire, socket);
+        }
+    }
+
     /** Asks only what the source has to offer. */
-    void sendWithoutFlow(FeedSource source, boolean isActive, int flow, long nowNs) {
-        begin(source, flow, true, nowNs)
+    void sendWithoutFlow(FeedSource source, boolean isActive, long nowNs) {
+        begin(source, true, nowNs)
                 .reportsPosition(Wire.flag(isActive && readPosition >= 0))
                 .received(-1)
                 .window(0)
@@ -138,13 +149,13 @@ final class StatusSender {
         source.session.send(wire, socket);
     }
 
-    private DemandEncoder begin(FeedSource source, int flow, boolean wantsOffer, long nowNs) {
+    private DemandEncoder begin(FeedSource source, boolean wantsOffer, long nowNs) {
         source.clock.onAsked(nowNs, host.bootClock().nanoTime() - host.clock().nanoTime());
         // An acknowledgment also waits for a datagram that was overtaken. That is no queue, as a queue keeps the order.
         boolean mayHaveWaited = wasAway || receiveWindow.reorderNs(nowNs) >= AWAY_NS;
         return wire.begin(demand)
                 .session(source.session.id())
-                .flow(flow)
+                .flow(flow.id())
                 .history(filter.historyId())
                 .readPosition(readPosition)
                 .provenCommit(provenCommit)

@@ -76,7 +76,7 @@ public final class Upstream implements AutoCloseable {
         this.filter = new StreamFilter(sourceSelector, key.grant().role() == Grant.Role.ADMIN);
         this.flow = new FlowReceiver(wire, replayReader);
         this.multicast = new MulticastReceiver(network, wire, socket, key, flow);
-        this.statusSender = new StatusSender(host, wire, socket, flow.window, filter, replayReader);
+        this.statusSender = new StatusSender(host, wire, socket, flow, filter, replayReader);
         this.monitor = new SourceMonitor(
                 key.grant(), random, wire, socket, sourceSelector, filter, flow, seekRequest, statusSender);
         this.listener = new SourceListener(host, key.grant(), random, settings.segmentBytes(), monitor, multicast);
@@ -154,7 +154,7 @@ public final class Upstream implements AutoCloseable {
 
     /** Whether this is a standby or a relay whose source is at the end of a {@link LongPath}. */
     public boolean isFarFromSource() {
-        return listener.isFarFromSource();
+        return flow.isFar;
     }
 
     /** The address of the present source. */
@@ -184,14 +184,15 @@ public final class Upstream implements AutoCloseable {
         monitor.showPass(given);
     }
 
-    /** Before the first {@link #follow}: the sources send only what passes that filter, and the ring holds zeros in the place of the rest. */
+    /** Before the first {@link #follow}: the sources send only what passes that filter, which {@link #extracts} then holds. */
     public void askOnlyFor(Filter wanted) {
         statusSender.readerFilter = wanted;
+        flow.extracts = wanted == null ? null : new ExtractReceiver();
     }
 
     /** Null unless it {@linkplain #askOnlyFor has a filter}. */
     public ExtractReceiver extracts() {
-        return statusSender.readerFilter == null ? null : flow.extracts;
+        return flow.extracts;
     }
 
     /** Stops any flow and looks for a place, which {@link #place} then returns. */
@@ -347,7 +348,7 @@ public final class Upstream implements AutoCloseable {
         statusSender.isInGroup = multicast.hears(atNs);
         statusSender.onLook(datagrams == 0, atNs - network.sleptNs());
         if (datagrams == 0) {
-            sourceSelector.lag.onIdle(flow.limit - before, atNs);
+            sourceSelector.lag.onIdle(flow.roomBytes(), atNs);
         } else if (received() > before) {
             sourceSelector.active().onProgress();
         }

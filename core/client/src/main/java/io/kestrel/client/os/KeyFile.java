@@ -1,5 +1,6 @@
 package io.kestrel.client.os;
 
+import io.kestrel.log.Ranges;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.KestrelException;
 import io.kestrel.transport.Grant;
@@ -31,6 +32,7 @@ public final class KeyFile {
                     "role",
                     "first_client",
                     "last_client",
+                    "topics",
                     "first_topic",
                     "last_topic",
                     "reads_own_clients",
@@ -106,12 +108,20 @@ public final class KeyFile {
 
     private static String format(ReadLimit limit) {
         String topics = "first_topic = " + limit.firstTopic() + "\nlast_topic = " + (limit.endTopic() - 1) + "\n";
-        return (limit.endTopic() == limit.firstTopic() ? "" : topics)
+        return (limit.hasDigest() ? "topics = \"" + limit.topics() + "\"\n" : limit.topics().count() == 0 ? "" : topics)
                 + (limit.hasOwnClients() ? "reads_own_clients = true\n" : "");
     }
 
     private static ReadLimit readLimit(JsonNode table) {
         boolean hasOwnClients = table.path("reads_own_clients").asBoolean();
+        if (table.has("topics")) {
+            try {
+                Ranges topics = Ranges.parse(table.path("topics").asText());
+                return ReadLimit.of(topics, hasOwnClients, Toml.identifier(table, "id"));
+            } catch (IllegalArgumentException _) {
+                throw damaged("topics");
+            }
+        }
         if (!table.has("first_topic") && !table.has("last_topic")) {
             return new ReadLimit(0, 0, hasOwnClients);
         }

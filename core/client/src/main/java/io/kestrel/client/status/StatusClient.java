@@ -89,7 +89,7 @@ public final class StatusClient implements AutoCloseable {
                     .role(grant.role().ordinal())
                     .firstTopic(grant.readLimit().firstTopic())
                     .endTopic(grant.readLimit().endTopic())
-                    .hasOwnClients(Wire.flag(grant.readLimit().hasOwnClients()))
+                    .readFlags(grant.readLimit().flags())
                     .isWriteLimited(Wire.flag(grant.writeLimit().isLimited()))
                     .firstWriteTopic(grant.writeLimit().firstTopic())
                     .lastWriteTopic(grant.writeLimit().lastTopic())

@@ -2,10 +2,8 @@ package io.kestrel.server.feed;
 
 import io.kestrel.log.Batch;
 import io.kestrel.log.CommitTimes;
-import io.kestrel.log.Filter;
 import io.kestrel.log.Frame;
-import io.kestrel.log.Topic;
-import io.kestrel.transport.Extracts;
+import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ExtractEncoder;
@@ -14,163 +12,161 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Sends one filtered reader its {@link Extracts}. Of each batch that has something for the reader, it sends the header, the wanted frames, and a
- * {@link Frame#SKIPPED} header for each gap before one of those. That image is the same from every source, wherever the datagrams cut it.
+ * Sends one filtered reader its image of the stream, in which all that it does not want is zeros, and does not travel. Of each batch that
+ * has something for the reader, the image has the header, the wanted frames, and a {@link Frame#SKIPPED} header for each gap before one of
+ * those. It is the same from every source, wherever the datagrams cut it, so gaps and repairs go by positions as for any reader.
  */
 final class ExtractSender {
     /** While nothing is for the reader, it is told of the stream's progress only this often. */
     private static final long PROGRESS_GAP_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private static final long NARROW_PATH_NS = TimeUnit.MINUTES.toNanos(1);
+    /** However little is asked for, a datagram may hold this much. Every path carries that. */
+    private static final int LEAST_ROOM_BYTES = 256;
+
+    /** Its number among the {@link FilteredReaders}. */
+    final int reader;
 
     private final Feed feed;
     private final Wire wire;
     private final Session session;
-    private final Filter filter;
-    private final Filter readable;
+    private final SentLedger ledger;
     private final ExtractEncoder extract = new ExtractEncoder();
-    private final Batch batch = new Batch();
     private final Batch boundary = new Batch();
     private final UnsafeBuffer header = new UnsafeBuffer(new byte[Batch.HEADER_BYTES]);
-    private long narrowUntilNs = Long.MIN_VALUE;
+    private int flow;
     private long progressDueNs = Long.MIN_VALUE;
-    /** The last range that was found to be empty and was held back, so that it is not scanned again. */
-    private long emptyFrom = -1;
-
-    private long emptyTo;
-    private long sentBytes;
+    /** Nothing that is wanted lies between what has been sent and here, but the reader has not been told so. */
+    private long heldBackEnd;
 
     // The present call's.
     private StrideIndex index;
-    private int datagramBytes;
-    private int flow;
     private boolean isFromArchive;
+    private int datagramRoomBytes;
+    private int leftBytes;
+    /** The send window's, of the next datagram; negative for a repair. */
+    private long offset;
+
     private long sentEnd;
     private long wantedEnd;
 
     // The open datagram's.
     private boolean isOpen;
+    private int freeBytes;
     private long sampleEnd;
     private long runEnd;
     private int runAt;
 
-    /** The session's key must allow the filter. */
-    ExtractSender(Feed feed, Session session, Filter filter) {
+    ExtractSender(Feed feed, Session session, SentLedger ledger, int reader) {
         this.feed = feed;
         this.wire = feed.wire;
         this.session = session;
-        this.filter = filter;
-        this.readable = session.grant().readable();
+        this.ledger = ledger;
+        this.reader = reader;
     }
 
-    /** How much its datagrams have held in all. */
-    long sentBytes() {
-        return sentBytes;
+    void startFlow(int newFlow) {
+        flow = newFlow;
+        heldBackEnd = 0;
+    }
+
+    long heldBackEnd() {
+        return heldBackEnd;
+    }
+
+    /** For the next {@link #send} or {@link #repair}, whose datagrams hold no more than {@code maxBytes} each. */
+    void readFrom(StrideIndex source, boolean comesFromArchive, int maxBytes) {
+        index = source;
+        isFromArchive = comesFromArchive;
+        wire.begin(extract);
+        datagramRoomBytes = Math.min(wire.roomWithin(session.datagramBytes()), Math.max(maxBytes, LEAST_ROOM_BYTES));
     }
 
     /**
-     * Covers the stream from that position towards {@code end}, and returns how much it covered.
+     * Covers the stream from the send window's offset towards {@code end}, until it has sent {@code maxBytes} and filled its last datagram.
+     * A probe of the path is one datagram, so no more go unless more are asked for. Returns how many bytes went.
      *
-     * @param budgetBytes once its datagrams hold so much, it stops at the end of a frame
      * @param mayWait nothing follows {@code end} yet, so an empty range need not be reported at once
      */
-    int send(StrideIndex source, long position, long end, int budgetBytes, boolean mayWait, long nowNs) {
-        index = source;
-        datagramBytes = nowNs < narrowUntilNs ? Wire.MIN_DATAGRAM_BYTES : session.datagramBytes();
+    int send(long fromOffset, long end, int maxBytes, boolean mayWait, long nowNs) {
+        offset = fromOffset;
+        leftBytes = maxBytes > session.datagramBytes() ? maxBytes : 1;
+        long position = ledger.positionOf(offset);
+        putWanted(position, Math.max(position, heldBackEnd), end);
+        if (sentEnd == position && mayWait && nowNs < progressDueNs) {
+            heldBackEnd = end;
+            return 0;
+        }
+        sendRest();
+        progressDueNs = nowNs + PROGRESS_GAP_NS;
+        return (int) (offset - fromOffset);
+    }
+
+    /** Covers all of that range again. */
+    void repair(long position, long end) {
+        offset = -1;
+        leftBytes = Integer.MAX_VALUE;
+        putWanted(position, position, end);
+        sendRest();
+    }
+
+    /** A frame's {@link Frame#SKIPPED} header depends on the wanted frame before it, so the walk starts with the whole batch. */
+    private void putWanted(long position, long emptyUntil, long end) {
         sentEnd = position;
         wantedEnd = end;
-        long stopAtBytes = sentBytes + budgetBytes;
-        long at = position == emptyFrom ? emptyTo : position;
-        while (at < wantedEnd && (at = index.firstCandidate(at, filter)) < wantedEnd) {
-            putBatch(at, stopAtBytes);
-            at = batch.end();
+        long stride = index.stride();
+        int entry = emptyUntil < end ? index.nextWanted(reader, index.entryFrom(index.batchAt(emptyUntil))) : -1;
+        int keptEnd = -1;
+        int countedMessages = 0;
+        for (; entry >= 0 && stride + keptEnd < wantedEnd; entry = index.nextWanted(reader, entry + 1)) {
+            int batch = index.batchOffset(entry);
+            if (batch >= keptEnd) {
+                header.putBytes(0, index.bytes, batch, Batch.HEADER_BYTES);
+                Batch.eraseChecksums(header, 0);
+                put(stride + batch, header, 0, Batch.HEADER_BYTES);
+                keptEnd = batch + Batch.HEADER_BYTES;
+                countedMessages = 0;
+            }
+            int frame = index.frameOffset(entry);
+            int messages = index.messagesBefore(entry);
+            if (keptEnd < frame) {
+                Frame.putSkipped(header, 0, frame - keptEnd, messages - countedMessages, index.isTimeUncertain(entry));
+                put(stride + keptEnd, header, 0, Frame.HEADER_BYTES);
+            }
+            int word = index.bytes.getInt(frame);
+            keptEnd = frame + Frame.bytes(Frame.payloadBytesOf(word));
+            countedMessages = messages + (Frame.isMessage(Frame.typeOf(word)) ? 1 : 0);
+            put(stride + frame, index.bytes, frame, keptEnd - frame);
         }
         if (isOpen) {
             finish(Math.min(wantedEnd, sampleEnd));
         }
-        progressDueNs = sentEnd > position ? nowNs + PROGRESS_GAP_NS : progressDueNs;
-        if (mayWait && wantedEnd == end && nowNs < progressDueNs) {
-            emptyFrom = sentEnd;
-            emptyTo = end;
-        } else if (sentEnd < wantedEnd) {
+    }
+
+    /** Reports the empty range that is left, if there is one. */
+    private void sendRest() {
+        if (sentEnd < wantedEnd) {
             begin(wantedEnd - 1);
             finish(wantedEnd);
-            progressDueNs = nowNs + PROGRESS_GAP_NS;
         }
-        return (int) (sentEnd - position);
-    }
-
-    /**
-     * For the next minute, datagrams keep to the size that every path carries. The send window's search for the path's size cannot serve
-     * here, because it goes by how much of the stream a datagram covers, and a short extract may cover any amount.
-     */
-    void suspectNarrowPath(long nowNs) {
-        narrowUntilNs = nowNs + NARROW_PATH_NS;
-    }
-
-    /** Labels the datagrams of the next {@link #send}. */
-    void label(int newFlow, boolean comesFromArchive) {
-        emptyFrom = newFlow == flow ? emptyFrom : -1;
-        flow = newFlow;
-        isFromArchive = comesFromArchive;
-    }
-
-    private void putBatch(long position, long stopAtBytes) {
-        batch.wrap(index.bytes, offsetOf(position));
-        long keptEnd = position;
-        int skippedMessages = 0;
-        boolean isTimeUncertain = false;
-        while (keptEnd < wantedEnd && batch.nextFrame()) {
-            if (!isWanted()) {
-                skippedMessages += batch.isMessage() ? 1 : 0;
-                isTimeUncertain |= batch.type() == Frame.UNCERTAIN_TIMESTAMP;
-                continue;
-            }
-            if (keptEnd == position) {
-                header.putBytes(0, index.bytes, offsetOf(position), Batch.HEADER_BYTES);
-                Batch.eraseChecksums(header, 0);
-                keptEnd += Batch.HEADER_BYTES;
-                put(position, keptEnd, header, 0);
-            }
-            if (keptEnd < batch.framePosition()) {
-                Frame.putSkipped(header, 0, (int) (batch.framePosition() - keptEnd), skippedMessages, isTimeUncertain);
-                put(keptEnd, keptEnd + Frame.HEADER_BYTES, header, 0);
-                skippedMessages = 0;
-            }
-            keptEnd = batch.frameEnd();
-            put(batch.framePosition(), keptEnd, index.bytes, offsetOf(batch.framePosition()));
-            wantedEnd = sentBytes >= stopAtBytes ? Math.min(wantedEnd, keptEnd) : wantedEnd;
-        }
-    }
-
-    private boolean isWanted() {
-        if (batch.isMessage()) {
-            return filter.passes(batch.client(), batch.topic());
-        }
-        return filter.passesEvents()
-                && Frame.isEvent(batch.type())
-                && (batch.type() == Frame.TIME_EVENT || readable.passes(batch.client(), Topic.NONE));
     }
 
     /** Adds whatever of that piece of the image lies in the wanted range. */
-    private void put(long start, long end, DirectBuffer from, int offset) {
-        for (long at = Math.max(start, sentEnd); at < Math.min(end, wantedEnd); ) {
-            if (isOpen && (at >= sampleEnd || roomBytes() <= Extracts.RUN_HEADER_BYTES)) {
-                finish(Math.min(at, sampleEnd));
-            }
+    private void put(long start, DirectBuffer from, int fromOffset, int length) {
+        for (long at = Math.max(start, sentEnd); at < Math.min(start + length, wantedEnd); ) {
             if (!isOpen) {
                 begin(at);
+            } else if (at >= sampleEnd || freeBytes <= Feeds.RUN_HEADER_BYTES) {
+                finish(Math.min(at, sampleEnd));
+                continue;
             }
             if (at != runEnd) {
-                runAt = extend(Extracts.RUN_HEADER_BYTES);
-                wire.out().putInt(runAt, (int) (at - sentEnd));
+                runAt = extend(Feeds.RUN_HEADER_BYTES);
+                wire.out().putLong(runAt, at - sentEnd);
             }
-            runEnd = Math.min(Math.min(end, wantedEnd), Math.min(sampleEnd, at + roomBytes()));
-            wire.out().putBytes(extend((int) (runEnd - at)), from, offset + (int) (at - start), (int) (runEnd - at));
-            wire.out()
-                    .putInt(
-                            runAt + Integer.BYTES,
-                            (int) (runEnd - sentEnd) - wire.out().getInt(runAt));
+            runEnd = Math.min(Math.min(start + length, wantedEnd), Math.min(sampleEnd, at + freeBytes));
+            int bytes = (int) (runEnd - at);
+            wire.out().putBytes(extend(bytes), from, fromOffset + (int) (at - start), bytes);
+            wire.out().putInt(runAt + Integer.BYTES, wire.out().getInt(runAt + Integer.BYTES) + bytes);
             at = runEnd;
         }
     }
@@ -184,7 +180,7 @@ final class ExtractSender {
                 .committedNs(committed.timeNs)
                 .flow(flow)
                 .fromArchive(Wire.flag(isFromArchive));
-        sentBytes += ExtractEncoder.BLOCK_LENGTH;
+        freeBytes = datagramRoomBytes;
         sampleEnd = committed.end;
         runEnd = -1;
         isOpen = true;
@@ -194,25 +190,28 @@ final class ExtractSender {
         if (end == index.end()) {
             extract.boundary(end).messagesBefore(index.messagesBeforeEnd());
         } else {
-            boundary.wrap(index.bytes, offsetOf(index.batchAt(end)));
+            boundary.wrap(index.bytes, (int) (index.batchAt(end) - index.stride()));
             extract.boundary(boundary.position()).messagesBefore(boundary.messagesBefore());
         }
         extract.length((int) (end - sentEnd));
+        if (freeBytes <= Feeds.RUN_HEADER_BYTES) {
+            // The kernel takes datagrams as one message only while their sizes are equal. Its tag will follow these zeros.
+            wire.out().putLong(extend(freeBytes), 0);
+        }
         session.send(wire, feed.socket);
+        int bytes = Feeds.weightOfExtract(datagramRoomBytes - freeBytes);
+        if (offset >= 0) {
+            ledger.add(offset, bytes, end);
+            offset += bytes;
+        }
+        leftBytes -= bytes;
         sentEnd = end;
+        wantedEnd = leftBytes > 0 ? wantedEnd : end;
         isOpen = false;
     }
 
     private int extend(int bytes) {
-        sentBytes += bytes;
+        freeBytes -= bytes;
         return wire.extend(bytes);
-    }
-
-    private int roomBytes() {
-        return wire.roomWithin(datagramBytes);
-    }
-
-    private int offsetOf(long position) {
-        return (int) (position - index.stride());
     }
 }

@@ -7,7 +7,6 @@ import io.kestrel.client.members.MemberDirectory;
 import io.kestrel.consensus.ReplicatedState;
 import io.kestrel.log.Counter;
 import io.kestrel.log.Counters;
-import io.kestrel.log.History;
 import io.kestrel.log.StreamId;
 import io.kestrel.log.TermBuffers;
 import io.kestrel.server.freshness.CommitTimeCache;
@@ -20,8 +19,6 @@ import io.kestrel.server.runtime.ProvenCommit;
 import io.kestrel.server.runtime.SharedStream;
 import io.kestrel.server.runtime.VersionMismatchLog;
 import io.kestrel.transport.Acceptor;
-import io.kestrel.transport.ExpiredEnd;
-import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Host;
 import io.kestrel.transport.Key;
@@ -37,7 +34,6 @@ import io.kestrel.transport.wire.DemandDecoder;
 import io.kestrel.transport.wire.GroupHeardDecoder;
 import io.kestrel.transport.wire.HelloDecoder;
 import io.kestrel.transport.wire.LoanEncoder;
-import io.kestrel.transport.wire.OfferEncoder;
 import io.kestrel.transport.wire.ReaderFilterDecoder;
 import io.kestrel.transport.wire.ReceiptDecoder;
 import io.kestrel.transport.wire.SeekDecoder;
@@ -58,13 +54,7 @@ public final class Feed implements Worker {
 
     private static final long REPAIR_BYTES_PER_SECOND = 128 << 20;
     private static final int BURST_BYTES = 1 << 20;
-    private static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
-    /** About a quarter of what the thread can send. */
-    private static final long BUSY_BYTES_PER_SWEEP = 20 << 20;
-
-    private static final long MILLISECOND_NS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final long MOVING_NS = TimeUnit.MILLISECONDS.toNanos(500);
-
+    static final long SWEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long BUDGET_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(500);
     /** The link's bucket holds little, so a feed that waits for it must look often. */
     private static final long LINK_WAIT_NS = TimeUnit.MICROSECONDS.toNanos(50);
@@ -108,6 +98,8 @@ public final class Feed implements Worker {
     public final RevocationGuard revocationGuard;
     final ReaderAuth auth;
     final SeekService seekService;
+    final OfferSender offers;
+    final FeedMeter meter;
     /** For hints, whose tags mean nothing. */
     final SharedKey hintKey;
 
@@ -125,30 +117,14 @@ public final class Feed implements Worker {
 
     private final Socket.Listener receiver = this::onDatagram;
     private final DemandDecoder demand = new DemandDecoder();
-    private final OfferEncoder offer = new OfferEncoder();
-
-    /** Null on a relay. */
-    private final CommitProofs proofs;
-
-    /** This relay's ID, and then those of the relays that its stream has come through. A node has none. */
-    private volatile int[] relays = {};
 
     /** Null unless this is one of a relay's several feeds. It is set before their threads start. */
     FeedBalancer balancer;
-
-    /** What it sent between the last two sweeps. */
-    private long bytesPerSecond;
 
     private long nowNs;
     private long sweepDueNs;
 
     private long streamId = StreamId.UNKNOWN;
-
-    private long sweptCommit;
-    private long sweptNs;
-    private long unsweptBytes;
-    private long earlierCommit;
-    private long movingUntilNs = Long.MIN_VALUE;
 
     /** The socket comes bound, so that a port in use is found before anything else is touched. */
     public Feed(
@@ -190,7 +166,8 @@ public final class Feed implements Worker {
                 ? new MulticastSender(this, key, station.multicastGroup, host.random(), nowNs)
                 : null;
         this.hintKey = new SharedKey(feedGroup.cookies.derive("reject"));
-        this.proofs = isRelay() ? null : new CommitProofs(station);
+        this.offers = new OfferSender(this, station, archive, host, behindAfterNs);
+        this.meter = new FeedMeter(this, station.busyBytesPerSecond);
         this.auth = isRelay()
                 ? new RelayAuth(this, station, network.open(0), host.random().nextLong())
                 : new NodeAuth(this, key, station.replicatedState.revokedKeys(), station.outdatedClients);
@@ -213,11 +190,6 @@ public final class Feed implements Worker {
         if (subscriberSessions.isPrompt()) {
             network.wake();
         }
-    }
-
-    /** For the relay receiver's thread, which must not change the array afterwards. */
-    void setRelays(int[] path) {
-        relays = path;
     }
 
     /** After its thread and the readers' have stopped. */
@@ -254,10 +226,7 @@ public final class Feed implements Worker {
         strides.serve(nowNs);
         auth.poll(bytes == 0, nowNs);
         socket.flush();
-        if (bytes > 0) {
-            counters.add(Counter.FEED_BYTES_SENT, bytes);
-            unsweptBytes += bytes;
-        }
+        meter.onSent(bytes);
         if (nowNs >= sweepDueNs) {
             sweep();
         }
@@ -341,21 +310,7 @@ public final class Feed implements Worker {
         if (type == DemandDecoder.TEMPLATE_ID && wire.read(demand)) {
             subscriberSession.onDemand(demand, nowNs);
             subscriberSessions.onDemand(subscriberSession);
-            if (demand.timeNs() > subscriberSession.askedNs) {
-                subscriberSession.askedNs = demand.timeNs();
-                subscriberSession.awaitsLevel = demand.awaitsLevel() == 1;
-                subscriberSession.askedBootNs = subscriberSession.awaitsLevel ? bootClock.nanoTime() : 0;
-            }
-            if (proofs != null) {
-                proofs.onDemand(demand);
-            }
-            if (demand.wantsOffer() != 0) {
-                sendOffer(subscriberSession, demand.timeNs(), 0);
-                if (subscriberSession.member != null) {
-                    multicast.invite(subscriberSession.member, demand.timeNs());
-                }
-                tellMembers(subscriberSession.session, demand.membersVersion());
-            }
+            offers.onDemand(subscriberSession, demand);
             return true;
         }
         if (type == ReaderFilterDecoder.TEMPLATE_ID) {
@@ -373,11 +328,6 @@ public final class Feed implements Worker {
                 : wire.isFromLaterVersion();
     }
 
-    /** Whether it sends so much that readers should get longer turns. */
-    boolean isBusy() {
-        return bytesPerSecond > station.busyBytesPerSecond;
-    }
-
     boolean multicastsTo(Grant reader) {
         return multicast != null && reader.role() == Grant.Role.RELAY && reader.mayReadEverything();
     }
@@ -385,11 +335,6 @@ public final class Feed implements Worker {
     /** Whether what is sent to that reader is scheduled on the node's link. */
     boolean takesLink(Session session) {
         return link != null && MeteredSocket.leavesHost(socket, session.address());
-    }
-
-    /** A reader trails if it needs what is before this: bytes that have left memory, or are over a sweep old. */
-    long recentFrom() {
-        return Math.max(earlierCommit, terms.floor());
     }
 
     /** Whether that position, which must have been published, was committed more than {@code behind_after} ago. */
@@ -406,95 +351,13 @@ public final class Feed implements Worker {
         return session.grant().role() == Grant.Role.NODE ? reader.oldest() : archive.oldest();
     }
 
-    private void tellMembers(Session session, long knownVersion) {
-        if (knownVersion < station.directory.committed().version()) {
-            station.directory.beginDatagram(wire, session.id());
-            session.send(wire, socket);
-        }
-    }
-
-    /**
-     * A reader that polls seldom would never find a recent answer to its own question. So one that is silent and not
-     * live, though it has been sent everything, is told at each sweep where the stream ends.
-     */
-    void offerUnasked(SubscriberSession subscriberSession) {
-        if (subscriberSession.awaitsLevel
-                && subscriberSession.isFlowing()
-                && subscriberSession.sent() >= terms.commit()) {
-            long silentNs = bootClock.nanoTime() - subscriberSession.askedBootNs;
-            if (silentNs > Math.min(SWEEP_NS, behindAfterNs / 4) && silentNs < Feeds.SESSION_TIMEOUT_NS) {
-                sendOffer(subscriberSession, subscriberSession.askedNs, silentNs);
-            }
-        }
-    }
-
-    private void sendOffer(SubscriberSession subscriberSession, long echoNs, long echoAgeNs) {
-        History history = terms.history();
-        if (history == null) {
-            return;
-        }
-        // In this order, so that the known position was committed by that time, and neither the lease nor the
-        // confirmation is for a later commit.
-        long knownCommit = terms.commitTimes().end();
-        long confirmedNs = terms.confirmedNs();
-        long confirmedEnd = terms.confirmedEnd();
-        long bootTimeNs = bootClock.nanoTime();
-        long timeNs = clock.nanoTime();
-        long currentForNs = terms.currentForNs(timeNs);
-        long commit = terms.commit();
-        boolean isConfirmed = commit >= confirmedEnd && confirmedNs > timeNs - Short.MAX_VALUE * MILLISECOND_NS;
-        int flags = (currentForNs > 0 ? Feeds.CURRENT : 0)
-                | (leads() ? Feeds.LEADING : 0)
-                | (subscriberSession.sender.isStuck() ? Feeds.STUCK : 0)
-                | (subscriberSession.sender.isMissing() ? Feeds.MISSING : 0)
-                | (nowNs < movingUntilNs ? Feeds.MOVING : 0)
-                | (isRelay() && revocationGuard.isInTouch() ? Feeds.IN_TOUCH : 0)
-                | (station.hasMetMajority.getAsBoolean() ? 0 : Feeds.UNCONFIRMED)
-                | (isRelay() ? Feeds.RELAY : 0);
-        wire.begin(offer)
-                .session(subscriberSession.session.id())
-                .oldest(oldestFor(subscriberSession.session))
-                .commit(commit)
-                .commitProof(proofs != null && currentForNs > 0 ? proofs.issue(history.id(), commit) : 0)
-                .sent(subscriberSession.sent())
-                .serial(feedGroup.nextOfferSerial())
-                .streamId(terms.streamId())
-                .flow(subscriberSession.sender.flow())
-                .spreadUs(
-                        echoAgeNs > 0 ? (int) -TimeUnit.NANOSECONDS.toMicros(echoAgeNs) : subscriberSessions.spreadUs())
-                .flags((byte) flags)
-                .knownCommit(knownCommit)
-                .timeNs(timeNs)
-                .bootTimeNs(bootTimeNs)
-                .currentForMs((short) Math.min(Short.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(currentForNs)))
-                .confirmedAgoMs((short) (isConfirmed ? Math.ceilDiv(timeNs - confirmedNs, MILLISECOND_NS) : -1))
-                .echoNs(echoNs)
-                .expiredSegments(ExpiredEnd.inSegments(
-                        archive.expiredEnd(), reader.geometry().segmentBytes()));
-        for (int relay : relays) {
-            wire.out().putInt(wire.extend(Integer.BYTES), relay);
-        }
-        history.write(wire.out(), wire.extend(history.bytes()));
-        subscriberSession.session.send(wire, socket);
-    }
-
     boolean isRelay() {
         return station.strideSource == StrideSource.NONE;
     }
 
     private void sweep() {
         sweepDueNs = nowNs + SWEEP_NS;
-        long commit = terms.commit();
-        movingUntilNs = commit > sweptCommit ? nowNs + MOVING_NS : movingUntilNs;
-        if (link != null) {
-            link.onStreamRate(sweptCommit == 0 ? 0 : (double) (commit - sweptCommit) / (nowNs - sweptNs + 1));
-        }
-        bytesPerSecond = (long) (unsweptBytes * 1e9 / Math.max(SWEEP_NS, nowNs - sweptNs));
-        sweptNs = nowNs;
-        earlierCommit = sweptCommit;
-        sweptCommit = commit;
-        feedGroup.setBusy(socket.address(), unsweptBytes > BUSY_BYTES_PER_SWEEP);
-        unsweptBytes = 0;
+        meter.sweep(nowNs);
         subscriberSessions.sweep(nowNs);
         if (balancer != null) {
             balancer.sweep(readers(), nowNs);

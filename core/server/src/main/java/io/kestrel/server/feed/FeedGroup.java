@@ -22,6 +22,8 @@ public final class FeedGroup {
     private static final int PLACES_FOR_PEERS = 64;
     /** A session can be closed only by its own feed, so one that displaces it is let in first. */
     private static final int MAX_DISPLACING = 16;
+    /** Of the filters that take more than one datagram. A range takes 16 bytes of the heap. */
+    private static final int MAX_FILTER_RANGES = 4_000_000;
 
     final Secret cookies;
     final ReaderCensus census;
@@ -37,6 +39,7 @@ public final class FeedGroup {
     private int peers;
     private int busyFeeds;
     private long dealt;
+    private int filterRanges;
 
     public FeedGroup(Host host, Settings settings, List<Long> addresses, ReaderCensus census) {
         this.census = census;
@@ -96,6 +99,12 @@ public final class FeedGroup {
         } else {
             clients.remove(grant.keyId());
         }
+    }
+
+    /** Counts that many more ranges of filters, and returns whether there is room for them. If not, the caller must take them off again. */
+    synchronized boolean holdRanges(int count) {
+        filterRanges += count;
+        return count <= 0 || filterRanges <= MAX_FILTER_RANGES;
     }
 
     /** The key that must give up a place, if more are taken than there are. */

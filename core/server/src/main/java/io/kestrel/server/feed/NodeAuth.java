@@ -145,7 +145,7 @@ final class NodeAuth implements ReaderAuth {
 
     /** See {@link RetiredKeys}. A node that is out of touch may have an old key itself, and so says nothing. */
     private boolean onTicketCheck(ReceiptDecoder in, Grant relay, long from, SharedKey sharedKey, long nowNs) {
-        ReadLimit limit = new ReadLimit(in.firstTopic(), in.endTopic(), in.hasOwnClients() != 0);
+        ReadLimit limit = ReadLimit.decode(in.firstTopic(), in.endTopic(), in.readFlags());
         Grant reader = Grant.decode(
                 in.keyId(),
                 in.role(),
@@ -179,7 +179,7 @@ final class NodeAuth implements ReaderAuth {
                         request.role(),
                         request.firstClient(),
                         request.lastClient(),
-                        new ReadLimit(request.firstTopic(), request.endTopic(), request.hasOwnClients() != 0),
+                        ReadLimit.decode(request.firstTopic(), request.endTopic(), request.readFlags()),
                         WriteLimit.decode(
                                 request.isWriteLimited(), request.firstWriteTopic(), request.lastWriteTopic()))
                 : null;

@@ -38,7 +38,7 @@ public final class RelayFeeds {
     /** This relay's ID, and then those of the relays that its stream has come through. The caller must not change the array afterwards. */
     public void setRelays(int[] path) {
         for (Feed feed : feeds) {
-            feed.setRelays(path);
+            feed.offers.relays = path;
         }
     }
 

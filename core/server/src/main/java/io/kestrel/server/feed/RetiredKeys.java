@@ -211,7 +211,7 @@ final class RetiredKeys {
                 .lastClient(reader.lastClient())
                 .firstTopic(reader.readLimit().firstTopic())
                 .endTopic(reader.readLimit().endTopic())
-                .hasOwnClients(Wire.flag(reader.readLimit().hasOwnClients()))
+                .readFlags(reader.readLimit().flags())
                 .isWriteLimited(Wire.flag(reader.writeLimit().isLimited()))
                 .firstWriteTopic(reader.writeLimit().firstTopic())
                 .lastWriteTopic(reader.writeLimit().lastTopic());

@@ -2,43 +2,49 @@ package io.kestrel.server.feed;
 
 import io.kestrel.log.Batch;
 import io.kestrel.log.Chain;
-import io.kestrel.log.Filter;
 import io.kestrel.log.Frame;
 import io.kestrel.log.Geometry;
 import io.kestrel.log.Memory;
-import io.kestrel.log.Ranges;
-import io.kestrel.log.Topic;
-import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * A verified copy of a stride's committed part, with the topic and client ID of each message in plain arrays. A feed's filtered readers share it, so
- * the stream is copied, verified and parsed once, and each reader pays only for a scan of the arrays.
+ * A verified copy of a stride's committed part, with an <i>entry</i> for each message and event, and a bitmap of the entries that each
+ * filtered reader wants. The stream is thus copied, verified and walked once for all of a feed's readers, and each pays only for its own.
  */
 final class StrideIndex {
-    /** Stands in the array of topics for an event. */
-    private static final long EVENT = Topic.NONE - 1;
-
-    private static final int FIRST_CAPACITY = 256;
+    // An entry: its frame's offset, and its batch's; how many messages precede it in its batch; whether its timestamp is uncertain.
+    private static final int FRAME = 0;
+    private static final int BATCH = 4;
+    private static final int MESSAGES_BEFORE = 8;
+    private static final int IS_UNCERTAIN = 12;
+    private static final int ENTRY_BYTES = 16;
 
     final UnsafeBuffer bytes;
 
     /** For the cache's choice of which index to reuse. */
     long usedAt;
 
+    private final Memory memory;
     private final Chain chain;
     private final IntArrayList batchOffsets = new IntArrayList();
-    /** For each batch, the index of its first entry. */
-    private final IntArrayList firstEntries = new IntArrayList();
 
     private long stride = -1;
-    private long[] topics = new long[FIRST_CAPACITY];
-    private int[] clients = new int[FIRST_CAPACITY];
-    private int entries;
+    private UnsafeBuffer entries;
+    private int entryCount;
+
+    /** For each 64 entries, a word for each of {@link #readers}. */
+    private UnsafeBuffer marks;
+
+    private int readers;
+    private int markedEntries;
+    private long markedJoins;
 
     StrideIndex(Memory memory, Geometry geometry) {
+        this.memory = memory;
         this.bytes = memory.allocate(geometry.strideBytes());
+        this.entries = memory.allocate(ENTRY_BYTES);
+        this.marks = memory.allocate(Long.BYTES);
         this.chain = new Chain(geometry);
     }
 
@@ -60,8 +66,8 @@ final class StrideIndex {
         stride = newStride;
         chain.startAt(newStride);
         batchOffsets.clear();
-        firstEntries.clear();
-        entries = 0;
+        entryCount = 0;
+        markedEntries = 0;
     }
 
     /** Takes in what the caller has copied into {@link #bytes}, up to that position or the first batch that does not verify. */
@@ -69,74 +75,95 @@ final class StrideIndex {
         while (chain.extend(bytes, (int) (end() - stride), copiedEnd - end()) == Chain.Link.JOINED) {
             Batch batch = chain.batch();
             batchOffsets.addInt((int) (batch.position() - stride));
-            firstEntries.addInt(entries);
+            int messages = 0;
+            boolean isUncertain = false;
             while (batch.nextFrame()) {
-                if (batch.isMessage()) {
-                    add(batch.topic(), batch.client());
-                } else if (Frame.isEvent(batch.type())) {
-                    add(EVENT, -1);
+                isUncertain |= batch.type() == Frame.UNCERTAIN_TIMESTAMP;
+                if (batch.isMessage() || Frame.isEvent(batch.type())) {
+                    int at = entryCount++ * ENTRY_BYTES;
+                    entries = withRoom(entries, at + ENTRY_BYTES);
+                    entries.putInt(at + FRAME, (int) (batch.framePosition() - stride));
+                    entries.putInt(at + BATCH, (int) (batch.position() - stride));
+                    entries.putInt(at + MESSAGES_BEFORE, messages);
+                    entries.putInt(at + IS_UNCERTAIN, isUncertain ? 1 : 0);
+                    messages += batch.isMessage() ? 1 : 0;
                 }
             }
         }
     }
 
+    /** Marks the new entries for those readers; or all entries again, if a reader has joined since the last time. */
+    void mark(FilteredReaders audience) {
+        if (markedJoins != audience.joins()) {
+            markedJoins = audience.joins();
+            readers = audience.numbers();
+            markedEntries = 0;
+        }
+        for (; markedEntries < entryCount; markedEntries++) {
+            int row = markedEntries / Long.SIZE * readers * Long.BYTES;
+            if (markedEntries % Long.SIZE == 0) {
+                marks = withRoom(marks, row + readers * Long.BYTES);
+                marks.setMemory(row, readers * Long.BYTES, (byte) 0);
+            }
+            for (int i = audience.match(bytes, frameOffset(markedEntries)) - 1; i >= 0; i--) {
+                int at = row + audience.matched(i) * Long.BYTES;
+                marks.putLong(at, marks.getLong(at) | 1L << markedEntries);
+            }
+        }
+    }
+
+    /** The first entry from that one on that the reader wants; negative if there is none. */
+    int nextWanted(int reader, int from) {
+        for (int entry = from; entry < markedEntries; entry = (entry | Long.SIZE - 1) + 1) {
+            long word = marks.getLong((entry / Long.SIZE * readers + reader) * Long.BYTES) >>> entry;
+            if (word != 0) {
+                return entry + Long.numberOfTrailingZeros(word);
+            }
+        }
+        return -1;
+    }
+
     /** The start of the batch that holds that position, which must be before {@link #end}. */
     long batchAt(long position) {
-        return stride + batchOffsets.getInt(lastAtMost(batchOffsets, (int) (position - stride)));
-    }
-
-    /**
-     * The start of the first batch that may have something for that filter, counting from the one that holds that position; or {@link #end}.
-     * Only the least and greatest numbers of the filter are compared, so the caller must still test each frame.
-     */
-    long firstCandidate(long position, Filter filter) {
-        long firstTopic = least(filter.topics());
-        long lastTopic = greatest(filter.topics());
-        long firstClient = least(filter.clients());
-        long lastClient = greatest(filter.clients());
-        int entry = firstEntries.getInt(lastAtMost(batchOffsets, (int) (position - stride)));
-        for (; entry < entries; entry++) {
-            long topic = topics[entry];
-            long client = clients[entry];
-            // Negative unless one of the two is in its range. Four comparisons instead would be mispredicted half of
-            // the time.
-            long isOutside =
-                    ((topic - firstTopic) | (lastTopic - topic)) & ((client - firstClient) | (lastClient - client));
-            if (isOutside >= 0 || topic == EVENT) {
-                return stride + batchOffsets.getInt(lastAtMost(firstEntries, entry));
-            }
+        int batch = 0;
+        for (int left = batchOffsets.size(); left > 1; left -= left / 2) {
+            batch += stride + batchOffsets.getInt(batch + left / 2) <= position ? left / 2 : 0;
         }
-        return end();
+        return stride + batchOffsets.getInt(batch);
     }
 
-    private static long least(Ranges ranges) {
-        return ranges.count() == 0 ? 0 : ranges.first(0);
-    }
-
-    private static long greatest(Ranges ranges) {
-        return ranges.count() == 0 ? -1 : ranges.last(ranges.count() - 1);
-    }
-
-    /** Binary search for the last element that does not exceed the value. */
-    private static int lastAtMost(IntArrayList sorted, int value) {
-        int low = 0;
-        for (int high = sorted.size() - 1; low < high; ) {
-            int middle = (low + high + 1) >>> 1;
-            if (sorted.getInt(middle) <= value) {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
+    /** The first entry whose frame starts at or after that position, or else the number of entries. */
+    int entryFrom(long position) {
+        int entry = -1;
+        for (int left = entryCount + 1; left > 1; left -= left / 2) {
+            entry += stride + frameOffset(entry + left / 2) < position ? left / 2 : 0;
         }
-        return low;
+        return entry + 1;
     }
 
-    private void add(long topic, int client) {
-        if (entries == topics.length) {
-            topics = Arrays.copyOf(topics, 2 * entries);
-            clients = Arrays.copyOf(clients, 2 * entries);
+    int frameOffset(int entry) {
+        return entries.getInt(entry * ENTRY_BYTES + FRAME);
+    }
+
+    int batchOffset(int entry) {
+        return entries.getInt(entry * ENTRY_BYTES + BATCH);
+    }
+
+    /** Within its batch. */
+    int messagesBefore(int entry) {
+        return entries.getInt(entry * ENTRY_BYTES + MESSAGES_BEFORE);
+    }
+
+    boolean isTimeUncertain(int entry) {
+        return entries.getInt(entry * ENTRY_BYTES + IS_UNCERTAIN) != 0;
+    }
+
+    private UnsafeBuffer withRoom(UnsafeBuffer buffer, int neededBytes) {
+        if (neededBytes <= buffer.capacity()) {
+            return buffer;
         }
-        topics[entries] = topic;
-        clients[entries++] = client;
+        UnsafeBuffer larger = memory.allocate(Math.max(2 * neededBytes, bytes.capacity() / ENTRY_BYTES));
+        larger.putBytes(0, buffer, 0, buffer.capacity());
+        return larger;
     }
 }

@@ -9,7 +9,11 @@ import org.agrona.DirectBuffer;
 
 /** A feed's least-recently-used cache of {@link StrideIndex}es. It takes no memory until a filtered reader comes. */
 final class StrideIndexes {
-    private static final int CAPACITY = 8;
+    private static final int MIN_CAPACITY = 8;
+    /** Readers that have drifted apart would each index the stream for itself, so it keeps a stride for each reader, up to so many. */
+    private static final int MAX_CAPACITY = 64;
+
+    final FilteredReaders readers = new FilteredReaders();
 
     private final List<StrideIndex> indexes = new ArrayList<>();
     private final Memory memory;
@@ -36,6 +40,7 @@ final class StrideIndexes {
             }
             index.extendTo(end);
         }
+        index.mark(readers);
         return index;
     }
 
@@ -47,6 +52,7 @@ final class StrideIndexes {
             index.bytes.putBytes(known, bytes, known, bytes.capacity() - known);
             index.extendTo(stride + bytes.capacity());
         }
+        index.mark(readers);
         return index;
     }
 
@@ -61,7 +67,8 @@ final class StrideIndexes {
             StrideIndex index = indexes.get(i);
             chosen = chosen == null || index.stride() == stride || index.usedAt < chosen.usedAt ? index : chosen;
         }
-        if (chosen == null || (chosen.stride() != stride && indexes.size() < CAPACITY)) {
+        int capacity = Math.clamp(readers.numbers(), MIN_CAPACITY, MAX_CAPACITY);
+        if (chosen == null || (chosen.stride() != stride && indexes.size() < capacity)) {
             chosen = new StrideIndex(memory, geometry);
             indexes.add(chosen);
         }

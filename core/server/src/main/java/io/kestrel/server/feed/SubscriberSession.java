@@ -21,6 +21,7 @@ final class SubscriberSession {
     private static final Logger LOG = LoggerFactory.getLogger(SubscriberSession.class);
     static final int TURN_BYTES = 62_000;
     private static final int GATHER_BYTES = TURN_BYTES / 2;
+    private static final int MAX_GATHER_SPAN = 1 << 20;
 
     private static final int REPAIR_TURN_BYTES = 16 << 10;
     private static final long FREE_REPAIR_BYTES_PER_SECOND = 256 << 10;
@@ -68,7 +69,7 @@ final class SubscriberSession {
 
     private boolean isStandby;
 
-    /** As a standby or a relay has measured it; 0 for any other reader. */
+    /** As a standby, a relay or a filtered reader has measured it; 0 for any other reader. */
     private long leastRoundTripNs;
 
     private boolean flowing;
@@ -76,6 +77,8 @@ final class SubscriberSession {
     private boolean wasThrottled;
     private long nowNs;
     private long turnDueNs = Long.MIN_VALUE;
+    /** How much of the stream is likely to yield {@link #GATHER_BYTES}, by the last turn. */
+    private int gatherSpan = GATHER_BYTES;
     /** The turn whose round trip is being timed, if its position is not negative. */
     private long timedPosition = -1;
 
@@ -99,7 +102,12 @@ final class SubscriberSession {
     }
 
     long sent() {
-        return sendWindow.sent();
+        return sender.sent();
+    }
+
+    /** 0 unless it is long. */
+    long longRoundTripNs() {
+        return LongPath.isLong(leastRoundTripNs) ? leastRoundTripNs : 0;
     }
 
     boolean isFlowing() {
@@ -111,7 +119,7 @@ final class SubscriberSession {
     }
 
     boolean needsArchive() {
-        return flowing && sendWindow.sent() < feed.terms.floor();
+        return flowing && sent() < feed.terms.floor();
     }
 
     /** Whether this is a reader of shared memory, which has the session only to say that it is behind. */
@@ -135,13 +143,13 @@ final class SubscriberSession {
             return TrafficClass.CATCH_UP;
         }
         boolean trails =
-                sendWindow.sent() < feed.recentFrom() && !session.grant().keepsCopy();
+                sent() < feed.meter.recentFrom() && !session.grant().keepsCopy();
         return trails ? TrafficClass.BULK : nowNs < joinedNs ? TrafficClass.JOINING : TrafficClass.LIVE;
     }
 
     /** Whether it could use a turn, though nothing may come to say so. */
     boolean isWaiting(long commit) {
-        return flowing && !sender.isStuck() && (sendWindow.needsRepair() || sendWindow.sendable(commit) > 0);
+        return flowing && !sender.isStuck() && (sendWindow.needsRepair() || sender.maySend(commit));
     }
 
     void leaveQueues() {
@@ -160,7 +168,8 @@ final class SubscriberSession {
             isStandby = true;
             sender.markAsStandby();
         }
-        leastRoundTripNs = session.grant().keepsCopy() ? TimeUnit.MICROSECONDS.toNanos(demand.leastRoundTripUs()) : 0;
+        boolean mayBePaced = session.grant().keepsCopy() || demand.isFiltered() != 0;
+        leastRoundTripNs = mayBePaced ? TimeUnit.MICROSECONDS.toNanos(demand.leastRoundTripUs()) : 0;
         sendWindow.pace(leastRoundTripNs, atNs);
         // One loss on a long path can take a whole window. The round trip is only the reader's word, so it must still
         // earn that.
@@ -169,7 +178,6 @@ final class SubscriberSession {
             flowing = sender.startFlow(demand) && demand.received() >= 0;
             joinedNs = atNs + JOINING_NS;
             leaveQueues();
-            sendWindow.restartAt(Math.max(0, demand.received()));
         }
         if (demand.flow() == sender.flow()) {
             readPosition = demand.reportsPosition() != 0 ? demand.readPosition() : -1;
@@ -177,11 +185,7 @@ final class SubscriberSession {
             listing.onReport(flowing ? readPosition : -1, demand.relayAddress(), atNs);
         }
         if (demand.flow() == sender.flow() && flowing) {
-            long received = Math.max(sendWindow.acknowledged(), Math.min(demand.received(), sendWindow.sent()));
-            repairs.spend(sendWindow.acknowledged() - received);
-            sendWindow.onStatus(
-                    demand.received(), Math.min(demand.window(), feed.subscriberSessions.windowBytesFor(this)));
-            sender.onDemand(demand);
+            repairs.spend(-sender.onDemand(demand, feed.subscriberSessions.windowBytesFor(this)));
             if (timedPosition >= 0 && demand.received() > timedPosition) {
                 timedPosition = -1;
                 // A reader that is gathered for is slow to answer on purpose.
@@ -198,7 +202,7 @@ final class SubscriberSession {
             }
             if (hasGaps) {
                 feed.counters.increment(Counter.NAKS_RECEIVED);
-                sendWindow.onGaps(feed.wire, Integer.MAX_VALUE);
+                sender.onGaps();
                 // At once, unless the link is short of room: with thousands of readers, its turn may be a long way off.
                 if (!takesLink || !feed.link.isNarrow()) {
                     int bytes = repair(REPAIR_TURN_BYTES);
@@ -222,11 +226,16 @@ final class SubscriberSession {
         if (isGathering(commit)) {
             return repaired;
         }
-        long position = sendWindow.sent();
+        long position = sent();
+        long examined = sender.examined();
         long end = member == null ? commit : feed.multicast.unicastEnd(member, commit);
         int fresh = sender.advance(end, maxBytes - repaired);
-        if (fresh > 0) {
+        long covered = sender.examined() - examined;
+        if (covered > 0) {
             turnDueNs = atNs + gatherNs;
+            gatherSpan = Math.clamp(GATHER_BYTES * covered / Math.max(1, fresh), GATHER_BYTES, MAX_GATHER_SPAN);
+        }
+        if (fresh > 0) {
             freshBytes = Math.min(TURN_BYTES, freshBytes + fresh);
             if (timedPosition < 0 && takesLink) {
                 timedPosition = position;
@@ -245,16 +254,16 @@ final class SubscriberSession {
         } else if (sendWindow.needsRepair()) {
             dueCommit = TurnSchedule.AT_ONCE;
         } else if (isGathering(commit)) {
-            dueCommit = sendWindow.sent() + GATHER_BYTES;
+            dueCommit = sender.examined() + gatherSpan;
             dueNs = Math.min(dueNs, turnDueNs);
         } else {
-            dueCommit = sendWindow.dueAt(commit);
+            dueCommit = sender.dueAt(commit);
         }
         schedule.set(index, dueCommit, dueNs);
     }
 
     private boolean isGathering(long commit) {
-        return nowNs < turnDueNs && commit - sendWindow.sent() < GATHER_BYTES;
+        return nowNs < turnDueNs && commit - sender.examined() < gatherSpan;
     }
 
     /**
@@ -267,7 +276,7 @@ final class SubscriberSession {
 
     private int repair(int maxBytes) {
         // One loss on a long path would use up the budget that all other readers share.
-        boolean isPaced = LongPath.isLong(leastRoundTripNs);
+        boolean isPaced = LongPath.isLong(leastRoundTripNs) && session.grant().keepsCopy();
         int own = isStandby ? Integer.MAX_VALUE : repairs.available(nowNs);
         if (own == 0 && !wasThrottled) {
             wasThrottled = true;

@@ -97,13 +97,14 @@ final class SubscriberSessions implements Acceptor.Sessions {
         return readers * SPREAD_US_PER_READER;
     }
 
-    /** The most that this reader may have on its way. One that trails is held by a rate, and may be far away. */
+    /** The most that this reader may have on its way. One that trails is held by a rate, and may be far away. On a long path a share counts for each millisecond. */
     int windowBytesFor(SubscriberSession subscriberSession) {
         boolean inCrowd = readers > PROMPT_READERS
                 && !subscriberSession.session.grant().keepsCopy()
                 && !subscriberSession.needsArchive();
+        long shares = 1 + TimeUnit.NANOSECONDS.toMillis(subscriberSession.longRoundTripNs());
         return inCrowd && subscriberSession.trafficClass() != TrafficClass.BULK
-                ? Math.max(MIN_WINDOW_BYTES, CROWD_WINDOW_BYTES / readers)
+                ? (int) Math.min(Integer.MAX_VALUE, shares * Math.max(MIN_WINDOW_BYTES, CROWD_WINDOW_BYTES / readers))
                 : Integer.MAX_VALUE;
     }
 
@@ -210,7 +211,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
                 close(subscriberSession);
                 displaced = feed.feedGroup.keyToDisplace();
             } else {
-                feed.offerUnasked(subscriberSession);
+                feed.offers.offerUnasked(subscriberSession);
             }
         }
         feed.socket.flush();
@@ -246,7 +247,7 @@ final class SubscriberSessions implements Acceptor.Sessions {
             inTurn.get(i).index = i;
         }
         schedule.reset(inTurn.size());
-        subscriberSession.leaveQueues();
+        subscriberSession.sender.close();
         subscriberSession.listing.close();
         if (subscriberSession.member != null) {
             feed.multicast.remove(subscriberSession.member);

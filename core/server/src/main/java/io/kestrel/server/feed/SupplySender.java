@@ -1,10 +1,10 @@
 package io.kestrel.server.feed;
 
+import io.kestrel.transport.ReceiveWindow;
+import io.kestrel.transport.FilterTransfer;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
-import io.kestrel.log.Filter;
 import io.kestrel.server.replay.StrideCache;
-import io.kestrel.transport.Extracts;
 import io.kestrel.transport.Feeds;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.SendWindow;
@@ -14,7 +14,8 @@ import io.kestrel.transport.wire.DemandDecoder;
 
 /**
  * Puts the stream into one reader's datagrams: out of memory or the archive, and whole, filtered or lent. Its
- * {@link SubscriberSession} decides when, and how much.
+ * {@link SubscriberSession} decides when, and how much. The send window counts bytes sent, and all else goes by the stream's
+ * positions. This translates between the two, which differ only for a filtered reader.
  */
 final class SupplySender implements SendWindow.Source {
 
@@ -24,6 +25,8 @@ final class SupplySender implements SendWindow.Source {
     private final Feed feed;
     private final Session session;
     private final SendWindow sendWindow;
+    private final SentLedger ledger = new SentLedger();
+    private final ReaderFilter filter;
     private final boolean isPeer;
 
     private int flow;
@@ -35,10 +38,12 @@ final class SupplySender implements SendWindow.Source {
     private boolean isFiltered;
     /** Null until the reader has sent a filter that its key allows. */
     private ExtractSender extracts;
-    /** The present turn ends when {@link ExtractSender#sentBytes} reaches this. */
-    private long turnEndBytes;
+    /** A filtered reader of version 8 has room by positions, up to this one. */
+    private long roomEnd;
 
+    private long turnEnd;
     private long turnCommit;
+    private boolean isFromArchive;
     private boolean stuck;
     private long missingUntilNs = Long.MIN_VALUE;
     private long nowNs;
@@ -47,6 +52,7 @@ final class SupplySender implements SendWindow.Source {
         this.feed = feed;
         this.session = session;
         this.sendWindow = sendWindow;
+        this.filter = new ReaderFilter(feed, session);
         this.isPeer = session.grant().role() == Grant.Role.NODE;
         this.strides = feed.strides.ticket(session.grant());
     }
@@ -57,6 +63,26 @@ final class SupplySender implements SendWindow.Source {
 
     boolean sendsWholeStreamOf(long historyId) {
         return !isFiltered && history == historyId;
+    }
+
+    /** How far the stream has been sent. */
+    long sent() {
+        return ledger.positionOf(sendWindow.sent());
+    }
+
+    /** As {@link #sent}, or further if a filter has passed nothing since. */
+    long examined() {
+        return isFiltered && extracts != null ? Math.max(sent(), extracts.heldBackEnd()) : sent();
+    }
+
+    /** Whether the windows let anything out now. */
+    boolean maySend(long commit) {
+        return sendWindow.sendable(ledger.offsetOf(commit)) > 0;
+    }
+
+    /** As {@link SendWindow#dueAt}. */
+    long dueAt(long commit) {
+        return ledger.positionOf(sendWindow.dueAt(ledger.offsetOf(commit)));
     }
 
     void setTime(long atNs) {
@@ -74,17 +100,43 @@ final class SupplySender implements SendWindow.Source {
         history = demand.history();
         isFiltered = demand.isFiltered() != 0;
         stuck = false;
-        return isFiltered ? extracts != null : session.grant().mayReadEverything();
+        roomEnd = session.version() < FilterTransfer.SINCE_VERSION ? 0 : Long.MAX_VALUE;
+        ledger.restart();
+        sendWindow.restartAt(Math.max(0, demand.received()));
+        if (!isFiltered) {
+            return session.grant().mayReadEverything();
+        }
+        if (extracts != null) {
+            extracts.startFlow(flow);
+        } else if (demand.wantsOffer() != 0) {
+            filter.askIfIncomplete();
+        }
+        return extracts != null;
     }
 
-    /** After the window has taken a demand of the present flow. */
-    void onDemand(DemandDecoder demand) {
+    /** Takes a demand of the present flow, apart from its gaps. Returns how many more bytes it acknowledges of those that were sent. */
+    long onDemand(DemandDecoder demand, int maxWindowBytes) {
+        long received = ledger.offsetOf(demand.received());
+        long news = Math.max(0, Math.min(received, sendWindow.sent()) - sendWindow.acknowledged());
+        roomEnd = Math.max(roomEnd, demand.received() + demand.window());
+        sendWindow.onStatus(received, Math.min(demand.window(), maxWindowBytes));
+        ledger.forgetBefore(sendWindow.acknowledged());
         borrows = demand.borrows() != 0 && !isFiltered;
-        strides.onReceived(sendWindow.acknowledged());
+        strides.onReceived(ledger.positionOf(sendWindow.acknowledged()));
+        return news;
+    }
+
+    /** Takes the gaps that are next in the wire. */
+    void onGaps() {
+        for (Wire wire = feed.wire; wire.restBytes() >= ReceiveWindow.GAP_BYTES; wire.skip(ReceiveWindow.GAP_BYTES)) {
+            long from = wire.in().getLong(wire.restOffset());
+            long to = wire.in().getLong(wire.restOffset() + Long.BYTES);
+            sendWindow.onGap(ledger.offsetOf(from), ledger.offsetAfter(to));
+        }
     }
 
     void keepStride(long atNs) {
-        strides.keep(sendWindow.sent(), atNs);
+        strides.keep(sent(), atNs);
     }
 
     void releaseStrides() {
@@ -93,8 +145,16 @@ final class SupplySender implements SendWindow.Source {
 
     /** Sends one turn's new bytes from before {@code end}, and returns how many went. */
     int advance(long end, int maxBytes) {
-        int turnBytes = Math.min(maxBytes, feed.isBusy() ? LONG_TURN_BYTES : SubscriberSession.TURN_BYTES);
-        return isFiltered ? advanceFiltered(end, turnBytes) : sendWindow.advance(end, turnBytes, this);
+        int turnBytes = Math.min(maxBytes, feed.meter.isBusy() ? LONG_TURN_BYTES : SubscriberSession.TURN_BYTES);
+        if (!isFiltered) {
+            return sendWindow.advance(end, turnBytes, this);
+        }
+        // However little a filter passes, a turn looks through no more than a stride's length.
+        turnCommit = end;
+        turnEnd = Math.min(Math.min(end, roomEnd), sent() + feed.reader.geometry().strideBytes());
+        // The headers of runs can make an extract longer than its range.
+        long available = ledger.offsetOf(end) + session.datagramBytes();
+        return turnEnd > sent() && !ledger.isFull() ? sendWindow.advance(available, turnBytes, this) : 0;
     }
 
     boolean isStuck() {
@@ -105,14 +165,18 @@ final class SupplySender implements SendWindow.Source {
         return stuck && nowNs < missingUntilNs;
     }
 
-    /** Takes the open datagram, and returns false if it is malformed or asks for more than the key allows. A session keeps its first filter. */
+    /** As {@link ReaderFilter#onPart}. */
     boolean onFilter() {
-        if (extracts == null) {
-            Filter filter = Extracts.readFilter(feed.wire);
-            boolean isAllowed = filter != null && session.grant().readable().covers(filter);
-            extracts = isAllowed ? new ExtractSender(feed, session, filter) : null;
+        boolean isUnderstood = filter.onPart();
+        if (extracts == null && filter.reader() != ReaderFilter.NONE) {
+            extracts = new ExtractSender(feed, session, ledger, filter.reader());
         }
-        return extracts != null;
+        return isUnderstood;
+    }
+
+    void close() {
+        releaseStrides();
+        filter.close();
     }
 
     @Override
@@ -162,66 +226,69 @@ final class SupplySender implements SendWindow.Source {
         return end <= feed.terms.commit() && !feed.subscriberSessions.isRevoked(session.grant());
     }
 
-    /** A filtered reader's turn is measured in what its datagrams hold, which this returns, and not in how much of the stream they cover. */
-    private int advanceFiltered(long commit, int turnBytes) {
-        long before = extracts.sentBytes();
-        turnCommit = commit;
-        turnEndBytes = before + turnBytes;
-        sendWindow.advance(commit, feed.reader.geometry().strideBytes(), this);
-        return (int) (extracts.sentBytes() - before);
-    }
-
-    private int sendFiltered(long position, int maxBytes) {
+    /** Returns how many bytes of the send window it has covered, from that offset on. A repair stays within one earlier datagram. */
+    private int sendFiltered(long offset, int maxBytes) {
+        boolean isRepair = offset < sendWindow.sent();
+        long repairEnd = Math.min(offset + maxBytes, ledger.datagramEnd(offset));
+        long position = ledger.positionOf(offset);
+        long end = isRepair ? ledger.positionOf(repairEnd) : turnEnd;
         // As for any reader, the revocation is looked up after the commit position was read, and the history after the
         // copy.
-        if (!mayHave(position + maxBytes)) {
+        StrideIndex index = (isRepair || position < end) && mayHave(end) ? indexOf(position) : null;
+        if (index == null || history != feed.terms.historyId()) {
             return 0;
         }
-        StrideIndex index = position < feed.terms.floor() ? null : feed.indexes.fromMemory(position);
-        if (history != feed.terms.historyId()) {
+        // The index ends before a batch that is damaged.
+        stuck = index.end() <= position || (isRepair && index.end() < end);
+        if (stuck) {
             return 0;
         }
-        return index == null ? replay(position, maxBytes) : extract(index, position, maxBytes, false);
+        extracts.readFrom(index, isFromArchive, maxBytes);
+        int bytes = (int) (repairEnd - offset);
+        if (isRepair) {
+            extracts.repair(position, end);
+        } else {
+            end = Math.min(end, index.end());
+            bytes = extracts.send(offset, end, maxBytes, end == turnCommit, nowNs);
+        }
+        feed.counters.add(Counter.REPLAY_BYTES_SENT, isFromArchive ? bytes : 0);
+        return bytes;
     }
 
-    private int extract(StrideIndex index, long position, int maxBytes, boolean isFromArchive) {
-        // The index ends before a batch that is damaged.
-        stuck = index.end() <= position;
-        boolean isRepair = position < sendWindow.sent();
-        int budgetBytes = isRepair ? maxBytes : (int) (turnEndBytes - extracts.sentBytes());
-        if (stuck || budgetBytes <= 0) {
-            return 0;
+    /** Null if that position's stride is not at hand. */
+    private StrideIndex indexOf(long position) {
+        StrideIndex index = position < feed.terms.floor() ? null : feed.indexes.fromMemory(position);
+        isFromArchive = index == null;
+        StrideCache.Slot slot = isFromArchive && history == feed.terms.historyId() ? archived(position, false) : null;
+        return slot == null ? index : feed.indexes.fromArchive(feed.reader.geometry().strideStart(position), slot.bytes);
+    }
+
+    /** That position's stride from the archive; null if it is not at hand. */
+    private StrideCache.Slot archived(long position, boolean lends) {
+        if (position < feed.oldestFor(session)) {
+            return null;
         }
-        long end = Math.min(position + maxBytes, index.end());
-        if (sendWindow.resistsRepair()) {
-            extracts.suspectNarrowPath(nowNs);
+        long stride = feed.reader.geometry().strideStart(position);
+        StrideCache.Slot slot = strides.get(stride, position < feed.reader.oldest(), lends, nowNs);
+        if (slot == null) {
+            return null;
         }
-        extracts.label(flow, isFromArchive);
-        return extracts.send(index, position, end, budgetBytes, !isRepair && end == turnCommit, nowNs);
+        stuck = slot.hasFailed();
+        missingUntilNs = slot.isMissing() ? nowNs + Feeds.MISSING_LASTS_NS : Long.MIN_VALUE;
+        return stuck ? null : slot;
     }
 
     /** Sends as much of one stride as is wanted, in many datagrams or as one loan. */
     private int replay(long position, int wanted) {
-        if (position < feed.oldestFor(session)) {
-            return 0;
-        }
-        long stride = feed.reader.geometry().strideStart(position);
-        boolean isCold = position < feed.reader.oldest();
-        boolean lends = borrows && !isCold && feed.strides.canLend();
-        StrideCache.Slot slot = strides.get(stride, isCold, lends, nowNs);
+        boolean lends = borrows && position >= feed.reader.oldest() && feed.strides.canLend();
+        StrideCache.Slot slot = archived(position, lends);
         if (slot == null) {
             return 0;
         }
-        stuck = slot.hasFailed();
-        missingUntilNs = slot.isMissing() ? nowNs + Feeds.MISSING_LASTS_NS : Long.MIN_VALUE;
-        if (stuck) {
-            return 0;
-        }
+        long stride = feed.reader.geometry().strideStart(position);
         int offset = (int) (position - stride);
         int end = Math.min(offset + wanted, slot.bytes.capacity());
-        if (isFiltered) {
-            end = offset + extract(feed.indexes.fromArchive(stride, slot.bytes), position, wanted, true);
-        } else if (lends) {
+        if (lends) {
             lend(slot, position, end - offset);
         } else {
             supply(slot, stride, offset, end);

@@ -92,7 +92,7 @@ public final class StatusService {
                         inquiry.role(),
                         inquiry.firstClient(),
                         inquiry.lastClient(),
-                        new ReadLimit(inquiry.firstTopic(), inquiry.endTopic(), inquiry.hasOwnClients() != 0),
+                        ReadLimit.decode(inquiry.firstTopic(), inquiry.endTopic(), inquiry.readFlags()),
                         WriteLimit.decode(
                                 inquiry.isWriteLimited(), inquiry.firstWriteTopic(), inquiry.lastWriteTopic()))
                 : null;

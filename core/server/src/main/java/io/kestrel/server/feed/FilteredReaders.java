@@ -1,0 +1,65 @@
+package io.kestrel.server.feed;
+
+import io.kestrel.log.Filter;
+import io.kestrel.log.FilterTable;
+import io.kestrel.log.Frame;
+import io.kestrel.log.Topic;
+import io.kestrel.transport.Grant;
+import java.util.BitSet;
+import org.agrona.DirectBuffer;
+
+/** Numbers a feed's filtered readers, and says which of them want a frame. Their keys must allow their filters. */
+final class FilteredReaders {
+    /** In the table of events, an event of time has this topic, and a gateway's has its client ID alone. */
+    private static final long TIME = 0;
+
+    private final FilterTable messages = new FilterTable();
+    private final FilterTable events = new FilterTable();
+    private final BitSet numbers = new BitSet();
+    private FilterTable matchedIn = messages;
+    private long joins;
+
+    /** Returns the reader's number. */
+    int add(Filter filter, Grant grant) {
+        int reader = numbers.nextClearBit(0);
+        numbers.set(reader);
+        joins++;
+        Filter readable = grant.readable();
+        Filter wantedEvents = readable.passesAllMessages()
+                ? readable
+                : Filter.topic(TIME).or(Filter.NONE.topics(), readable.clients());
+        messages.add(reader, filter);
+        events.add(reader, filter.passesEvents() ? wantedEvents : Filter.NONE);
+        return reader;
+    }
+
+    void remove(int reader) {
+        numbers.clear(reader);
+        messages.remove(reader);
+        events.remove(reader);
+    }
+
+    /** How many readers have ever been added. */
+    long joins() {
+        return joins;
+    }
+
+    /** Every reader's number is less than this. */
+    int numbers() {
+        return numbers.length();
+    }
+
+    /** As {@link FilterTable#match}, for the message or event at that offset. */
+    int match(DirectBuffer buffer, int frame) {
+        int type = Frame.typeOf(buffer.getInt(frame));
+        long topic = type == Frame.TOPIC_MESSAGE
+                ? buffer.getLong(frame + Frame.HEADER_BYTES)
+                : type == Frame.TIME_EVENT ? TIME : Topic.NONE;
+        matchedIn = Frame.isMessage(type) ? messages : events;
+        return matchedIn.match(Frame.client(buffer, frame), topic);
+    }
+
+    int matched(int index) {
+        return matchedIn.matched(index);
+    }
+}
