@@ -20,6 +20,8 @@ import org.agrona.concurrent.NanoClock;
  */
 final class BatchReader {
     private static final int POLL_BYTES = 256 << 10;
+    /** A batch of a filtered stream counts for so much, however far on it lies. */
+    private static final int EXTRACT_BYTES = 256;
     /** A poll begins no further batch after this long, so that a slow handler stays in touch with its source. */
     private static final long POLL_NS = TimeUnit.SECONDS.toNanos(1);
     /** A node that is not current but still moves is given this long, as all its readers would otherwise cross the network for a hiccup. */
@@ -144,7 +146,7 @@ final class BatchReader {
         int work = upstream.poll(start + ring.capacity(), nowNs);
         ExtractReceiver extracts = upstream.extracts();
         while (chain.position() < (extracts == null ? upstream.received() : extracts.wholeEnd())
-                && mayGoOnFrom(start)) {
+                && mayGoOnFrom(extracts == null ? start : chain.position() - (long) work * EXTRACT_BYTES)) {
             long at = chain.position();
             if (cursor.isLive() && upstream.cameFromArchive(at)) {
                 cursor.fallBehind(handler);

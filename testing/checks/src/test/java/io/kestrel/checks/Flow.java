@@ -66,6 +66,17 @@ final class Flow implements Publisher.Listener {
             connection.close();
         }
 
+        /** For a test that makes its own offers, and checks them by what is read. */
+        Publisher publisher(int client) {
+            return connection.publisher(client, new Publisher.Listener() {
+                @Override
+                public void onSequenced(long seq, long position, boolean duplicate) {}
+
+                @Override
+                public void onFailed(long seq, Failure failure) {}
+            });
+        }
+
         /** It sends as fast as it is allowed to. */
         Flow runaway(int client, int payloadBytes) {
             return steady(client, payloadBytes, 0);

@@ -13,7 +13,6 @@ import io.kestrel.sim.world.Mark;
 import io.kestrel.sim.world.RandomStream;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
-import io.kestrel.transport.ReadLimit;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,11 +33,11 @@ final class Reader extends Actor {
         Key key = venue.key(Grant.Role.SUBSCRIBE, 0, 0);
         Filter filter = options.filter();
         if (!filter.passesEvents()
-                && filter.topics().count() == 1
+                && filter.topics().count() > 0
                 && filter.clients().count() == 0) {
-            ReadLimit limit =
-                    new ReadLimit(filter.topics().first(0), filter.topics().last(0) + 1, false);
-            key = venue.nodeKey.issue(new Grant(key.grant().keyId(), Grant.Role.SUBSCRIBE, 0, 0, limit));
+            boolean isWider = filter.topics().count() > 1 && key.grant().keyId() % 2 == 0;
+            Filter readable = isWider ? filter.orTopic(0) : filter;
+            key = LimitedReader.keyFor(venue, key.grant().keyId(), readable.topics());
         }
         this.subscriber = new Subscriber(program.host(), network(), venue.cluster, key, from, options);
     }
@@ -79,6 +78,8 @@ final class Reader extends Actor {
                         Filter.client(random.nextInt(6)),
                         byTopic.orTopics(2, 4).orClient(0),
                         Filter.NONE));
+        RandomStream sets = venue.world.stream("set of a reader");
+        filter = !filter.passesAllMessages() && sets.chance(0.5) ? LimitedReader.anySet(sets) : filter;
         return random.chance(0.5) ? filter.withEvents() : filter;
     }
 

@@ -143,7 +143,7 @@ final class Strikes {
                         SPOIL_FILE -> storage.strike(kind, member);
                 case RELAPSE -> relapse(member);
                 case AMBUSH -> ambush(member);
-                case INTRUDE -> faults.undoAfter(2 * duration(), Intruder.start(venue, venue.anyHost(random))::kill);
+                case INTRUDE -> intrude(2 * duration(), venue.anyHost(random));
                 case KILL_RELAY -> anyOf(List.of(venue.relays), Program::kill);
                 case RESTART_GATEWAY -> crowd.restartGateway();
                 case PAUSE_GATEWAY -> anyOf(venue.gateways, gateway -> faults.pause(gateway.program, duration()));
@@ -195,8 +195,13 @@ final class Strikes {
             });
         }
 
-        /** Half the time an election with a frozen candidate comes first, so that the node has a contested vote to forget. */
-        private void relapse(Member member) {
+        private void intrude(long durationNs, Machine host) {
+        faults.undoAfter(durationNs, Intruder.start(venue, host)::kill);
+        faults.undoAfter(4 * durationNs, LimitedReader.start(venue, host)::kill);
+    }
+
+/** Half the time an election with a frozen candidate comes first, so that the node has a contested vote to forget. */
+    private void relapse(Member member) {
             if (!relapses.reserve()) {
                 return;
             }

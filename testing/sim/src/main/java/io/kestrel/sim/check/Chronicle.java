@@ -1,5 +1,6 @@
 package io.kestrel.sim.check;
 
+import java.util.HashMap;
 import io.kestrel.log.Frame;
 import io.kestrel.log.MemberList;
 import io.kestrel.sim.world.Folder;
@@ -34,6 +35,7 @@ public final class Chronicle {
     private final List<StoredBatch> batches = new ArrayList<>();
     private final List<Entry> entries = new ArrayList<>();
     private final Int2ObjectHashMap<List<Entry>> byClient = new Int2ObjectHashMap<>();
+    private final Map<Long, Long> revocations = new HashMap<>();
     private final Events events = new Events();
     private final ShutOuts shutOuts = new ShutOuts();
     private final Fences fences = new Fences(this);
@@ -61,6 +63,11 @@ public final class Chronicle {
 
     public Events events() {
         return events;
+    }
+
+    /** The position of that key's first revocation, or else the greatest number. */
+    public long revokedAt(long keyId) {
+        return revocations.getOrDefault(keyId, Long.MAX_VALUE);
     }
 
     /** The last batch's timestamp. */
@@ -311,6 +318,9 @@ public final class Chronicle {
                         frame.payload()));
             } else {
                 fences.onRecord(frame);
+            }
+            if (frame.type() == Frame.REVOCATION) {
+                revocations.putIfAbsent(frame.seq(), frame.position());
             }
             if (frame.type() == Frame.MEMBERS) {
                 onMembers(MemberList.read(new UnsafeBuffer(frame.payload()), 0, frame.payload().length), batch);
