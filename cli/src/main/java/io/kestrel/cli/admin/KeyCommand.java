@@ -1,6 +1,5 @@
 package io.kestrel.cli.admin;
 
-import io.kestrel.log.Ranges;
 import io.kestrel.cli.cluster.ClientOptions;
 import io.kestrel.cli.cluster.ClusterOption;
 import io.kestrel.cli.cluster.KeyRegister;
@@ -16,6 +15,7 @@ import io.kestrel.client.os.KeyFile;
 import io.kestrel.client.status.AdminChange;
 import io.kestrel.client.status.AdminClient;
 import io.kestrel.log.Filter;
+import io.kestrel.log.Ranges;
 import io.kestrel.log.os.FileKind;
 import io.kestrel.server.relay.Relay;
 import io.kestrel.soupbintcp.Users;

@@ -107,7 +107,8 @@ public final class SubCommand implements Runnable {
     @Option(
             names = "--topic",
             paramLabel = "N[-N][,...]",
-            description = "Read only the messages with those topics, and those of any --client. Repeatable, up to 10,000 topics or ranges.")
+            description =
+                    "Read only the messages with those topics, and those of any --client. Repeatable, up to 10,000 topics or ranges.")
     List<String> topics = new ArrayList<>();
 
     @Option(
@@ -202,7 +203,9 @@ public final class SubCommand implements Runnable {
 
     private Filter filter() {
         Filter filter = (clients.isEmpty() && topics.isEmpty() ? Filter.ALL : Filter.NONE)
-                .or(NumberRange.setOf(topics, NumberRange::ofTopics), NumberRange.setOf(clients, NumberRange::ofClients));
+                .or(
+                        NumberRange.setOf(topics, NumberRange::ofTopics),
+                        NumberRange.setOf(clients, NumberRange::ofClients));
         return events ? filter.withEvents() : filter;
     }
 

@@ -1,14 +1,14 @@
 package io.kestrel.cli.process;
 
-import java.util.stream.LongStream;
-import java.util.function.Function;
-import java.util.Arrays;
-import java.util.List;
 import io.kestrel.log.Filter;
 import io.kestrel.log.Ranges;
 import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 
 /** A flag's value such as {@code 12} or {@code 100-199}. Both ends are included. */
 public record NumberRange(long first, long last) {

@@ -144,9 +144,11 @@ final class BatchReader {
         upstream.setReadPosition(start);
         upstream.setAwaitsLevel(!cursor.isLive());
         int work = upstream.poll(start + ring.capacity(), nowNs);
+        int datagrams = work;
         ExtractReceiver extracts = upstream.extracts();
         while (chain.position() < (extracts == null ? upstream.received() : extracts.wholeEnd())
-                && mayGoOnFrom(extracts == null ? start : chain.position() - (long) work * EXTRACT_BYTES)) {
+                && mayGoOnFrom(
+                        extracts == null ? start : chain.position() - (long) (work - datagrams) * EXTRACT_BYTES)) {
             long at = chain.position();
             if (cursor.isLive() && upstream.cameFromArchive(at)) {
                 cursor.fallBehind(handler);
@@ -233,8 +235,8 @@ final class BatchReader {
 
     private void skipLeftOut(Handler handler, Upstream upstream) {
         long at = chain.position();
-        long next = upstream.extracts().nextBatch(sources.ring, at);
-        long messages = upstream.extracts().messagesBefore(sources.ring, next);
+        long next = upstream.extracts().nextBatch(at);
+        long messages = upstream.extracts().messagesBefore(next);
         if (next > at) {
             if (cursor.isLive() && upstream.cameFromArchive(at)) {
                 cursor.fallBehind(handler);

@@ -1,10 +1,10 @@
 package io.kestrel.log;
 
-import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** An immutable set of numbers from 0 up, such as topics or client IDs, kept as sorted ranges. */
 public final class Ranges {

@@ -38,7 +38,10 @@ final class CopyPublisher implements AutoCloseable {
         timeRequester.publisher.requestTime(wantsTime ? timerNs : Publisher.NO_TIME);
         int work = 0;
         if (outputs.isLocated()) {
-            long end = outputGate.admit(matcher.computed.tail(), outputs.position(), outputs.lagBytes());
+            // After a pause, one poll of the inputs can cover megabytes of which the other reader has yet to hear.
+            long aheadBytes = timeRequester == twin && inputs.isLocated() ? inputs.position() - outputs.position() : 0;
+            long lagBytes = Math.max(outputs.lagBytes(), aheadBytes);
+            long end = outputGate.admit(matcher.computed.tail(), outputs.position(), lagBytes);
             work += matcher.offer(twin.publisher, end);
         }
         return work + twin.poll() + (timeRequester == twin ? 0 : timeRequester.poll());

@@ -43,7 +43,6 @@ class FarFilteredReaderTest {
     private final class FarReader {
         final Filter filter;
         final List<Long> read = new ArrayList<>();
-        final Subscriber subscriber;
         long receivedBytes;
         long worstAgeNs;
 
@@ -60,12 +59,10 @@ class FarFilteredReaderTest {
             }
             rig.tap(datagram -> receivedBytes +=
                     Address.ip(datagram.to()) == Address.ip(far.address(0)) ? datagram.bytes().length : 0);
-            subscriber = Rig.subscribe(
-                    far.start("reader"), rig.cluster, key, From.START, Subscriber.Options.DEFAULTS, message -> {
-                        read.add(message.seq());
-                        worstAgeNs =
-                                Math.max(worstAgeNs, rig.world.nowNs() - offeredNs.getLong((int) message.seq() - 1));
-                    });
+            Rig.subscribe(far.start("reader"), rig.cluster, key, From.START, Subscriber.Options.DEFAULTS, message -> {
+                read.add(message.seq());
+                worstAgeNs = Math.max(worstAgeNs, rig.world.nowNs() - offeredNs.getLong((int) message.seq() - 1));
+            });
         }
 
         List<Long> wanted() {
@@ -88,7 +85,7 @@ class FarFilteredReaderTest {
 
         for (FarReader reader : all) {
             assertThat(reader.read).hasSizeGreaterThan(1500).isEqualTo(reader.wanted());
-            assertThat(reader.receivedBytes).isLessThan(reader.read.size() * FRAME_BYTES * 5L / 4);
+            assertThat(reader.receivedBytes).isLessThan(5L * reader.read.size() * FRAME_BYTES / 4);
         }
         assertThat(clean).allSatisfy(reader -> assertThat(reader.worstAgeNs).isLessThan(ROUND_TRIP_NS));
         assertThat(lossy.worstAgeNs).isLessThan(4 * ROUND_TRIP_NS);
@@ -100,8 +97,7 @@ class FarFilteredReaderTest {
         while (rig.world.nowNs() - startNs < durationNs) {
             while (offeredNs.size() * GAP_NS <= rig.world.nowNs() - startNs) {
                 long seq = offeredNs.size() + 1L;
-                if (publisher.offer(seq, topicOf(seq), payload, 0, payload.capacity())
-                        != Publisher.Offer.ACCEPTED) {
+                if (publisher.offer(seq, topicOf(seq), payload, 0, payload.capacity()) != Publisher.Offer.ACCEPTED) {
                     break;
                 }
                 offeredNs.addLong(rig.world.nowNs());

@@ -51,7 +51,9 @@ final class LimitedReader extends Actor {
                 ? venue.cluster.memberFeeds()
                 : venue.cluster.relays();
         this.upstream = new Upstream(program.host(), network(), venue.cluster.settings(), used, feeds, false);
-        this.ring = new Ring(program.host().memory().allocate(venue.cluster.settings().geometry().strideBytes()));
+        this.ring = new Ring(program.host()
+                .memory()
+                .allocate(venue.cluster.settings().geometry().strideBytes()));
         this.position = venue.cluster.settings().geometry().segmentStart(Math.max(0, venue.chronicle.end() - 1));
         upstream.askOnlyFor(asked.withEvents());
         upstream.follow(ring, position, program.host().clock().nanoTime());
@@ -85,8 +87,7 @@ final class LimitedReader extends Actor {
         if (cheats && upstream.received() > position) {
             throw new Violation("%s was served though it asked for more than its key allows", program);
         }
-        while ((position = extracts.nextBatch(ring, position)) < extracts.wholeEnd()
-                && extracts.hasBatchAt(ring, position)) {
+        while ((position = extracts.nextBatch(position)) < extracts.wholeEnd() && extracts.hasBatchAt(ring, position)) {
             check(batch.wrap(ring.buffer(), ring.offset(position)));
             position = batch.end();
         }
@@ -101,7 +102,8 @@ final class LimitedReader extends Actor {
         while (sent.nextFrame()) {
             boolean isOwn = sent.isMessage() && allowed.passes(sent.client(), sent.topic());
             if (!isOwn && sent.type() != Frame.SKIPPED && sent.type() != Frame.TIME_EVENT) {
-                throw new Violation("%s was sent the frame at %d, outside its key's set", program, sent.framePosition());
+                throw new Violation(
+                        "%s was sent the frame at %d, outside its key's set", program, sent.framePosition());
             }
         }
         world.mark(Mark.LIMITED_KEY_SERVED);

@@ -196,12 +196,12 @@ final class Strikes {
         }
 
         private void intrude(long durationNs, Machine host) {
-        faults.undoAfter(durationNs, Intruder.start(venue, host)::kill);
-        faults.undoAfter(4 * durationNs, LimitedReader.start(venue, host)::kill);
-    }
+            faults.undoAfter(durationNs, Intruder.start(venue, host)::kill);
+            faults.undoAfter(4 * durationNs, LimitedReader.start(venue, host)::kill);
+        }
 
-/** Half the time an election with a frozen candidate comes first, so that the node has a contested vote to forget. */
-    private void relapse(Member member) {
+        /** Half the time an election with a frozen candidate comes first, so that the node has a contested vote to forget. */
+        private void relapse(Member member) {
             if (!relapses.reserve()) {
                 return;
             }

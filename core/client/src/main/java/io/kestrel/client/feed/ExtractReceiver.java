@@ -66,8 +66,10 @@ public final class ExtractReceiver {
     }
 
     /** How many messages the stream has before the position that {@link #nextBatch} has just returned. */
-    public long messagesBefore(Ring ring, long position) {
-        return position >= wholeEnd ? messagesBeforeWholeEnd : headerAt(position).messagesBefore();
+    public long messagesBefore(long position) {
+        return position >= wholeEnd
+                ? messagesBeforeWholeEnd
+                : headerAt(position).messagesBefore();
     }
 
     /**
@@ -75,7 +77,7 @@ public final class ExtractReceiver {
      * ring, in place of the last. Each goes to the ring's start, which thus stays in the processor's cache.
      */
     public boolean hasBatchAt(Ring ring, long position) {
-        if (nextBatch(ring, position) != position) {
+        if (nextBatch(position) != position) {
             return false;
         }
         int length = Math.clamp(headerAt(position).length(), Batch.HEADER_BYTES, ring.capacity());
@@ -88,7 +90,7 @@ public final class ExtractReceiver {
     }
 
     /** The start of the first batch that was sent from that position on, or {@link #wholeEnd}. All before that position is forgotten. */
-    public long nextBatch(Ring ring, long position) {
+    public long nextBatch(long position) {
         while (readAt < writeAt && endOf(readAt) <= position) {
             readAt = after(readAt);
         }

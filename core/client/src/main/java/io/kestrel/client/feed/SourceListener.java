@@ -1,6 +1,5 @@
 package io.kestrel.client.feed;
 
-import io.kestrel.transport.wire.FilterWantedDecoder;
 import io.kestrel.log.History;
 import io.kestrel.log.Place;
 import io.kestrel.log.StreamId;
@@ -13,6 +12,7 @@ import io.kestrel.transport.Session;
 import io.kestrel.transport.Socket;
 import io.kestrel.transport.Wire;
 import io.kestrel.transport.wire.ExtractDecoder;
+import io.kestrel.transport.wire.FilterWantedDecoder;
 import io.kestrel.transport.wire.FoundDecoder;
 import io.kestrel.transport.wire.GroupInvitationDecoder;
 import io.kestrel.transport.wire.LoanDecoder;
@@ -30,6 +30,9 @@ import org.agrona.concurrent.NanoClock;
 final class SourceListener implements Socket.Listener {
     /** More than the unasked offers that a feed sends before it forgets a silent reader. */
     private static final int MAX_DATAGRAMS_PER_POLL = 256;
+
+    /** About what a socket holds. */
+    private static final int MAX_EXTRACTS_PER_POLL = 4096;
 
     private final RandomGenerator random;
     private final int segmentBytes;
@@ -83,11 +86,17 @@ final class SourceListener implements Socket.Listener {
     int receive(long atNs) {
         nowNs = atNs;
         int datagrams = 0;
-        // Unasked offers pile up between rare polls, and only the last is a fresh proof.
+        // Unasked offers pile up between rare polls, and only the last is a fresh proof. Extracts pile up too, and a
+        // few
+        // can cover so much that the reader would seem level while seconds of the stream lay in its socket.
+        int taken;
         do {
             hasReadUnaskedOffer = false;
-            datagrams += socket.receive(this);
-        } while (hasReadUnaskedOffer && datagrams < MAX_DATAGRAMS_PER_POLL);
+            taken = socket.receive(this);
+            datagrams += taken;
+        } while (flow.extracts == null
+                ? hasReadUnaskedOffer && datagrams < MAX_DATAGRAMS_PER_POLL
+                : taken > 0 && datagrams < MAX_EXTRACTS_PER_POLL);
         datagrams += multicast.poll(atNs);
         flow.recordSupplies();
         socketEmptyNs = datagrams == 0 ? atNs : socketEmptyNs;

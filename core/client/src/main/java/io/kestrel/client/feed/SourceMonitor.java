@@ -140,9 +140,7 @@ final class SourceMonitor {
     private void review() {
         updateSources();
         FeedSource left = sourceSelector.active();
-        boolean isOwed = !flow.isOn()
-                ? seekRequest.isOn()
-                : left.holds(flow.window.received()) && flow.roomBytes() > 0;
+        boolean isOwed = !flow.isOn() ? seekRequest.isOn() : left.holds(flow.window.received()) && flow.roomBytes() > 0;
         if (stallDetector.isStalled(
                 isOwed && judge().fitness() != FeedSource.Fitness.SILENT, flow.window.received(), nowNs)) {
             left.onStalled(nowNs);

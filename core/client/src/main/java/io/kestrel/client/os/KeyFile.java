@@ -1,8 +1,8 @@
 package io.kestrel.client.os;
 
-import io.kestrel.log.Ranges;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.client.KestrelException;
+import io.kestrel.log.Ranges;
 import io.kestrel.transport.Grant;
 import io.kestrel.transport.Key;
 import io.kestrel.transport.ReadLimit;
@@ -108,7 +108,9 @@ public final class KeyFile {
 
     private static String format(ReadLimit limit) {
         String topics = "first_topic = " + limit.firstTopic() + "\nlast_topic = " + (limit.endTopic() - 1) + "\n";
-        return (limit.hasDigest() ? "topics = \"" + limit.topics() + "\"\n" : limit.topics().count() == 0 ? "" : topics)
+        return (limit.hasDigest()
+                        ? "topics = \"" + limit.topics() + "\"\n"
+                        : limit.topics().count() == 0 ? "" : topics)
                 + (limit.hasOwnClients() ? "reads_own_clients = true\n" : "");
     }
 

@@ -195,7 +195,8 @@ final class ExtractSender {
         }
         extract.length((int) (end - sentEnd));
         if (freeBytes <= Feeds.RUN_HEADER_BYTES) {
-            // The kernel takes datagrams as one message only while their sizes are equal. Its tag will follow these zeros.
+            // The kernel takes datagrams as one message only while their sizes are equal. Its tag will follow these
+            // zeros.
             wire.out().putLong(extend(freeBytes), 0);
         }
         session.send(wire, feed.socket);

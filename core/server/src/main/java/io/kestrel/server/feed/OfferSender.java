@@ -74,9 +74,7 @@ final class OfferSender {
      * live, though it has been sent everything, is told at each sweep where the stream ends.
      */
     void offerUnasked(SubscriberSession reader) {
-        if (reader.awaitsLevel
-                && reader.isFlowing()
-                && reader.sent() >= terms.commit()) {
+        if (reader.awaitsLevel && reader.isFlowing() && reader.sent() >= terms.commit()) {
             long silentNs = bootClock.nanoTime() - reader.askedBootNs;
             if (silentNs > Math.min(Feed.SWEEP_NS, behindAfterNs / 4) && silentNs < Feeds.SESSION_TIMEOUT_NS) {
                 sendOffer(reader, reader.askedNs, silentNs);
@@ -117,7 +115,9 @@ final class OfferSender {
                 .streamId(terms.streamId())
                 .flow(reader.sender.flow())
                 .spreadUs(
-                        echoAgeNs > 0 ? (int) -TimeUnit.NANOSECONDS.toMicros(echoAgeNs) : feed.subscriberSessions.spreadUs())
+                        echoAgeNs > 0
+                                ? (int) -TimeUnit.NANOSECONDS.toMicros(echoAgeNs)
+                                : feed.subscriberSessions.spreadUs())
                 .flags((byte) flags)
                 .knownCommit(knownCommit)
                 .timeNs(timeNs)

@@ -13,7 +13,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * filtered reader wants. The stream is thus copied, verified and walked once for all of a feed's readers, and each pays only for its own.
  */
 final class StrideIndex {
-    // An entry: its frame's offset, and its batch's; how many messages precede it in its batch; whether its timestamp is uncertain.
+    // An entry: its frame's offset, and its batch's; how many messages precede it in its batch; whether its timestamp
+    // is uncertain.
     private static final int FRAME = 0;
     private static final int BATCH = 4;
     private static final int MESSAGES_BEFORE = 8;

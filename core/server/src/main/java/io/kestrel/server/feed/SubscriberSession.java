@@ -142,8 +142,7 @@ final class SubscriberSession {
         if (isPeer && !isStandby) {
             return TrafficClass.CATCH_UP;
         }
-        boolean trails =
-                sent() < feed.meter.recentFrom() && !session.grant().keepsCopy();
+        boolean trails = sent() < feed.meter.recentFrom() && !session.grant().keepsCopy();
         return trails ? TrafficClass.BULK : nowNs < joinedNs ? TrafficClass.JOINING : TrafficClass.LIVE;
     }
 

@@ -1,12 +1,12 @@
 package io.kestrel.server.feed;
 
-import io.kestrel.transport.ReceiveWindow;
-import io.kestrel.transport.FilterTransfer;
 import io.kestrel.log.CommitTimes;
 import io.kestrel.log.Counter;
 import io.kestrel.server.replay.StrideCache;
 import io.kestrel.transport.Feeds;
+import io.kestrel.transport.FilterTransfer;
 import io.kestrel.transport.Grant;
+import io.kestrel.transport.ReceiveWindow;
 import io.kestrel.transport.SendWindow;
 import io.kestrel.transport.Session;
 import io.kestrel.transport.Wire;
@@ -151,7 +151,8 @@ final class SupplySender implements SendWindow.Source {
         }
         // However little a filter passes, a turn looks through no more than a stride's length.
         turnCommit = end;
-        turnEnd = Math.min(Math.min(end, roomEnd), sent() + feed.reader.geometry().strideBytes());
+        turnEnd =
+                Math.min(Math.min(end, roomEnd), sent() + feed.reader.geometry().strideBytes());
         // The headers of runs can make an extract longer than its range.
         long available = ledger.offsetOf(end) + session.datagramBytes();
         return turnEnd > sent() && !ledger.isFull() ? sendWindow.advance(available, turnBytes, this) : 0;
@@ -260,7 +261,9 @@ final class SupplySender implements SendWindow.Source {
         StrideIndex index = position < feed.terms.floor() ? null : feed.indexes.fromMemory(position);
         isFromArchive = index == null;
         StrideCache.Slot slot = isFromArchive && history == feed.terms.historyId() ? archived(position, false) : null;
-        return slot == null ? index : feed.indexes.fromArchive(feed.reader.geometry().strideStart(position), slot.bytes);
+        return slot == null
+                ? index
+                : feed.indexes.fromArchive(feed.reader.geometry().strideStart(position), slot.bytes);
     }
 
     /** That position's stride from the archive; null if it is not at hand. */

@@ -1,6 +1,5 @@
 package io.kestrel.sim.check;
 
-import java.util.HashMap;
 import io.kestrel.log.Frame;
 import io.kestrel.log.MemberList;
 import io.kestrel.sim.world.Folder;
@@ -8,6 +7,7 @@ import io.kestrel.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
